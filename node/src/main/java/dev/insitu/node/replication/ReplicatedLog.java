@@ -1,0 +1,40 @@
+package dev.insitu.node.replication;
+
+import java.util.concurrent.CompletableFuture;
+
+/** One member's handle on a log that a group replicates. Safe for concurrent use. */
+public interface ReplicatedLog extends AutoCloseable {
+  /**
+   * Appends an entry, by way of the leader if this member is not. Completes with what the leader's
+   * {@link Replica#apply} returned, once a majority has fsynced the entry. If it fails, the entry
+   * may or may not have been appended. It is never appended twice.
+   */
+  CompletableFuture<byte[]> append(byte[] entry);
+
+  /** Like {@link #append}, but fails at once unless this member leads. */
+  CompletableFuture<byte[]> appendAsLeader(byte[] entry);
+
+  /** Completes once this member has applied every entry that was committed before the call. */
+  CompletableFuture<Void> barrier();
+
+  /** Whether this member has caught up since it started, and may vote and answer. */
+  boolean isCaughtUp();
+
+  /** Lets the log forget the entries before this index. */
+  void trimBefore(long index);
+
+  @Override
+  void close();
+
+  /** The state that a log feeds. Calls come one at a time, on the executor given with it. */
+  interface Replica {
+    /** Takes a committed entry. After a start, replay begins at the oldest entry that is kept. */
+    byte[] apply(long index, byte[] entry);
+
+    /** Entries were missed for good: forget everything, as replay begins anew further on. */
+    void reset();
+
+    /** Told true only once every entry of earlier leaders has been applied. */
+    void onLeadership(boolean leading);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.insitu.protocol;
+
+import dev.insitu.rules.Event;
+import java.util.List;
+import java.util.Map;
+
+/** A proposed change to the coordinators' replicated log. One entry holds a list of them. */
+public sealed interface Command {
+  /** A command that, once accepted, is a record of the alert log. */
+  sealed interface Published extends Command {}
+
+  /** An alert, or the revision of one. Its evidence has every column, in the stream's order. */
+  record Alert(
+      boolean revision,
+      String rule,
+      int version,
+      String stream,
+      String key,
+      long endMs,
+      double probability,
+      long asOfMs,
+      long raisedAtMs,
+      List<String> unheard,
+      List<Exhibit> evidence)
+      implements Published {
+
+    /** Names the match; a revision has the same. */
+    public String id() {
+      return rule + "/" + version + "/" + key + "/" + endMs;
+    }
+  }
+
+  record Exhibit(long seq, Event event) {}
+
+  /** Matches that end in this span and involve this site may have been missed. */
+  record Gap(String site, long fromMs, long untilMs, long raisedAtMs) implements Published {}
+
+  /** Starts the cluster's first rules. Every one but the first is ignored. */
+  record Found(Plan plan, List<String> rules) implements Command {}
+
+  /** Creates or replaces a rule, for the windows that end from {@code fromMs} on. */
+  record PutRule(String text, long fromMs) implements Command {}
+
+  record DeleteRule(String name, long fromMs) implements Command {}
+
+  /** Ends a lane, and starts another with the same rules and these filters. */
+  record Refilter(int lane, List<Integer> filters, long fromMs) implements Command {}
+
+  /** Every site's events are judged up to this beat, but for those listed with their own. */
+  record Settled(long beat, Map<String, Long> laggards) implements Command {}
+}

@@ -1,0 +1,110 @@
+package dev.insitu.protocol;
+
+import java.util.List;
+
+/** Everything that crosses a link. */
+public sealed interface Message {
+
+  // From a site to a team of coordinators.
+
+  /** The sender now leads its site, and has no subscribers yet. */
+  record Hello() implements Message {}
+
+  /**
+   * A stretch of the site's numbered reports, to be taken in whole.
+   *
+   * @param first the number of the first report in it; in a snapshot, the number of this part
+   * @param next the number of the report that follows it, or that follows the whole snapshot
+   * @param closedBeat every event saved up to this beat is accounted for, and no more will be
+   * @param lateMinutes how long before that beat, in whole minutes, the oldest event lies of those
+   *     that are newly accounted for
+   * @param catalog the version of the site's catalog
+   * @param answers whether it completes the answer to urgent requests
+   */
+  record Reports(
+      Kind kind,
+      long first,
+      long next,
+      long closedBeat,
+      int lateMinutes,
+      int catalog,
+      boolean answers,
+      List<Statement> statements)
+      implements Message {
+    /** A snapshot replaces all that the site has said. It comes in parts, numbered from 0. */
+    public enum Kind {
+      STREAM,
+      SNAPSHOT_PART,
+      SNAPSHOT_END
+    }
+  }
+
+  // From a team to a site.
+
+  /**
+   * Asks for the site's reports from this number on, by the path that this message came.
+   *
+   * @param next the first report wanted, or {@link #SNAPSHOT}
+   * @param settledBeat the beat up to which the site's events are known to have been judged
+   */
+  record Subscribe(Pace pace, long next, long settledBeat) implements Message {
+    public static final long SNAPSHOT = -1;
+
+    public enum Pace {
+      /** Every report, at once. */
+      LIVE,
+      /** Many reports at a time, to keep a standby warm. */
+      LAZY,
+      OFF
+    }
+  }
+
+  /** Urgent requests are answered at once, and others with the next beat. */
+  record Requests(boolean urgent, List<Request> requests) implements Message {}
+
+  /** The lanes that sites must filter for. */
+  record Catalog(int version, List<LaneSpec> lanes) implements Message {}
+
+  // Among coordinators.
+
+  /**
+   * A sign of life, between the leads of teams, and between a lead and its teammates.
+   *
+   * @param epoch rises with each takeover; of two active teams, the lower yields
+   * @param fit whether the sender, and for a lead its whole team, is able to serve
+   * @param warm whether it has every reachable site's claims
+   * @param contactMs when the sender's team last heard from another, in cluster time
+   * @param unreachable the sites that an active sender can't hear
+   */
+  record Pulse(
+      Role role, long epoch, boolean fit, boolean warm, long contactMs, List<String> unreachable)
+      implements Message {
+    public enum Role {
+      ACTIVE,
+      STANDBY,
+      SPARE
+    }
+  }
+
+  /** Asks for the last window of one key. */
+  record KeyQuery(long id, String rule, String key) implements Message {}
+
+  record KeyAnswer(long id, KeyStatus status) implements Message {}
+
+  /** Asks for the first pending windows after a given one; an empty key stands for all keys. */
+  record PendingQuery(long id, String key, PendingWindow.Cursor after, int limit)
+      implements Message {}
+
+  record PendingAnswer(long id, List<PendingWindow> windows) implements Message {}
+
+  // Between any two nodes.
+
+  /** Asks for cluster time. It carries a reading of the sender's own steady clock. */
+  record Ping(long sentMs) implements Message {}
+
+  /** Answers a ping. The higher the trust, the better the sender knows cluster time. */
+  record Pong(long sentMs, long clusterMs, int trust) implements Message {}
+
+  /** A message that a coordinator carries for others. It is never itself a relay. */
+  record Relay(String from, String to, Message message) implements Message {}
+}

@@ -1,0 +1,27 @@
+package dev.insitu.protocol;
+
+import java.util.Comparator;
+import java.util.List;
+
+/** A window that may be a hit, and gets no verdict until some sites return. */
+public record PendingWindow(
+    String rule, String key, long endMs, double atLeast, List<String> waitingFor) {
+  /** A place in the order in which pending windows are listed. */
+  public record Cursor(String rule, String key, long endMs) implements Comparable<Cursor> {
+    public static final Cursor START = new Cursor("", "", Time.DAWN);
+
+    private static final Comparator<Cursor> ORDER =
+        Comparator.comparing(Cursor::rule)
+            .thenComparing(Cursor::key)
+            .thenComparingLong(Cursor::endMs);
+
+    @Override
+    public int compareTo(Cursor other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  public Cursor cursor() {
+    return new Cursor(rule, key, endMs);
+  }
+}

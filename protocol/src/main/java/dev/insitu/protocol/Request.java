@@ -1,0 +1,24 @@
+package dev.insitu.protocol;
+
+/** What a coordinator asks of a site. The site answers with statements; repeats are harmless. */
+public sealed interface Request {
+  int lane();
+
+  /**
+   * Push what it takes to stay under this level in this span: every event, for {@link Level#NONE}.
+   *
+   * @param quota if above 0, stop after about so many events, the earliest, and limit only their
+   *     span
+   */
+  record Pull(int lane, String key, long fromMs, long untilMs, int level, int quota)
+      implements Request {}
+
+  /** The key has many claimants: release the claim, or make do with this level. */
+  record Shrink(int lane, String key, int level) implements Request {}
+
+  /** An alert stands for this span, so the limits in it may be lifted. */
+  record Rest(int lane, String key, long fromMs, long untilMs) implements Request {}
+
+  /** So many pulls since the last tally would have reached this site, had it an allowance. */
+  record Tally(int lane, int pulls) implements Request {}
+}

@@ -1,0 +1,37 @@
+package dev.insitu.protocol;
+
+/** The spans of time that sites and coordinators agree on. */
+public final class Time {
+  /** Earlier than any event, and safe to add spans to. */
+  public static final long DAWN = -(1L << 60);
+
+  /** Later than any event, and safe to add spans to. */
+  public static final long FOREVER = 1L << 60;
+
+  /** How late an event may arrive. */
+  public static final long LATEST_MS = 3_600_000;
+
+  /** How far ahead of cluster time an event may be. */
+  public static final long EARLIEST_MS = 60_000;
+
+  /** Coordinators judge the windows that ended up to this long ago. */
+  public static final long JUDGED_MS = LATEST_MS + 60_000;
+
+  /** Sites keep the events of the windows that ended up to this long ago. */
+  public static final long KEPT_MS = JUDGED_MS + 120_000;
+
+  /**
+   * The bounds of claims, pulls and limits are multiples of this where they can be: it is cheaper.
+   */
+  public static final long GRAIN_MS = 4096;
+
+  private Time() {}
+
+  public static long floor(long timeMs) {
+    return timeMs & -GRAIN_MS;
+  }
+
+  public static long ceil(long timeMs) {
+    return floor(timeMs + GRAIN_MS - 1);
+  }
+}

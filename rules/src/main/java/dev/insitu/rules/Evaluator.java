@@ -1,0 +1,26 @@
+package dev.insitu.rules;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The exact probability of a rule. Callers choose the events: relevant ones of one key, in time
+ * order. Their span is not checked against the rule's WITHIN. Not safe for concurrent use.
+ */
+public interface Evaluator {
+  static Evaluator of(Rule rule) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Whether the event is at a covered site and may satisfy the WHERE or a step. */
+  boolean isRelevant(Event event);
+
+  /** The declared columns that evaluation reads. The key is among them only if it is tested. */
+  BitSet columns();
+
+  /** The total weight of the possible worlds in which the rule holds on these events. */
+  double probability(List<Event> events);
+
+  /** Whether {@link #probability} reaches the threshold; often decided by cheaper bounds. */
+  boolean isHit(List<Event> events);
+}

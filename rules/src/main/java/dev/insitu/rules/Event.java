@@ -1,0 +1,6 @@
+package dev.insitu.rules;
+
+import java.util.List;
+
+/** An event as rules see it. Its values follow the order of its stream's columns. */
+public record Event(long time, String site, List<Value> values) {}

@@ -1,0 +1,21 @@
+package dev.insitu.rules;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The streams and rules of one rules file. */
+public record Script(List<Schema> streams, List<Rule> rules) {
+  /** Parses CREATE STREAM and CREATE RULE statements, or throws a {@link RuleException}. */
+  public static Script parse(String text) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Parses one CREATE RULE on one of the given streams, or throws a {@link RuleException}. */
+  public static Rule parseRule(String text, List<Schema> streams) {
+    throw new UnsupportedOperationException();
+  }
+
+  public Optional<Schema> stream(String name) {
+    return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
+  }
+}

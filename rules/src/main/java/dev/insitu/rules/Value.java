@@ -1,0 +1,26 @@
+package dev.insitu.rules;
+
+import java.util.List;
+
+/** What one column of one event holds. */
+public sealed interface Value {
+  /** Stands for a column that stayed at its site. */
+  Value ABSENT = new Absent();
+
+  /** A TEXT, or an UNCERTAIN TEXT that was sent as a plain value. */
+  record Text(String text) implements Value {}
+
+  /** An INT, or an UNCERTAIN INT that was sent as a plain value. */
+  record Int(long number) implements Value {}
+
+  /** An UNCERTAIN BOOLEAN: true with this probability. */
+  record Chance(double probability) implements Value {}
+
+  /** An UNCERTAIN TEXT or INT: exactly one of these outcomes. */
+  record Choice(List<Outcome> outcomes) implements Value {}
+
+  record Absent() implements Value {}
+
+  /** One possibility of a {@link Choice}; the value is a {@link Text} or an {@link Int}. */
+  record Outcome(Value value, double probability) {}
+}

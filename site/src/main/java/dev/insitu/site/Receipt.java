@@ -1,0 +1,13 @@
+package dev.insitu.site;
+
+/** The site's answer to a {@link Batch}. */
+public sealed interface Receipt {
+  /** The batch is saved, now or by an earlier try. */
+  record Saved(long firstSeq, int count, long savedAtMs, long shiftMs) implements Receipt {}
+
+  /** Another body was saved under the same idempotency key. */
+  record KeyReused() implements Receipt {}
+
+  /** The batch waited so long on its way that one of its events is now over an hour old. */
+  record TooOld() implements Receipt {}
+}
