@@ -1,0 +1,77 @@
+package dev.insitu.node.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The pieces of JSON that several answers share. */
+final class Json {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private Json() {}
+
+  /** Writes the fields of an object that is already open. */
+  interface Fields {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  /** One object on one line, in UTF-8. */
+  static byte[] object(Fields fields) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
+    try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+      json.writeStartObject();
+      fields.write(json);
+      json.writeEndObject();
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
+    return bytes.toByteArray();
+  }
+
+  static void writeNames(JsonGenerator json, String field, List<String> names) throws IOException {
+    json.writeArrayFieldStart(field);
+    for (String name : names) {
+      json.writeString(name);
+    }
+    json.writeEndArray();
+  }
+
+  /** Writes the event's time and columns as fields, in the form in which they are sent. */
+  static void writeEvent(JsonGenerator json, Schema stream, Event event) throws IOException {
+    json.writeNumberField("time", event.time());
+    for (int column = 0; column < event.values().size(); column++) {
+      json.writeFieldName(stream.columns().get(column).name());
+      writeValue(json, event.values().get(column));
+    }
+  }
+
+  private static void writeValue(JsonGenerator json, Value value) throws IOException {
+    if (value instanceof Value.Text text) {
+      json.writeString(text.text());
+    } else if (value instanceof Value.Int number) {
+      json.writeNumber(number.number());
+    } else if (value instanceof Value.Chance chance) {
+      json.writeNumber(chance.probability());
+    } else if (value instanceof Value.Choice choice) {
+      json.writeStartObject();
+      for (Value.Outcome outcome : choice.outcomes()) {
+        json.writeNumberField(nameOf(outcome.value()), outcome.probability());
+      }
+      json.writeEndObject();
+    } else {
+      json.writeNull();
+    }
+  }
+
+  private static String nameOf(Value outcome) {
+    return outcome instanceof Value.Int number
+        ? Long.toString(number.number())
+        : ((Value.Text) outcome).text();
+  }
+}
