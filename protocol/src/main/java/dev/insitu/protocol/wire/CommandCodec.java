@@ -1,0 +1,214 @@
+package dev.insitu.protocol.wire;
+
+import static dev.insitu.protocol.wire.WireException.require;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Encodes one entry of the coordinators' log. An entry is readable alone, but within it a name is
+ * spelled once, an exhibit leaves out its alert's key, and each time is relative to the last.
+ */
+public final class CommandCodec {
+  public static final int VERSION = 1;
+
+  private static final int ALERT = 0;
+  private static final int REVISION = 1;
+  private static final int GAP = 2;
+  private static final int FOUND = 3;
+  private static final int PUT_RULE = 4;
+  private static final int DELETE_RULE = 5;
+  private static final int REFILTER = 6;
+  private static final int SETTLED = 7;
+
+  private CommandCodec() {}
+
+  public static byte[] encode(List<Command> commands) {
+    Writer writer = new Writer();
+    writer.out.writeByte(VERSION);
+    writer.out.writeList(commands, writer::command);
+    return writer.out.toByteArray();
+  }
+
+  public static List<Command> decode(byte[] entry) {
+    ByteReader in = new ByteReader(entry);
+    require(in.readByte() == VERSION, "the log entry is of an unknown version");
+    List<Command> commands = in.readList(new Reader(in)::command);
+    require(!in.hasMore(), "bytes follow the last command");
+    return commands;
+  }
+
+  private static final class Writer {
+    private final ByteWriter out = new ByteWriter();
+    private final Map<String, Integer> names = new HashMap<>();
+    private long lastMs;
+
+    void command(Command command) {
+      if (command instanceof Command.Alert alert) {
+        out.writeByte(alert.revision() ? REVISION : ALERT);
+        alert(alert);
+      } else if (command instanceof Command.Gap gap) {
+        out.writeByte(GAP);
+        name(gap.site());
+        time(gap.fromMs());
+        time(gap.untilMs());
+        time(gap.raisedAtMs());
+      } else if (command instanceof Command.Found found) {
+        out.writeByte(FOUND);
+        out.writeByte(found.plan().ordinal());
+        out.writeList(found.rules(), out::writeString);
+      } else if (command instanceof Command.PutRule put) {
+        out.writeByte(PUT_RULE);
+        out.writeString(put.text());
+        time(put.fromMs());
+      } else if (command instanceof Command.DeleteRule delete) {
+        out.writeByte(DELETE_RULE);
+        name(delete.name());
+        time(delete.fromMs());
+      } else if (command instanceof Command.Refilter refilter) {
+        out.writeByte(REFILTER);
+        out.writeVarLong(refilter.lane());
+        out.writeList(refilter.filters(), filter -> out.writeVarLong(filter));
+        time(refilter.fromMs());
+      } else {
+        out.writeByte(SETTLED);
+        settled((Command.Settled) command);
+      }
+    }
+
+    private void alert(Command.Alert alert) {
+      name(alert.rule());
+      out.writeVarLong(alert.version());
+      name(alert.stream());
+      out.writeKey(alert.key());
+      time(alert.endMs());
+      out.writeDouble(alert.probability());
+      time(alert.asOfMs());
+      time(alert.raisedAtMs());
+      out.writeList(alert.unheard(), this::name);
+      Value key = new Value.Text(alert.key());
+      out.writeList(alert.evidence(), exhibit -> exhibit(exhibit, key));
+    }
+
+    private void exhibit(Command.Exhibit exhibit, Value key) {
+      out.writeSignedLong(exhibit.seq());
+      time(exhibit.event().time());
+      name(exhibit.event().site());
+      List<Value> others = new ArrayList<>(exhibit.event().values());
+      int keyColumn = others.indexOf(key);
+      others.remove(key);
+      out.writeList(others, out::writeValue);
+      out.writeSignedLong(keyColumn);
+    }
+
+    private void settled(Command.Settled settled) {
+      out.writeSignedLong(settled.beat());
+      out.writeVarLong(settled.laggards().size());
+      for (Map.Entry<String, Long> laggard : new TreeMap<>(settled.laggards()).entrySet()) {
+        name(laggard.getKey());
+        out.writeSignedLong(settled.beat() - laggard.getValue());
+      }
+    }
+
+    /** Writes the name's number, and after a new number the name itself. */
+    private void name(String name) {
+      Integer known = names.putIfAbsent(name, names.size());
+      out.writeVarLong(names.get(name));
+      if (known == null) {
+        out.writeString(name);
+      }
+    }
+
+    private void time(long timeMs) {
+      out.writeSignedLong(timeMs - lastMs);
+      lastMs = timeMs;
+    }
+  }
+
+  private static final class Reader {
+    private final ByteReader in;
+    private final List<String> names = new ArrayList<>();
+    private long lastMs;
+
+    Reader(ByteReader in) {
+      this.in = in;
+    }
+
+    Command command() {
+      return switch (in.readByte()) {
+        case ALERT -> alert(false);
+        case REVISION -> alert(true);
+        case GAP -> new Command.Gap(name(), time(), time(), time());
+        case FOUND -> new Command.Found(in.readOneOf(Plan.values()), in.readList(in::readString));
+        case PUT_RULE -> new Command.PutRule(in.readString(), time());
+        case DELETE_RULE -> new Command.DeleteRule(name(), time());
+        case REFILTER -> new Command.Refilter(in.readVarInt(), in.readList(in::readVarInt), time());
+        case SETTLED -> settled();
+        default -> throw new WireException("unknown kind of command");
+      };
+    }
+
+    private Command.Alert alert(boolean revision) {
+      String rule = name();
+      int version = in.readVarInt();
+      String stream = name();
+      Value.Text key = new Value.Text(in.readKey());
+      return new Command.Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key.text(),
+          time(),
+          in.readDouble(),
+          time(),
+          time(),
+          in.readList(this::name),
+          in.readList(() -> exhibit(key)));
+    }
+
+    private Command.Exhibit exhibit(Value key) {
+      long seq = in.readSignedLong();
+      long timeMs = time();
+      String site = name();
+      List<Value> values = new ArrayList<>(in.readList(in::readValue));
+      long keyColumn = in.readSignedLong();
+      require(keyColumn <= values.size(), "the key's column is out of range");
+      if (keyColumn >= 0) {
+        values.add((int) keyColumn, key);
+      }
+      return new Command.Exhibit(seq, new Event(timeMs, site, List.copyOf(values)));
+    }
+
+    private Command.Settled settled() {
+      long beat = in.readSignedLong();
+      Map<String, Long> laggards = new TreeMap<>();
+      for (int left = in.readCount(); left > 0; left--) {
+        laggards.put(name(), beat - in.readSignedLong());
+      }
+      return new Command.Settled(beat, Collections.unmodifiableMap(laggards));
+    }
+
+    private String name() {
+      int number = in.readVarInt();
+      require(number >= 0 && number <= names.size(), "unknown name");
+      if (number == names.size()) {
+        names.add(in.readString());
+      }
+      return names.get(number);
+    }
+
+    private long time() {
+      lastMs += in.readSignedLong();
+      return lastMs;
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.insitu.protocol.wire;
+
+import static dev.insitu.protocol.wire.WireException.require;
+
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+
+/** The stateless encoding of a site's own log, where each entry must be readable alone. */
+public final class Plain {
+  private static final int PUSH = 0;
+  private static final int CLAIM = 1;
+  private static final int LIMIT = 2;
+  private static final int RELEASE = 3;
+  private static final int LIFT = 4;
+  private static final int RESTATE = 5;
+  private static final int ALLOWANCE = 6;
+  private static final int SURVEY = 7;
+
+  private Plain() {}
+
+  public static void writeStatement(ByteWriter out, Statement statement) {
+    if (statement instanceof Statement.Push push) {
+      writeHead(out, PUSH, push);
+      out.writeSignedLong(push.timeMs());
+      out.writeSignedLong(push.savedBeat());
+      out.writeSignedLong(push.seq());
+      out.writeList(push.values(), out::writeValue);
+    } else if (statement instanceof Statement.Claim claim) {
+      writeHead(out, CLAIM, claim);
+      out.writeSignedLong(claim.fromMs());
+      out.writeByte(claim.level());
+    } else if (statement instanceof Statement.Limit limit) {
+      writeHead(out, LIMIT, limit);
+      out.writeSignedLong(limit.fromMs());
+      out.writeSignedLong(limit.untilMs());
+      out.writeByte(limit.level());
+    } else if (statement instanceof Statement.Release release) {
+      writeHead(out, RELEASE, release);
+      out.writeSignedLong(release.fromMs());
+      out.writeByte(release.level());
+    } else if (statement instanceof Statement.Lift lift) {
+      writeHead(out, LIFT, lift);
+      out.writeSignedLong(lift.fromMs());
+      out.writeSignedLong(lift.untilMs());
+    } else if (statement instanceof Statement.Restate restate) {
+      writeHead(out, RESTATE, restate);
+      writeTerms(out, restate.terms());
+    } else if (statement instanceof Statement.Allowance allowance) {
+      writeHead(out, ALLOWANCE, allowance);
+      writeSteps(out, allowance.level());
+    } else {
+      writeHead(out, SURVEY, statement);
+      out.writeList(((Statement.Survey) statement).levels(), out::writeByte);
+    }
+  }
+
+  public static Statement readStatement(ByteReader in) {
+    int kind = in.readByte();
+    int lane = in.readVarInt();
+    return switch (kind) {
+      case PUSH ->
+          new Statement.Push(
+              lane,
+              in.readKey(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              in.readList(in::readValue));
+      case CLAIM -> new Statement.Claim(lane, in.readKey(), in.readSignedLong(), readLevel(in));
+      case LIMIT ->
+          new Statement.Limit(
+              lane, in.readKey(), in.readSignedLong(), in.readSignedLong(), readLevel(in));
+      case RELEASE -> new Statement.Release(lane, in.readKey(), in.readSignedLong(), readLevel(in));
+      case LIFT -> new Statement.Lift(lane, in.readKey(), in.readSignedLong(), in.readSignedLong());
+      case RESTATE -> new Statement.Restate(lane, in.readKey(), readTerms(in));
+      case ALLOWANCE -> new Statement.Allowance(lane, readSteps(in));
+      case SURVEY -> new Statement.Survey(lane, in.readList(() -> readLevel(in)));
+      default -> throw new WireException("unknown kind of statement");
+    };
+  }
+
+  public static void writeCatalog(ByteWriter out, Message.Catalog catalog) {
+    out.writeVarLong(catalog.version());
+    out.writeList(catalog.lanes(), lane -> writeLane(out, lane));
+  }
+
+  public static Message.Catalog readCatalog(ByteReader in) {
+    return new Message.Catalog(in.readVarInt(), in.readList(() -> readLane(in)));
+  }
+
+  public static void writeTerms(ByteWriter out, Terms terms) {
+    writeSteps(out, terms.claimed());
+    writeSteps(out, terms.limit());
+  }
+
+  public static Terms readTerms(ByteReader in) {
+    return new Terms(readSteps(in), readSteps(in));
+  }
+
+  public static void writeSteps(ByteWriter out, Steps steps) {
+    out.writeVarLong(steps.size() - 1);
+    out.writeByte(steps.level(0));
+    for (int step = 1; step < steps.size(); step++) {
+      out.writeSignedLong(steps.start(step) - (step == 1 ? 0 : steps.start(step - 1)));
+      out.writeByte(steps.level(step));
+    }
+  }
+
+  public static Steps readSteps(ByteReader in) {
+    int changes = in.readCount();
+    Steps steps = Steps.NONE.set(Time.DAWN, Time.FOREVER, readLevel(in));
+    long startMs = 0;
+    for (int i = 0; i < changes; i++) {
+      startMs += in.readSignedLong();
+      steps = steps.set(startMs, Time.FOREVER, readLevel(in));
+    }
+    return steps;
+  }
+
+  private static void writeHead(ByteWriter out, int kind, Statement statement) {
+    out.writeByte(kind);
+    out.writeVarLong(statement.lane());
+    if (statement instanceof Statement.OfKey ofKey) {
+      out.writeKey(ofKey.key());
+    }
+  }
+
+  private static int readLevel(ByteReader in) {
+    int level = in.readByte();
+    require(level <= Level.UNLIMITED, "unknown level");
+    return level;
+  }
+
+  private static void writeLane(ByteWriter out, LaneSpec lane) {
+    out.writeVarLong(lane.id());
+    out.writeByte(lane.plan().ordinal());
+    out.writeSignedLong(lane.fromMs());
+    out.writeSignedLong(lane.untilMs());
+    out.writeList(lane.members(), member -> writeMember(out, member));
+  }
+
+  private static LaneSpec readLane(ByteReader in) {
+    return new LaneSpec(
+        in.readVarInt(),
+        in.readOneOf(Plan.values()),
+        in.readSignedLong(),
+        in.readSignedLong(),
+        in.readList(() -> readMember(in)));
+  }
+
+  private static void writeMember(ByteWriter out, LaneSpec.Member member) {
+    out.writeString(member.text());
+    out.writeVarLong(member.version());
+    out.writeVarLong(member.filter());
+    out.writeSignedLong(member.untilMs());
+  }
+
+  private static LaneSpec.Member readMember(ByteReader in) {
+    return new LaneSpec.Member(
+        in.readString(), in.readVarInt(), in.readVarInt(), in.readSignedLong());
+  }
+}
