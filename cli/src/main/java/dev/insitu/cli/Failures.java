@@ -1,0 +1,69 @@
+package dev.insitu.cli;
+
+import dev.insitu.node.config.ConfigException;
+import dev.insitu.rules.RuleException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns whatever went wrong into a few lines for a person, and an exit code for a script. */
+final class Failures {
+  /** The command could not do its work. */
+  static final int FAILED = 1;
+
+  /** The arguments, or a file that they name, are at fault. */
+  static final int BAD_INPUT = 2;
+
+  private Failures() {}
+
+  static int reportMisuse(ParameterException misuse, String[] arguments) {
+    PrintWriter err = misuse.getCommandLine().getErr();
+    err.println("insitu: " + misuse.getMessage());
+    UnmatchedArgumentException.printSuggestions(misuse, err);
+    err.printf("Try '%s --help'.%n", misuse.getCommandLine().getCommandSpec().qualifiedName());
+    return BAD_INPUT;
+  }
+
+  static int report(Exception thrown, CommandLine command, ParseResult parsed) {
+    Throwable failure = unwrap(thrown);
+    PrintWriter err = command.getErr();
+    err.println("insitu: " + describe(failure));
+    if (System.getenv("INSITU_DEBUG") != null) {
+      thrown.printStackTrace(err);
+    }
+    boolean badInput =
+        failure instanceof ConfigException
+            || failure instanceof RuleException
+            || failure instanceof IllegalArgumentException
+            || failure instanceof NoSuchFileException;
+    return badInput ? BAD_INPUT : FAILED;
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    boolean wrapper =
+        failure instanceof UncheckedIOException
+            || failure instanceof CompletionException
+            || failure instanceof ExecutionException
+            || failure instanceof CommandLine.ExecutionException;
+    return wrapper && failure.getCause() != null ? unwrap(failure.getCause()) : failure;
+  }
+
+  private static String describe(Throwable failure) {
+    if (failure instanceof NoSuchFileException missing) {
+      return missing.getFile() + ": no such file";
+    }
+    if (failure instanceof AccessDeniedException denied) {
+      return denied.getFile() + ": permission denied";
+    }
+    return failure.getMessage() != null
+        ? failure.getMessage()
+        : failure.getClass().getSimpleName() + " (set INSITU_DEBUG=1 to see where)";
+  }
+}

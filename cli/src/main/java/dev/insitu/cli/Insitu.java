@@ -1,0 +1,30 @@
+package dev.insitu.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code insitu} command. Results go to standard output, and progress to standard error. */
+@Command(
+    name = "insitu",
+    description = "Finds fraud that spans many sites while almost no data leaves them.",
+    version = "insitu 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Insitu {
+  private Insitu() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Insitu())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Failures::reportMisuse)
+        .setExecutionExceptionHandler(Failures::report);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.insitu.node.config;
+
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.Topology.Group;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+
+/**
+ * All that one node needs to start: its own small file, and the {@link Deployment} that it names.
+ *
+ * @param data holds all that the node writes, and may be missing
+ * @param rules the streams and rules that a new cluster starts with
+ * @param token what HTTP clients must present
+ * @param listen the addresses to bind
+ * @param peers the addresses to dial, which for one peer may differ from node to node
+ */
+public record NodeConfig(
+    String name,
+    Path data,
+    Path rules,
+    Plan plan,
+    String token,
+    TlsFiles tls,
+    Endpoints listen,
+    Topology topology,
+    AddressBook peers) {
+
+  /**
+   * Reads a node's file.
+   *
+   * @throws ConfigException if it, or the deployment file, holds a mistake
+   */
+  public static NodeConfig read(Path file) throws IOException {
+    Setting root =
+        Setting.read(file)
+            .allow("name", "deployment", "data", "certificate", "key", "listen", "dial");
+    Path deploymentFile = root.get("deployment").readableFile();
+    FileTime version = Files.getLastModifiedTime(deploymentFile);
+    Deployment deployment = Deployment.read(deploymentFile);
+    String name = root.get("name").text();
+    Endpoints anyInterface = listed(deployment, name, root.get("name")).on("0.0.0.0");
+    Map<String, Setting> detours = root.find("dial").map(Setting::fields).orElse(Map.of());
+    // Applying each detour once makes a mistake in it show now, and not at some later dial.
+    detours.forEach((peer, detour) -> listed(deployment, peer, detour).overriddenBy(detour));
+    return new NodeConfig(
+        name,
+        root.get("data").path(),
+        deployment.rules(),
+        deployment.plan(),
+        deployment.token(),
+        new TlsFiles(
+            root.get("certificate").readableFile(),
+            root.get("key").readableFile(),
+            deployment.authority()),
+        root.find("listen").map(anyInterface::overriddenBy).orElse(anyInterface),
+        deployment.topology(),
+        new FileAddressBook(deploymentFile, version, deployment, detours));
+  }
+
+  private static Endpoints listed(Deployment deployment, String node, Setting mention) {
+    Endpoints endpoints = deployment.addresses().get(node);
+    if (endpoints == null) {
+      throw mention.mistake(
+          "the deployment has no node '" + node + "'", "name a member of a site or of a team");
+    }
+    return endpoints;
+  }
+
+  public boolean isCoordinator() {
+    return Topology.indexOf(topology.teams(), name) >= 0;
+  }
+
+  /** This node's site, or for a coordinator its team. */
+  public Group group() {
+    var groups = isCoordinator() ? topology.teams() : topology.sites();
+    return groups.get(Topology.indexOf(groups, name));
+  }
+
+  /** Leaves the token out, so that it can't reach a log. */
+  @Override
+  public String toString() {
+    return "NodeConfig[" + name + "]";
+  }
+}
