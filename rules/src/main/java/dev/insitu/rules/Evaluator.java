@@ -1,5 +1,7 @@
 package dev.insitu.rules;
 
+import dev.insitu.rules.probability.HavingEvaluator;
+import dev.insitu.rules.probability.PatternEvaluator;
 import java.util.BitSet;
 import java.util.List;
 
@@ -9,7 +11,9 @@ import java.util.List;
  */
 public interface Evaluator {
   static Evaluator of(Rule rule) {
-    throw new UnsupportedOperationException();
+    return rule.body() instanceof Rule.Having having
+        ? new HavingEvaluator(rule, having)
+        : new PatternEvaluator(rule, (Rule.Pattern) rule.body());
   }
 
   /** Whether the event is at a covered site and may satisfy the WHERE or a step. */
@@ -18,7 +22,10 @@ public interface Evaluator {
   /** The declared columns that evaluation reads. The key is among them only if it is tested. */
   BitSet columns();
 
-  /** The total weight of the possible worlds in which the rule holds on these events. */
+  /**
+   * The total weight of the possible worlds in which the rule holds on these events. No events make
+   * no window, and give 0.
+   */
   double probability(List<Event> events);
 
   /** Whether {@link #probability} reaches the threshold; often decided by cheaper bounds. */

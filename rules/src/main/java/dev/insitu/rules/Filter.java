@@ -1,16 +1,18 @@
 package dev.insitu.rules;
 
+import dev.insitu.rules.filters.Filters;
 import java.util.List;
 import java.util.Map;
 
 /**
  * One necessary condition for a hit that adds up over events and sites: every event has a weight,
- * and events that together weigh less than 1 are no hit. Rounding errs toward more weight.
+ * and events that together weigh less than 1 are no hit. Rounding errs toward more weight. Not safe
+ * for concurrent use.
  */
 public interface Filter {
   /** Every filter of the rule, the one that promises most without knowing the traffic first. */
   static List<Filter> of(Rule rule) {
-    throw new UnsupportedOperationException();
+    return Filters.of(rule);
   }
 
   /** The weight of a relevant event; it may be 0. */

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import dev.insitu.rules.syntax.ScriptReader;
 import java.util.List;
 import java.util.Optional;
 
@@ -7,12 +8,12 @@ import java.util.Optional;
 public record Script(List<Schema> streams, List<Rule> rules) {
   /** Parses CREATE STREAM and CREATE RULE statements, or throws a {@link RuleException}. */
   public static Script parse(String text) {
-    throw new UnsupportedOperationException();
+    return ScriptReader.script(text);
   }
 
   /** Parses one CREATE RULE on one of the given streams, or throws a {@link RuleException}. */
   public static Rule parseRule(String text, List<Schema> streams) {
-    throw new UnsupportedOperationException();
+    return ScriptReader.rule(text, streams);
   }
 
   public Optional<Schema> stream(String name) {

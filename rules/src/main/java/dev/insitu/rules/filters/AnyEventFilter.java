@@ -1,0 +1,29 @@
+package dev.insitu.rules.filters;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import java.util.List;
+import java.util.Map;
+
+/** For a rule whose demands can't fail. All that a hit needs then is an event to end its window. */
+final class AnyEventFilter implements Filter {
+  @Override
+  public double weight(Event event) {
+    return 1;
+  }
+
+  @Override
+  public double heaviest() {
+    return 1;
+  }
+
+  @Override
+  public boolean mayHit(List<Event> known, Map<String, Double> unseen) {
+    return !known.isEmpty() || unseen.values().stream().anyMatch(weight -> weight >= 1);
+  }
+
+  @Override
+  public String describe() {
+    return "the demands always hold, so every relevant event is a hit and weighs 1";
+  }
+}

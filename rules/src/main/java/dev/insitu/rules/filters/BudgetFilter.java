@@ -1,0 +1,123 @@
+package dev.insitu.rules.filters;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.Count;
+import dev.insitu.rules.probability.Measure;
+import dev.insitu.rules.probability.Tally;
+import dev.insitu.rules.probability.Threshold;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Weighs an event by what it is expected to add to one measure, as a share of that one's budget.
+ */
+final class BudgetFilter implements Filter {
+  private final Rule rule;
+  private final Evaluator evaluator;
+  private final Threshold threshold;
+  private final List<Measure> measures;
+  private final Measure own;
+  private final double budget;
+
+  /** Whether weight limits the expected number of unseen events that satisfy the WHERE. */
+  private final boolean limitsEvents;
+
+  BudgetFilter(Rule rule, int position) {
+    this.rule = rule;
+    evaluator = Evaluator.of(rule);
+    threshold = Threshold.of(rule);
+    measures = Measure.of(rule);
+    own = measures.get(position);
+    budget = Budgets.of(own, threshold);
+    limitsEvents = own instanceof Count && rule.body() instanceof Rule.Having;
+  }
+
+  @Override
+  public double weight(Event event) {
+    return own.expected(event) / budget;
+  }
+
+  @Override
+  public double heaviest() {
+    return (own instanceof Count ? 1 : own.need()) / budget;
+  }
+
+  @Override
+  public boolean mayHit(List<Event> known, Map<String, Double> unseen) {
+    if (unseen.isEmpty()) {
+      return evaluator.isHit(known);
+    }
+    double unseenMean = 0;
+    for (double weight : unseen.values()) {
+      unseenMean += weight * budget;
+    }
+    if (!mayReach(own, known, unseenMean)) {
+      return false;
+    }
+    for (Measure measure : measures) {
+      if (measure instanceof Count count
+          && count.countsSites()
+          && !maySpanSites(count, known, unseen)) {
+        return false;
+      }
+      if (measure != own && limitsEvents) {
+        int mostAnEventAdds = measure instanceof Count ? 1 : measure.need();
+        if (!mayReach(measure, known, unseenMean * mostAnEventAdds)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean mayReach(Measure measure, List<Event> known, double unseenMean) {
+    double least = Budgets.of(measure, threshold);
+    if (unseenMean >= least) {
+      return true;
+    }
+    Tally tally = measure.tally(known);
+    return tally.mean() + unseenMean >= least && tally.mayReach(threshold, unseenMean);
+  }
+
+  /**
+   * However much a site holds, it counts once. Unless weight limits their number, its unseen events
+   * may be certain and weigh nothing.
+   */
+  private boolean maySpanSites(Count sites, List<Event> known, Map<String, Double> unseen) {
+    Map<String, Double> chances = new HashMap<>();
+    int certain = 0;
+    for (Map.Entry<String, Double> site : unseen.entrySet()) {
+      if (rule.covers(site.getKey())) {
+        double chance = limitsEvents ? Math.min(1, site.getValue() * budget) : 1;
+        if (chance == 1 && ++certain == sites.need()) {
+          return true;
+        }
+        chances.put(site.getKey(), chance);
+      }
+    }
+    return sites.tally(known, chances).mayReach(threshold, 0);
+  }
+
+  @Override
+  public String describe() {
+    String share =
+        own instanceof Count
+            ? "its probability"
+            : "its expected amount, capped at " + own.need() + ",";
+    return "%s must reach %s with probability %s, so its mean must be at least %s; an event weighs %s over that"
+        .formatted(own.name(), own.need(), rounded(rule.threshold()), rounded(budget), share);
+  }
+
+  private static String rounded(double number) {
+    return BigDecimal.valueOf(number)
+        .round(new MathContext(7))
+        .stripTrailingZeros()
+        .toPlainString();
+  }
+}

@@ -1,0 +1,24 @@
+package dev.insitu.rules.filters;
+
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.Measure;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Derives a rule's filters. */
+public final class Filters {
+  private Filters() {}
+
+  /**
+   * One filter for each measure, in their order: with nothing known of the traffic, the higher a
+   * need, the less of it an ordinary event is likely to meet.
+   */
+  public static List<Filter> of(Rule rule) {
+    int measures = Measure.of(rule).size();
+    if (measures == 0) {
+      return List.of(new AnyEventFilter());
+    }
+    return IntStream.range(0, measures).<Filter>mapToObj(i -> new BudgetFilter(rule, i)).toList();
+  }
+}

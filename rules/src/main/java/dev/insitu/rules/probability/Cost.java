@@ -1,0 +1,32 @@
+package dev.insitu.rules.probability;
+
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Rule.Demand;
+import dev.insitu.rules.Schema;
+import java.util.List;
+
+/** What exact evaluation costs for each event, known before any event is seen. */
+public final class Cost {
+  /** What an UNCERTAIN TEXT or INT is taken to hold; the real number is up to the sender. */
+  private static final int ASSUMED_OUTCOMES = 16;
+
+  private Cost() {}
+
+  /** The number of combinations of partial totals that may have to be told apart. */
+  public static double states(List<Demand> demands) {
+    double states = 1;
+    for (Demand demand : Demands.binding(demands)) {
+      states *= demand.atLeast() + 1.0;
+    }
+    return states;
+  }
+
+  /** The number of times that the predicate is evaluated for one event. */
+  public static double worldsAnEvent(Schema stream, Predicate predicate, List<Demand> demands) {
+    int[] summed = Demands.summedColumns(Demands.binding(demands));
+    return Odds.settledFirst(stream, Formula.of(stream, predicate), summed).stream()
+        .mapToObj(column -> stream.columns().get(column).type())
+        .mapToDouble(type -> type == Schema.Type.UNCERTAIN_BOOLEAN ? 2 : ASSUMED_OUTCOMES)
+        .reduce(1, (left, right) -> left * right);
+  }
+}

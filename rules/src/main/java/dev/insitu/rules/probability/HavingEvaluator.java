@@ -1,0 +1,128 @@
+package dev.insitu.rules.probability;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Rule.Demand;
+import dev.insitu.rules.probability.Tally.Rounding;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Evaluates aggregates. All demands hold together no more often than any one of them does, and fail
+ * no more often than their failures add up to. So each is looked at alone first, by its moments and
+ * then on ever finer grids, and the joint distribution is the last resort.
+ */
+public final class HavingEvaluator implements Evaluator {
+  /** A demand that fails, or holds, less often than this is taken never to. */
+  private static final double NEVER = 1e-15;
+
+  private final Rule rule;
+  private final Predicate where;
+  private final Odds odds;
+  private final Threshold threshold;
+  private final List<Demand> demands;
+  private final List<Measure> measures;
+  private final Tally[] tallies;
+
+  public HavingEvaluator(Rule rule, Rule.Having having) {
+    this.rule = rule;
+    where = having.where();
+    odds = new Odds(rule, where);
+    threshold = Threshold.of(rule);
+    demands = Demands.binding(having.demands());
+    measures = Measure.of(rule);
+    tallies = new Tally[measures.size()];
+  }
+
+  @Override
+  public boolean isRelevant(Event event) {
+    return odds.chance(event) > 0;
+  }
+
+  @Override
+  public BitSet columns() {
+    BitSet columns = Columns.of(where);
+    for (Demand demand : ((Rule.Having) rule.body()).demands()) {
+      if (demand.aggregate() != Rule.Aggregate.COUNT) {
+        Columns.add(demand.column(), columns);
+      }
+    }
+    return columns;
+  }
+
+  @Override
+  public double probability(List<Event> events) {
+    return tallyUnlessUnder(NEVER, events) ? exact(events) : 0;
+  }
+
+  @Override
+  public boolean isHit(List<Event> events) {
+    if (!tallyUnlessUnder(threshold.lenient(), events)) {
+      return false;
+    }
+    double[] misses = new double[tallies.length];
+    int[] units = new int[tallies.length];
+    for (int i = 0; i < tallies.length; i++) {
+      misses[i] = tallies[i].missesAtMost();
+      units[i] = misses[i] < NEVER ? 0 : tallies[i].coarsestUnit();
+    }
+    for (boolean refined = true; refined; ) {
+      refined = false;
+      for (int i = 0; i < tallies.length; i++) {
+        if (provesHit(misses)) {
+          return true;
+        }
+        int unit = units[i];
+        if (unit > 1 || (unit == 1 && tallies.length > 1)) {
+          double atMost = tallies[i].reaches(unit, Rounding.UP);
+          if (atMost < threshold.lenient()) {
+            return false;
+          }
+          double atLeast = unit == 1 ? atMost : tallies[i].reaches(unit, Rounding.DOWN);
+          misses[i] = Math.min(misses[i], 1 - atLeast);
+          units[i] = unit == 1 ? 0 : Tally.finer(unit);
+          refined = true;
+        }
+      }
+    }
+    return exact(events) >= threshold.exact();
+  }
+
+  private boolean provesHit(double[] misses) {
+    double atLeast = 1;
+    for (double miss : misses) {
+      atLeast -= miss;
+    }
+    return atLeast > threshold.strict();
+  }
+
+  /** Fills the tallies, but gives up at one whose moments put it under the floor. */
+  private boolean tallyUnlessUnder(double floor, List<Event> events) {
+    for (int i = 0; i < tallies.length; i++) {
+      tallies[i] = measures.get(i).tally(events);
+      if (tallies[i].reachesAtMost() < floor) {
+        return false;
+      }
+    }
+    return !events.isEmpty();
+  }
+
+  private double exact(List<Event> events) {
+    List<Demand> open = new ArrayList<>();
+    int last = 0;
+    for (int i = 0; i < tallies.length; i++) {
+      if (tallies[i].missesAtMost() >= NEVER) {
+        open.add(demands.get(i));
+        last = i;
+      }
+    }
+    return switch (open.size()) {
+      case 0 -> 1;
+      case 1 -> tallies[last].reaches(1, Rounding.UP);
+      default -> new JointTotals(rule, where, open).probability(events);
+    };
+  }
+}

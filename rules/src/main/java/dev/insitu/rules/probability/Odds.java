@@ -1,0 +1,70 @@
+package dev.insitu.rules.probability;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.util.BitSet;
+import java.util.Set;
+
+/** The probability that one event satisfies a predicate, jointly with the values of its sums. */
+final class Odds {
+  /** Receives one way in which the event satisfies the predicate. */
+  interface Way {
+    /** The summed columns are settled in the world for the length of the call. */
+    void accept(double probability, World world);
+  }
+
+  private final Set<String> sites;
+  private final Formula formula;
+  private final int[] settledFirst;
+  private final World world;
+
+  Odds(Rule rule, Predicate predicate, int... summed) {
+    sites = Set.copyOf(rule.sites());
+    formula = Formula.of(rule.stream(), predicate);
+    settledFirst = settledFirst(rule.stream(), formula, summed).stream().toArray();
+    world = new World(rule.stream().columns().size());
+  }
+
+  /** The columns whose outcomes have to be tried in every combination. */
+  static BitSet settledFirst(Schema stream, Formula formula, int... summed) {
+    BitSet columns = formula.shared();
+    for (int column : summed) {
+      if (Columns.isUncertain(stream, column)) {
+        columns.set(column);
+      }
+    }
+    return columns;
+  }
+
+  /** A summed column's value; what it adds beyond the need makes no difference. */
+  static int amount(World world, int column, int need) {
+    return (int) Math.max(0, Math.min(need, ((Value.Int) world.value(column)).number()));
+  }
+
+  /** Above 0 whenever the predicate can hold, and 0 at a site that the rule doesn't cover. */
+  double chance(Event event) {
+    return forEachWay(event, (probability, settled) -> {});
+  }
+
+  /** Returns the total probability of the ways. */
+  double forEachWay(Event event, Way way) {
+    if (!sites.isEmpty() && !sites.contains(event.site())) {
+      return 0;
+    }
+    world.enter(event);
+    return settledFirst.length == 0
+        ? visit(1, way)
+        : Math.min(1, world.sumOver(settledFirst, weight -> visit(weight, way)));
+  }
+
+  private double visit(double weight, Way way) {
+    double probability = World.times(weight, formula.chance(world));
+    if (probability > 0) {
+      way.accept(probability, world);
+    }
+    return probability;
+  }
+}

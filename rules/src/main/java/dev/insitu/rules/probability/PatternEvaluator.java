@@ -1,0 +1,91 @@
+package dev.insitu.rules.probability;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Rule;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Evaluates a pattern. In any one world it is best to take each step as early as possible, so a
+ * world's whole past comes down to the number of steps taken. At each instant a world asks about
+ * its next step only. That is why an event that could satisfy several steps, even through the same
+ * uncertain column, needs no joint distribution.
+ */
+public final class PatternEvaluator implements Evaluator {
+  private final Threshold threshold;
+  private final List<Predicate> predicates;
+  private final Odds[] odds;
+
+  /** For each step, the position of its predicate among the different ones. */
+  private final int[] predicateOfStep;
+
+  /** For each number of steps, the probability of having taken just that many. */
+  private final double[] taken;
+
+  /** For each predicate, the probability that an event at the current instant satisfies it. */
+  private final double[] offered;
+
+  public PatternEvaluator(Rule rule, Rule.Pattern pattern) {
+    threshold = Threshold.of(rule);
+    List<Predicate> steps = pattern.steps().stream().map(Rule.Step::predicate).toList();
+    predicates = steps.stream().distinct().toList();
+    odds = predicates.stream().map(predicate -> new Odds(rule, predicate)).toArray(Odds[]::new);
+    predicateOfStep = steps.stream().mapToInt(predicates::indexOf).toArray();
+    taken = new double[steps.size() + 1];
+    offered = new double[odds.length];
+  }
+
+  @Override
+  public boolean isRelevant(Event event) {
+    for (Odds step : odds) {
+      if (step.chance(event) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public BitSet columns() {
+    BitSet columns = new BitSet();
+    predicates.forEach(predicate -> columns.or(Columns.of(predicate)));
+    return columns;
+  }
+
+  @Override
+  public double probability(List<Event> events) {
+    Arrays.fill(taken, 0);
+    Arrays.fill(offered, 0);
+    taken[0] = 1;
+    long instant = Long.MIN_VALUE;
+    for (Event event : events) {
+      if (event.time() != instant) {
+        closeInstant();
+        instant = event.time();
+      }
+      for (int i = 0; i < odds.length; i++) {
+        offered[i] = Coins.either(offered[i], odds[i].chance(event));
+      }
+    }
+    closeInstant();
+    return Math.min(1, taken[taken.length - 1]);
+  }
+
+  /** Goes from the last step to the first, so that no world takes two steps at one instant. */
+  private void closeInstant() {
+    for (int step = predicateOfStep.length - 1; step >= 0; step--) {
+      double moving = taken[step] * offered[predicateOfStep[step]];
+      taken[step + 1] += moving;
+      taken[step] -= moving;
+    }
+    Arrays.fill(offered, 0);
+  }
+
+  @Override
+  public boolean isHit(List<Event> events) {
+    return probability(events) >= threshold.exact();
+  }
+}

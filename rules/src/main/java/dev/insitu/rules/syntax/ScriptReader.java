@@ -1,0 +1,109 @@
+package dev.insitu.rules.syntax;
+
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.syntax.grammar.RulesLexer;
+import dev.insitu.rules.syntax.grammar.RulesParser;
+import dev.insitu.rules.syntax.grammar.RulesParser.ColumnContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.CreateStreamContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.Token;
+
+/** Turns text into streams and checked rules. */
+public final class ScriptReader {
+  private static final int DEEPEST_NESTING = 50;
+  private static final List<String> BUILT_IN_COLUMNS = List.of("time", "site", "seq", "saved_at");
+
+  private ScriptReader() {}
+
+  public static Script script(String text) {
+    ScriptContext script = parser(text).script();
+    List<Schema> streams = new ArrayList<>();
+    Set<String> streamNames = new HashSet<>();
+    for (CreateStreamContext stream : script.createStream()) {
+      requireNew(streamNames, stream.name(), "stream");
+      streams.add(stream(stream));
+    }
+    List<Rule> rules = new ArrayList<>();
+    Set<String> ruleNames = new HashSet<>();
+    for (CreateRuleContext rule : script.createRule()) {
+      requireNew(ruleNames, rule.ruleName, "rule");
+      rules.add(RuleReader.read(rule, streams));
+    }
+    return new Script(List.copyOf(streams), List.copyOf(rules));
+  }
+
+  public static Rule rule(String text, List<Schema> streams) {
+    return RuleReader.read(parser(text).singleRule().createRule(), streams);
+  }
+
+  static void requireNew(Set<String> seen, NameContext name, String kind) {
+    if (!seen.add(name.getText())) {
+      throw Mistakes.at(
+          name, "there is already a " + kind + " " + name.getText(), "rename or remove one");
+    }
+  }
+
+  private static RulesParser parser(String text) {
+    CommonTokenStream tokens = new CommonTokenStream(new RulesLexer(CharStreams.fromString(text)));
+    tokens.fill();
+    refuseDeepNesting(tokens.getTokens());
+    RulesParser parser = new RulesParser(tokens);
+    parser.removeErrorListeners();
+    parser.addErrorListener(new Mistakes());
+    return parser;
+  }
+
+  /** The parser recurses at each parenthesis, so this has to be known before it starts. */
+  private static void refuseDeepNesting(List<Token> tokens) {
+    int depth = 0;
+    for (Token token : tokens) {
+      if (token.getText().equals(")")) {
+        depth--;
+      } else if (token.getText().equals("(") && ++depth > DEEPEST_NESTING) {
+        throw Mistakes.at(
+            token,
+            "parentheses are nested more than " + DEEPEST_NESTING + " deep",
+            "a chain of ANDs or of ORs needs none");
+      }
+    }
+  }
+
+  private static Schema stream(CreateStreamContext stream) {
+    List<Schema.Column> columns = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    for (ColumnContext column : stream.column()) {
+      String name = column.name().getText();
+      if (BUILT_IN_COLUMNS.contains(name.toLowerCase(Locale.ROOT))) {
+        throw Mistakes.at(
+            column,
+            "the column name " + name + " is reserved",
+            "every event already has " + String.join(", ", BUILT_IN_COLUMNS));
+      }
+      requireNew(names, column.name(), "column");
+      columns.add(new Schema.Column(name, type(column)));
+    }
+    return new Schema(stream.name().getText(), List.copyOf(columns));
+  }
+
+  private static Schema.Type type(ColumnContext column) {
+    boolean certain = column.UNCERTAIN() == null;
+    if (column.TEXT() != null) {
+      return certain ? Schema.Type.TEXT : Schema.Type.UNCERTAIN_TEXT;
+    }
+    if (column.INT() != null) {
+      return certain ? Schema.Type.INT : Schema.Type.UNCERTAIN_INT;
+    }
+    return Schema.Type.UNCERTAIN_BOOLEAN;
+  }
+}
