@@ -17,6 +17,17 @@ public final class Steps {
     this.steps = steps;
   }
 
+  /** The steps with these levels. Each later one begins at the next of these rising instants. */
+  public static Steps of(int[] levels, long[] changesMs) {
+    long[] steps = new long[levels.length];
+    int size = 0;
+    for (int step = 0; step < levels.length; step++) {
+      long fromMs = step == 0 ? Time.DAWN : changesMs[step - 1];
+      size = append(steps, size, fromMs, Time.FOREVER, levels[step]);
+    }
+    return trimmed(steps, size);
+  }
+
   public int size() {
     return steps.length;
   }
@@ -108,6 +119,10 @@ public final class Steps {
       size = append(result, size, from, until, change.applyAsInt(level(step)));
       size = append(result, size, until, end, level(step));
     }
+    return trimmed(result, size);
+  }
+
+  private static Steps trimmed(long[] result, int size) {
     if (size == 1 && result[0] == NONE.steps[0]) {
       return NONE;
     }

@@ -1,0 +1,138 @@
+package dev.insitu.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.rules.Value;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class LinkCodecTest {
+  private static final int BEAT_MS = 500;
+  private static final Statement CLAIM = new Statement.Claim(1, "+385900012345", 4096, 40);
+
+  @Property(tries = 300)
+  void everySequenceOfMessagesSurvives(@ForAll long seed) {
+    LinkEncoder encoder = new LinkEncoder(BEAT_MS);
+    LinkDecoder decoder = new LinkDecoder(BEAT_MS);
+    for (Message message : Samples.many(60, new Samples(seed)::message)) {
+      byte[] bytes = encoder.encode(message);
+      assertThat(inKeyOrder(decoder.decode(bytes))).isEqualTo(inKeyOrder(message));
+      assertThat(encoder.lastRecords()).isEqualTo(recordsIn(message));
+      assertThat(encoder.lastRecordBytes())
+          .isBetween(
+              Math.min(1, encoder.lastRecords()), encoder.lastRecords() > 0 ? bytes.length : 0);
+    }
+  }
+
+  @Test
+  void theLargestBatchSurvives() {
+    Message message = reports(Collections.nCopies(LinkDecoder.MAX_BATCH, CLAIM));
+    assertThat(new LinkDecoder(BEAT_MS).decode(encode(message))).isEqualTo(message);
+  }
+
+  @Test
+  void whatTheDecoderWouldRefuseIsNotEncoded() {
+    Statement wide = new Statement.Push(1, "k", 0, 0, 0, Collections.nCopies(1000, Value.ABSENT));
+    Message relay = new Message.Relay("a", "b", new Message.Hello());
+    for (Message message :
+        List.of(
+            reports(Collections.nCopies(LinkDecoder.MAX_BATCH + 1, CLAIM)),
+            reports(Collections.nCopies(3000, wide)),
+            reports(List.of(new Statement.Claim(1, "k", 0, 64))),
+            new Message.KeyQuery(1, "r", "k".repeat(LinkDecoder.MAX_TEXT_CHARS + 1)),
+            new Message.Relay("a", "b", relay))) {
+      assertThatThrownBy(() -> encode(message)).isInstanceOf(WireException.class);
+    }
+  }
+
+  @Test
+  void anEmptyOrPaddedFrameIsRefused() {
+    byte[] bytes = encode(reports(List.of(CLAIM)));
+    for (int length : new int[] {0, bytes.length + 2}) {
+      assertThatThrownBy(() -> new LinkDecoder(BEAT_MS).decode(Arrays.copyOf(bytes, length)))
+          .isInstanceOf(WireException.class);
+    }
+  }
+
+  @Test
+  void statementsWithoutAKeyAreUpkeep() {
+    Steps steps = Steps.NONE;
+    for (int i = 0; i < 60; i++) {
+      steps = steps.set(i * i * 1001L, i * i * 1001L + 500, i);
+    }
+    LinkEncoder alone = new LinkEncoder(BEAT_MS);
+    alone.encode(reports(List.of(CLAIM)));
+    LinkEncoder mixed = new LinkEncoder(BEAT_MS);
+    byte[] bytes = mixed.encode(reports(List.of(CLAIM, new Statement.Allowance(1, steps))));
+    assertThat(bytes.length).isGreaterThan(100);
+    assertThat(mixed.lastRecordBytes() - alone.lastRecordBytes()).isBetween(0, 2);
+  }
+
+  private static byte[] encode(Message message) {
+    return new LinkEncoder(BEAT_MS).encode(message);
+  }
+
+  private static Message reports(List<Statement> statements) {
+    return new Message.Reports(Message.Reports.Kind.STREAM, 7, 8, 9, 0, 1, false, statements);
+  }
+
+  /** Sorts stably, so that only a change of order within a key makes a difference. */
+  static Message inKeyOrder(Message message) {
+    if (message instanceof Message.Relay relay) {
+      return new Message.Relay(relay.from(), relay.to(), inKeyOrder(relay.message()));
+    } else if (message instanceof Message.Requests batch) {
+      Comparator<Request> order = Comparator.comparing(LinkCodecTest::subject);
+      return new Message.Requests(batch.urgent(), batch.requests().stream().sorted(order).toList());
+    } else if (message instanceof Message.Reports reports) {
+      Comparator<Statement> order =
+          Comparator.comparing(
+              s -> s.lane() + (s instanceof Statement.OfKey k ? "/" + k.key() : ""));
+      return new Message.Reports(
+          reports.kind(),
+          reports.first(),
+          reports.next(),
+          reports.closedBeat(),
+          reports.lateMinutes(),
+          reports.catalog(),
+          reports.answers(),
+          reports.statements().stream().sorted(order).toList());
+    }
+    return message;
+  }
+
+  private static String subject(Request request) {
+    if (request instanceof Request.Pull pull) {
+      return request.lane() + "/" + pull.key();
+    } else if (request instanceof Request.Shrink shrink) {
+      return request.lane() + "/" + shrink.key();
+    }
+    return request.lane() + (request instanceof Request.Rest rest ? "/" + rest.key() : "");
+  }
+
+  private static long recordsIn(Message message) {
+    if (message instanceof Message.Relay relay) {
+      return recordsIn(relay.message());
+    } else if (message instanceof Message.Reports reports) {
+      return reports.statements().stream().filter(Statement.OfKey.class::isInstance).count();
+    } else if (message instanceof Message.Requests batch) {
+      return batch.requests().stream().filter(one -> !(one instanceof Request.Tally)).count();
+    } else if (message instanceof Message.PendingAnswer answer) {
+      return answer.windows().size();
+    }
+    return message instanceof Message.KeyQuery
+            || message instanceof Message.KeyAnswer
+            || message instanceof Message.PendingQuery
+        ? 1
+        : 0;
+  }
+}

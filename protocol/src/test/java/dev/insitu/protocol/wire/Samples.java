@@ -1,0 +1,228 @@
+package dev.insitu.protocol.wire;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Draws every kind of message and command, with likely fields and with extreme ones. */
+final class Samples {
+  private final Random random;
+
+  Samples(long seed) {
+    this.random = new Random(seed);
+  }
+
+  Message message() {
+    return random.nextInt(8) == 0 ? new Message.Relay(text(), text(), direct()) : direct();
+  }
+
+  private Message direct() {
+    return switch (random.nextInt(16)) {
+      case 0 -> new Message.Hello();
+      case 1 -> new Message.Subscribe(oneOf(Message.Subscribe.Pace.values()), number(), number());
+      case 2 -> catalog();
+      case 3 ->
+          new Message.Pulse(
+              oneOf(Message.Pulse.Role.values()), number(), flag(), flag(), time(), texts());
+      case 4 -> new Message.KeyQuery(number(), text(), text());
+      case 5 ->
+          new Message.KeyAnswer(
+              number(), new KeyStatus(oneOf(KeyStatus.Verdict.values()), real(), texts()));
+      case 6 -> new Message.PendingQuery(number(), text(), window().cursor(), integer());
+      case 7 -> new Message.PendingAnswer(number(), few(this::window));
+      case 8 -> new Message.Ping(time());
+      case 9 -> new Message.Pong(time(), time(), integer());
+      case 10, 11 -> new Message.Requests(flag(), batch(this::request));
+      default ->
+          new Message.Reports(
+              flag() ? Message.Reports.Kind.STREAM : oneOf(Message.Reports.Kind.values()),
+              number(),
+              number(),
+              number(),
+              integer(),
+              integer(),
+              flag(),
+              batch(this::statement));
+    };
+  }
+
+  Message.Catalog catalog() {
+    Supplier<LaneSpec.Member> member =
+        () -> new LaneSpec.Member(text(), integer(), integer(), time());
+    return new Message.Catalog(
+        integer(),
+        few(() -> new LaneSpec(lane(), oneOf(Plan.values()), time(), time(), few(member))));
+  }
+
+  Statement statement() {
+    return switch (random.nextInt(10)) {
+      case 0 -> new Statement.Claim(lane(), text(), time(), level());
+      case 1 -> new Statement.Limit(lane(), text(), time(), time(), level());
+      case 2 -> new Statement.Release(lane(), text(), time(), level());
+      case 3 -> new Statement.Lift(lane(), text(), time(), time());
+      case 4 -> new Statement.Restate(lane(), text(), new Terms(steps(), steps()));
+      case 5 -> new Statement.Allowance(lane(), steps());
+      case 6 -> new Statement.Survey(lane(), few(this::level));
+      default -> new Statement.Push(lane(), text(), time(), number(), number(), values());
+    };
+  }
+
+  private Request request() {
+    return switch (random.nextInt(4)) {
+      case 0 -> new Request.Pull(lane(), text(), time(), time(), level(), integer());
+      case 1 -> new Request.Shrink(lane(), text(), level());
+      case 2 -> new Request.Rest(lane(), text(), time(), time());
+      default -> new Request.Tally(lane(), integer());
+    };
+  }
+
+  Command command() {
+    return switch (random.nextInt(8)) {
+      case 0 -> new Command.Gap(text(), time(), time(), time());
+      case 1 -> new Command.Found(oneOf(Plan.values()), texts());
+      case 2 -> new Command.PutRule(text(), time());
+      case 3 -> new Command.DeleteRule(text(), time());
+      case 4 -> new Command.Refilter(lane(), few(this::integer), time());
+      case 5 -> {
+        Map<String, Long> laggards = new HashMap<>();
+        texts().forEach(site -> laggards.put(site, number()));
+        yield new Command.Settled(number(), laggards);
+      }
+      default ->
+          new Command.Alert(
+              flag(),
+              text(),
+              integer(),
+              text(),
+              text(),
+              time(),
+              real(),
+              time(),
+              time(),
+              texts(),
+              few(() -> new Command.Exhibit(number(), new Event(time(), text(), values()))));
+    };
+  }
+
+  private PendingWindow window() {
+    return new PendingWindow(text(), text(), time(), real(), texts());
+  }
+
+  private Steps steps() {
+    Steps steps = flag() ? Steps.NONE : Steps.UNLIMITED;
+    for (int i = random.nextInt(6); i > 0; i--) {
+      steps = steps.set(flag() ? Time.DAWN : instant(), flag() ? Time.FOREVER : instant(), level());
+    }
+    return steps;
+  }
+
+  private List<Value> values() {
+    return many(random.nextInt(50) == 0 ? 40 : random.nextInt(5), this::value);
+  }
+
+  private Value value() {
+    return switch (random.nextInt(5)) {
+      case 0 -> Value.ABSENT;
+      case 1 -> new Value.Chance(real());
+      case 2 -> new Value.Choice(few(() -> new Value.Outcome(certain(), real())));
+      default -> certain();
+    };
+  }
+
+  private Value certain() {
+    return flag() ? new Value.Text(text()) : new Value.Int(number());
+  }
+
+  private String text() {
+    return switch (random.nextInt(7)) {
+      case 0, 1 -> oneOf("+385900000001", "+385900000002", "s1");
+      case 2 -> "+" + (385_900_000_000L + random.nextInt(2000));
+      case 3 -> oneOf("", "+", "+0", "0") + digits(random.nextInt(21));
+      case 4 -> Long.toHexString(random.nextLong());
+      case 5 -> oneOf("", "+", "-1", "Aa", "BB", "\u007f", "\0", "\ud800", "٣", "žš😀".repeat(30));
+      default -> "site-" + random.nextInt(100);
+    };
+  }
+
+  private String digits(int count) {
+    return String.join("", many(count, () -> oneOf("0", "9", "" + random.nextInt(10))));
+  }
+
+  private double real() {
+    return switch (random.nextInt(5)) {
+      case 0 -> oneOf(0.0, -0.0, 1.0, 1e9, Double.NaN, Double.MIN_VALUE, Double.POSITIVE_INFINITY);
+      case 1 -> Double.longBitsToDouble(random.nextLong());
+      case 2 -> random.nextDouble();
+      default -> random.nextInt(1 << random.nextInt(31)) / Math.pow(10, random.nextInt(9));
+    };
+  }
+
+  private long time() {
+    return flag() ? instant() : oneOf(Time.DAWN, Time.FOREVER, number());
+  }
+
+  private long instant() {
+    long timeMs = oneOf(0L, 1_800_000_000_000L) + random.nextInt(-600_000, 600_000);
+    return flag() ? Time.floor(timeMs) : timeMs;
+  }
+
+  private long number() {
+    return flag()
+        ? oneOf(0L, 1L, -1L, Long.MIN_VALUE, Long.MAX_VALUE)
+        : random.nextLong() >> random.nextInt(64);
+  }
+
+  private int integer() {
+    return oneOf(0, Integer.MIN_VALUE, Integer.MAX_VALUE, (int) number());
+  }
+
+  private int lane() {
+    return random.nextInt(10) == 0 ? integer() : random.nextInt(2);
+  }
+
+  private int level() {
+    return random.nextInt(Level.UNLIMITED + 1);
+  }
+
+  private boolean flag() {
+    return random.nextBoolean();
+  }
+
+  private List<String> texts() {
+    return few(this::text);
+  }
+
+  private <T> List<T> batch(Supplier<T> item) {
+    return many(random.nextInt(random.nextInt(20) == 0 ? 1000 : 20), item);
+  }
+
+  private <T> List<T> few(Supplier<T> item) {
+    return many(random.nextInt(4), item);
+  }
+
+  static <T> List<T> many(int count, Supplier<T> item) {
+    return Stream.generate(item).limit(count).toList();
+  }
+
+  @SafeVarargs
+  private <T> T oneOf(T... options) {
+    return options[random.nextInt(options.length)];
+  }
+}
