@@ -1,0 +1,88 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.History.Sighting;
+import dev.insitu.lab.history.History.Term;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Holds a {@link History} against the promises, with the reference as the only judge of rules. */
+public final class Checker {
+  /**
+   * @param alertLatenciesMs for each alert that no fault excuses, the time from the acknowledgement
+   *     that completed its match until it was first seen; ascending
+   */
+  public record Verdict(List<Violation> violations, int alerts, List<Long> alertLatenciesMs) {
+    public long slowestAlertMs() {
+      return alertLatenciesMs.isEmpty() ? 0 : alertLatenciesMs.get(alertLatenciesMs.size() - 1);
+    }
+  }
+
+  private Checker() {}
+
+  /** Judges a history whose alert log was watched until {@code endMs}. */
+  public static Verdict check(History history, long endMs) {
+    List<Violation> violations = new ArrayList<>();
+    List<Long> latenciesMs = new ArrayList<>();
+    SavedCheck.run(history, violations);
+    StatusCheck.run(history, violations);
+    List<Sighting> log = agreedLog(history, violations);
+    int alerts = 0;
+    for (Sighting sighting : log) {
+      if (sighting.record() instanceof Command.Alert alert) {
+        alerts += alert.revision() ? 0 : 1;
+        if (history.terms.stream().noneMatch(term -> Evidence.governs(term, alert))) {
+          violations.add(new Violation(Kind.FALSE_ALERT, alert.id() + " has no rule in force"));
+        }
+      } else if (sighting.record() instanceof Command.Gap gap
+          && !hadOutage(history, gap.site(), sighting.seenAtMs())) {
+        violations.add(new Violation(Kind.GAP, gap + " follows no outage"));
+      }
+    }
+    for (Term term : history.terms) {
+      Evidence evidence = new Evidence(history, term, log, endMs);
+      new TruthCheck(evidence, violations).run();
+      DeadlineCheck deadlines = new DeadlineCheck(evidence, violations);
+      deadlines.run();
+      latenciesMs.addAll(deadlines.latenciesMs());
+    }
+    return new Verdict(violations, alerts, latenciesMs.stream().sorted().toList());
+  }
+
+  private static boolean hadOutage(History history, String site, long beforeMs) {
+    return history.faults.stream()
+        .filter(fault -> fault.fromMs() <= beforeMs)
+        .anyMatch(it -> it.delaysEverything() || (it.delaysItsSite() && it.site().equals(site)));
+  }
+
+  /** The first sighting at each offset. */
+  private static List<Sighting> agreedLog(History history, List<Violation> violations) {
+    TreeMap<Long, Sighting> log = new TreeMap<>();
+    for (Sighting sighting : history.sightings) {
+      Sighting first = log.getOrDefault(sighting.offset(), sighting);
+      if (!first.record().equals(sighting.record())) {
+        String detail =
+            "%s and %s serve different records at offset %d"
+                .formatted(first.coordinator(), sighting.coordinator(), sighting.offset());
+        violations.add(new Violation(Kind.DIVERGED, detail));
+      } else if (sighting.seenAtMs() <= first.seenAtMs()) {
+        log.put(sighting.offset(), sighting);
+      }
+    }
+    long length = log.isEmpty() ? 0 : log.lastKey() + 1;
+    if (length != log.size()) {
+      violations.add(new Violation(Kind.DIVERGED, "the log skips offsets below " + length));
+    }
+    for (Map.Entry<String, Long> end : history.logEnds.entrySet()) {
+      if (end.getValue() != length) {
+        String detail =
+            "%s ends at offset %d of %d".formatted(end.getKey(), end.getValue(), length);
+        violations.add(new Violation(Kind.DIVERGED, detail));
+      }
+    }
+    return List.copyOf(log.values());
+  }
+}

@@ -1,0 +1,168 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.Evidence.Seen;
+import dev.insitu.lab.history.History.Saved;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.lab.reference.SlidingWindow;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Promise 2: an alert stands for every hit, in time. */
+final class DeadlineCheck {
+  private final Evidence evidence;
+  private final Rule rule;
+  private final List<Violation> violations;
+
+  DeadlineCheck(Evidence evidence, List<Violation> violations) {
+    this.evidence = evidence;
+    this.rule = evidence.rule;
+    this.violations = violations;
+  }
+
+  void run() {
+    evidence.eventsByKey.forEach(this::checkKey);
+  }
+
+  List<Long> latenciesMs() {
+    List<Long> latenciesMs = new ArrayList<>();
+    evidence.recordsByKey.forEach(
+        (key, records) -> {
+          for (Seen seen : records) {
+            List<Saved> window = evidence.window(key, seen.alert().endMs());
+            long completedMs = seen.alert().revision() ? Time.FOREVER : completedMs(window);
+            if (completedMs < Time.FOREVER && excuse(window, completedMs, seen.atMs()).isEmpty()) {
+              latenciesMs.add(Math.max(0, seen.atMs() - completedMs));
+            }
+          }
+        });
+    return latenciesMs;
+  }
+
+  private void checkKey(String key, List<Saved> events) {
+    TreeMap<Long, Long> seenByEnd = new TreeMap<>();
+    for (Seen seen : evidence.recordsByKey.getOrDefault(key, List.of())) {
+      seenByEnd.putIfAbsent(seen.alert().endMs(), seen.atMs());
+    }
+    SlidingWindow sliding = new SlidingWindow(evidence.reference);
+    long fromMs = evidence.term.fromMs();
+    for (int i = 0; i < events.size(); i++) {
+      long endMs = events.get(i).timeMs();
+      sliding.add(events.get(i).saved().seq(), events.get(i).saved().event());
+      sliding.endAt(endMs);
+      boolean endsWindow = i + 1 == events.size() || events.get(i + 1).timeMs() > endMs;
+      if (!endsWindow || endMs < fromMs || endMs >= evidence.term.untilMs()) {
+        continue;
+      }
+      long seenMs = firstSeenMs(seenByEnd, endMs);
+      List<Saved> window = evidence.window(key, endMs);
+      long owedBeforeMs = owedBeforeMs(window, Math.min(seenMs, evidence.endMs));
+      if (openedMs(window) < owedBeforeMs
+          && sliding.isHit()
+          && isHitBy(window, owedBeforeMs - 1)
+          && reportUnlessExpired(key, window, seenMs)) {
+        fromMs = endMs + rule.quietMs(); // One alert would have served the next hits too.
+      }
+    }
+  }
+
+  /** When the first alert that stands for the window with this end was seen. */
+  private long firstSeenMs(TreeMap<Long, Long> seenByEnd, long endMs) {
+    long firstMs = Time.FOREVER;
+    if (!seenByEnd.isEmpty()) {
+      for (long seenMs :
+          seenByEnd.subMap(endMs - rule.quietMs(), false, endMs + rule.quietMs(), false).values()) {
+        firstMs = Math.min(firstMs, seenMs);
+      }
+    }
+    return firstMs;
+  }
+
+  /** An alert seen at {@code seenMs} is late for a match that was complete before this. */
+  private long owedBeforeMs(List<Saved> window, long seenMs) {
+    Optional<Fault> excuse = excuse(window, seenMs, seenMs - 1);
+    return excuse.isPresent()
+        ? owedBeforeMs(window, excuse.get().fromMs())
+        : seenMs - Fault.DEADLINE_MS;
+  }
+
+  private Optional<Fault> excuse(List<Saved> window, long firstMs, long lastMs) {
+    for (Fault fault : evidence.faults) {
+      if (fault.showsBetween(firstMs, lastMs) && delays(fault, window)) {
+        return Optional.of(fault);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean delays(Fault fault, List<Saved> window) {
+    if (!fault.delaysItsSite()) {
+      return fault.delaysEverything();
+    }
+    return rule.waitsForAllSites()
+        ? rule.covers(fault.site())
+        : window.stream().anyMatch(event -> event.site().equals(fault.site()));
+  }
+
+  /** Returns false if the hit grew too old in an outage, and a gap record owns up to that. */
+  private boolean reportUnlessExpired(String key, List<Saved> window, long seenMs) {
+    long endMs = window.get(window.size() - 1).timeMs();
+    long completedMs = completedMs(window);
+    String name = "%s/%s/%d, complete at %d,".formatted(rule.name(), key, endMs, completedMs);
+    List<Fault> outages =
+        evidence.faults.stream()
+            .filter(it -> it.recoveredMs() > Math.max(completedMs, endMs + Time.LATEST_MS))
+            .filter(it -> it.fromMs() <= endMs + Time.JUDGED_MS && delays(it, window))
+            .toList();
+    if (seenMs < Time.FOREVER) {
+      String detail = "%s was seen %d ms later".formatted(name, seenMs - completedMs);
+      violations.add(new Violation(Kind.LATE, detail));
+    } else if (outages.isEmpty()) {
+      violations.add(new Violation(Kind.MISSED, name + " has no alert"));
+    } else if (outages.stream().anyMatch(outage -> hasGap(outage, endMs))) {
+      return false;
+    } else {
+      violations.add(new Violation(Kind.GAP, name + " has neither an alert nor a gap record"));
+    }
+    return true;
+  }
+
+  private boolean hasGap(Fault outage, long endMs) {
+    return evidence.gaps.stream()
+        .filter(gap -> outage.delaysEverything() || gap.site().equals(outage.site()))
+        .anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  /** When the first event at the window's end was acknowledged, under a rule in force. */
+  private long openedMs(List<Saved> window) {
+    long endMs = window.get(window.size() - 1).timeMs();
+    long firstMs = Time.FOREVER;
+    for (int i = window.size() - 1; i >= 0 && window.get(i).timeMs() == endMs; i--) {
+      firstMs = Math.min(firstMs, window.get(i).ackedAtMs());
+    }
+    return Math.max(firstMs, evidence.term.fromMs());
+  }
+
+  /** The time of the acknowledgement that made the window a hit, or {@code Time.FOREVER}. */
+  private long completedMs(List<Saved> window) {
+    long[] acksMs = window.stream().mapToLong(Saved::ackedAtMs).sorted().distinct().toArray();
+    int low = 0;
+    int high = acksMs.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isHitBy(window, acksMs[middle])) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low == acksMs.length ? Time.FOREVER : Math.max(acksMs[low], openedMs(window));
+  }
+
+  private boolean isHitBy(List<Saved> window, long ackedByMs) {
+    return evidence.reference.isHit(Evidence.select(window, it -> it.ackedAtMs() <= ackedByMs));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.History.Saved;
+import dev.insitu.lab.history.History.Sighting;
+import dev.insitu.lab.history.History.Term;
+import dev.insitu.lab.reference.Reference;
+import dev.insitu.protocol.Command;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The part of a history that bears on one version of one rule, arranged by key. */
+final class Evidence {
+  /** An alert or a revision, and when a client first saw it. */
+  record Seen(Command.Alert alert, long atMs) {}
+
+  final Term term;
+  final Rule rule;
+  final Reference reference;
+  final List<Fault> faults;
+  final long endMs;
+
+  /** Relevant events, in time order. */
+  final Map<String, List<Saved>> eventsByKey = new HashMap<>();
+
+  /** In the log's order. */
+  final Map<String, List<Seen>> recordsByKey = new LinkedHashMap<>();
+
+  final List<Command.Gap> gaps = new ArrayList<>();
+
+  Evidence(History history, Term term, List<Sighting> log, long endMs) {
+    this.term = term;
+    this.rule = term.rule();
+    this.reference = new Reference(rule);
+    this.faults = history.faults;
+    this.endMs = endMs;
+    history.saved.forEach(
+        (source, events) -> {
+          if (source.stream().equals(rule.stream().name())) {
+            events.forEach(this::file);
+          }
+        });
+    eventsByKey.values().forEach(events -> events.sort(Comparator.comparingLong(Saved::timeMs)));
+    for (Sighting sighting : log) {
+      if (sighting.record() instanceof Command.Gap gap) {
+        gaps.add(gap);
+      } else if (sighting.record() instanceof Command.Alert alert && governs(term, alert)) {
+        recordsByKey
+            .computeIfAbsent(alert.key(), unused -> new ArrayList<>())
+            .add(new Seen(alert, sighting.seenAtMs()));
+      }
+    }
+  }
+
+  static boolean governs(Term term, Command.Alert alert) {
+    return alert.rule().equals(term.rule().name())
+        && term.fromMs() <= alert.endMs()
+        && alert.endMs() < term.untilMs();
+  }
+
+  /** All that was ever saved in this window. */
+  List<Saved> window(String key, long windowEndMs) {
+    List<Saved> events = eventsByKey.getOrDefault(key, List.of());
+    return events.subList(
+        countUpTo(events, windowEndMs - rule.withinMs()), countUpTo(events, windowEndMs));
+  }
+
+  static List<Event> select(List<Saved> window, Predicate<Saved> chosen) {
+    return window.stream().filter(chosen).map(it -> it.saved().event()).toList();
+  }
+
+  private void file(Saved saved) {
+    Event event = saved.saved().event();
+    if (reference.isRelevant(event)) {
+      eventsByKey.computeIfAbsent(rule.keyOf(event), unused -> new ArrayList<>(2)).add(saved);
+    }
+  }
+
+  private static int countUpTo(List<Saved> events, long timeMs) {
+    int low = 0;
+    int high = events.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (events.get(middle).timeMs() <= timeMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

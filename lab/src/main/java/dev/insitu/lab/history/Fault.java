@@ -1,0 +1,54 @@
+package dev.insitu.lab.history;
+
+/**
+ * Something that was done to the cluster, and so what it may be forgiven.
+ *
+ * @param site the site that it was done to; empty for the kinds that concern no site
+ * @param untilMs when it was undone and the machines were back; {@code Time.FOREVER} if never
+ */
+public record Fault(Kind kind, String site, long fromMs, long untilMs) {
+  static final long DEADLINE_MS = 2_000;
+  private static final long SHORT_OUTAGE_MS = 60_000;
+  private static final long SHORT_CATCH_UP_MS = 5_000;
+
+  /** The contract gives no figure after a long outage, but a check needs one. */
+  private static final long LONG_CATCH_UP_MS = 60_000;
+
+  public enum Kind {
+    /** No coordinator can reach the site: it must be called unreachable, and its matches wait. */
+    SITE_CUT,
+    /**
+     * The site may or may not be reachable: most members are down, or its links flap or are cut in
+     * part. Its matches may wait.
+     */
+    SITE_DOWN,
+    /** A member failed. The site may be unheard while it has no leader, but no alert may wait. */
+    SITE_MACHINE,
+    /** A minority of coordinators failed, which excuses nothing. */
+    COORDINATOR,
+    /** Most coordinators are down or apart. Every alert may wait. */
+    COORDINATORS_DOWN,
+    /** Old events are loaded far faster than they happened. Every alert may wait. */
+    BACKFILL
+  }
+
+  /** The last instant at which the fault may still show. */
+  long recoveredMs() {
+    if (kind == Kind.SITE_MACHINE || kind == Kind.COORDINATOR) {
+      return untilMs + DEADLINE_MS;
+    }
+    return untilMs + (untilMs - fromMs < SHORT_OUTAGE_MS ? SHORT_CATCH_UP_MS : LONG_CATCH_UP_MS);
+  }
+
+  boolean showsBetween(long firstMs, long lastMs) {
+    return fromMs <= lastMs && firstMs <= recoveredMs();
+  }
+
+  boolean delaysItsSite() {
+    return kind == Kind.SITE_CUT || kind == Kind.SITE_DOWN;
+  }
+
+  boolean delaysEverything() {
+    return kind == Kind.COORDINATORS_DOWN || kind == Kind.BACKFILL;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
+import dev.insitu.site.SavedEvent;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What clients sent to a cluster and got from it, and what was done to it meanwhile. All times of
+ * observation are on one clock, which should be within a second or so of cluster time. Many threads
+ * may record; check it once they have stopped.
+ */
+public final class History {
+  record Term(Rule rule, long fromMs, long untilMs) {}
+
+  record Source(String stream, String site) {}
+
+  record Saved(SavedEvent saved, long ackedAtMs) {
+    long timeMs() {
+      return saved.event().time();
+    }
+
+    String site() {
+      return saved.event().site();
+    }
+  }
+
+  record Sighting(String coordinator, long offset, Command.Published record, long seenAtMs) {}
+
+  record RuleAnswer(
+      String rule, boolean pending, List<String> unreachable, long askedMs, long answeredMs) {}
+
+  record KeyAnswer(String rule, String key, KeyStatus status, long askedMs, long answeredMs) {}
+
+  final List<Term> terms = new ArrayList<>();
+  final Map<Source, List<Saved>> saved = new LinkedHashMap<>();
+
+  /** Fingerprints by seq, which spares a second copy of every event. */
+  final Map<Source, Long2LongMap> served = new HashMap<>();
+
+  final List<Sighting> sightings = new ArrayList<>();
+  final Map<String, Long> logEnds = new LinkedHashMap<>();
+  final List<Fault> faults = new ArrayList<>();
+  final List<RuleAnswer> ruleAnswers = new ArrayList<>();
+  final List<KeyAnswer> keyAnswers = new ArrayList<>();
+
+  /** The history of a cluster that has these rules throughout. */
+  public History(List<Rule> rules) {
+    rules.forEach(rule -> terms.add(new Term(rule, Time.DAWN, Time.FOREVER)));
+  }
+
+  /** A version of a rule that holds for the windows that end from one time and before another. */
+  public synchronized void inForce(Rule rule, long fromMs, long untilMs) {
+    terms.add(new Term(rule, fromMs, untilMs));
+  }
+
+  /**
+   * Events that a site saved. Every saved event must be recorded, with {@code Time.FOREVER} if its
+   * acknowledgement never came. Recording one again is harmless, and the earlier time counts.
+   */
+  public synchronized void saved(String stream, List<SavedEvent> events, long ackedAtMs) {
+    for (SavedEvent event : events) {
+      saved
+          .computeIfAbsent(new Source(stream, event.event().site()), unused -> new ArrayList<>())
+          .add(new Saved(event, ackedAtMs));
+    }
+  }
+
+  /** A page of a site's events as read back at the end. Read all of a site's pages or none. */
+  public synchronized void served(String stream, String site, List<SavedEvent> page) {
+    Long2LongMap prints =
+        served.computeIfAbsent(new Source(stream, site), unused -> new Long2LongOpenHashMap());
+    page.forEach(event -> prints.put(event.seq(), fingerprint(event)));
+  }
+
+  /** A record of the alert log as one coordinator served it. */
+  public synchronized void seen(
+      String coordinator, long offset, Command.Published record, long seenAtMs) {
+    sightings.add(new Sighting(coordinator, offset, record, seenAtMs));
+  }
+
+  /** The length of a coordinator's log once all was healed and quiet. */
+  public synchronized void logEnded(String coordinator, long length) {
+    logEnds.put(coordinator, length);
+  }
+
+  public synchronized void fault(Fault fault) {
+    faults.add(fault);
+  }
+
+  public synchronized void ruleStatus(
+      String rule, boolean pending, List<String> unreachable, long askedMs, long answeredMs) {
+    ruleAnswers.add(new RuleAnswer(rule, pending, unreachable, askedMs, answeredMs));
+  }
+
+  public synchronized void keyStatus(
+      String rule, String key, KeyStatus status, long askedMs, long answeredMs) {
+    keyAnswers.add(new KeyAnswer(rule, key, status, askedMs, answeredMs));
+  }
+
+  static long fingerprint(SavedEvent event) {
+    return event.savedAtMs() << 32 ^ event.event().hashCode();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.History.Saved;
+import dev.insitu.lab.history.History.Source;
+import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Promise 1: a site numbers its events without gaps, and serves back just what it saved. */
+final class SavedCheck {
+  private SavedCheck() {}
+
+  /** Also leaves each event in the history once, with its first acknowledgement. */
+  static void run(History history, List<Violation> violations) {
+    history.served.keySet().forEach(source -> history.saved.putIfAbsent(source, new ArrayList<>()));
+    history.saved.replaceAll((source, events) -> withoutRepeats(source, events, violations));
+    history.served.forEach(
+        (source, served) -> compare(source, history.saved.get(source), served, violations));
+    history.saved.forEach(
+        (source, events) -> {
+          // Several streams of one site may share its numbers.
+          long savedAtSite =
+              history.saved.entrySet().stream()
+                  .filter(other -> other.getKey().site().equals(source.site()))
+                  .mapToLong(other -> other.getValue().size())
+                  .sum();
+          if (!events.isEmpty() && events.get(events.size() - 1).saved().seq() >= savedAtSite) {
+            report(violations, source, "skips numbers, or saved events that nobody sent");
+          }
+        });
+  }
+
+  private static List<Saved> withoutRepeats(
+      Source source, List<Saved> events, List<Violation> violations) {
+    events.sort(
+        Comparator.<Saved>comparingLong(it -> it.saved().seq())
+            .thenComparingLong(Saved::ackedAtMs));
+    List<Saved> distinct = new ArrayList<>(events.size());
+    long clashes = 0;
+    for (Saved event : events) {
+      Saved last = distinct.isEmpty() ? null : distinct.get(distinct.size() - 1);
+      if (last == null || last.saved().seq() != event.saved().seq()) {
+        distinct.add(event);
+      } else if (!last.saved().equals(event.saved()) && clashes++ == 0) {
+        report(violations, source, "gave number " + event.saved().seq() + " to two events");
+      }
+    }
+    return distinct;
+  }
+
+  private static void compare(
+      Source source, List<Saved> events, Long2LongMap served, List<Violation> violations) {
+    long known = 0;
+    long harmed = 0;
+    for (Saved event : events) {
+      long seq = event.saved().seq();
+      boolean present = served.containsKey(seq);
+      known += present ? 1 : 0;
+      boolean intact =
+          present
+              ? served.get(seq) == History.fingerprint(event.saved())
+              : event.ackedAtMs() == Time.FOREVER;
+      if (!intact && harmed++ == 0) {
+        report(violations, source, (present ? "changed " : "lost ") + event.saved());
+      }
+    }
+    if (known < served.size()) {
+      report(violations, source, "serves " + (served.size() - known) + " events that nobody sent");
+    }
+  }
+
+  private static void report(List<Violation> violations, Source source, String deed) {
+    violations.add(new Violation(Violation.Kind.SAVED, source.site() + " " + deed));
+  }
+}

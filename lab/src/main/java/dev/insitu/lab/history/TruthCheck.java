@@ -1,0 +1,134 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.Evidence.Seen;
+import dev.insitu.lab.history.History.Saved;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.Command.Alert;
+import dev.insitu.protocol.Command.Exhibit;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Promises 3 and 4: every record in the log is true, is there once, and is revised if need be. */
+final class TruthCheck {
+  private static final double ACCURACY = 1e-9;
+
+  private final Evidence evidence;
+  private final Rule rule;
+  private final List<Violation> violations;
+
+  TruthCheck(Evidence evidence, List<Violation> violations) {
+    this.evidence = evidence;
+    this.rule = evidence.rule;
+    this.violations = violations;
+  }
+
+  void run() {
+    for (List<Seen> records : evidence.recordsByKey.values()) {
+      TreeMap<Long, Seen> latestByEnd = new TreeMap<>();
+      for (Seen seen : records) {
+        checkProbability(seen.alert());
+        checkExhibits(seen.alert());
+        checkUnheard(seen);
+        checkPlace(seen.alert(), latestByEnd);
+        latestByEnd.put(seen.alert().endMs(), seen);
+      }
+      latestByEnd.values().forEach(this::checkNeedsNoRevision);
+    }
+  }
+
+  private void checkProbability(Alert alert) {
+    List<Event> basis =
+        Evidence.select(
+            window(alert), it -> isAsOf(alert, it) && !alert.unheard().contains(it.site()));
+    double exact = evidence.reference.probability(basis);
+    if (basis.stream().noneMatch(event -> event.time() == alert.endMs())) {
+      report(Kind.FALSE_ALERT, alert, "ends at no relevant event that it can have known");
+    } else if (!(Math.abs(exact - alert.probability()) <= ACCURACY)) {
+      String detail = "says %s, but its %d events as of %d without %s give %s";
+      report(
+          Kind.FALSE_ALERT,
+          alert,
+          detail.formatted(
+              alert.probability(), basis.size(), alert.asOfMs(), alert.unheard(), exact));
+    } else if (exact < rule.threshold() - 2 * Rule.TOLERANCE) {
+      report(Kind.FALSE_ALERT, alert, "is below the threshold, at " + exact);
+    }
+  }
+
+  private void checkExhibits(Alert alert) {
+    Set<Exhibit> real = new HashSet<>();
+    window(alert).forEach(it -> real.add(new Exhibit(it.saved().seq(), it.saved().event())));
+    for (Exhibit exhibit : alert.evidence()) {
+      if (!real.remove(exhibit)) {
+        report(Kind.FALSE_ALERT, alert, "shows twice, or from outside its window, " + exhibit);
+        return;
+      }
+    }
+  }
+
+  private void checkUnheard(Seen seen) {
+    Alert alert = seen.alert();
+    long decidedMs = Math.min(alert.raisedAtMs(), seen.atMs());
+    for (String site : alert.unheard()) {
+      if (rule.waitsForAllSites() && rule.covers(site)) {
+        report(Kind.FALSE_ALERT, alert, "did not wait for " + site);
+      } else if (evidence.faults.stream()
+          .noneMatch(it -> it.site().equals(site) && it.showsBetween(decidedMs, seen.atMs()))) {
+        report(Kind.FALSE_ALERT, alert, "leaves out " + site + ", which had no fault");
+      }
+    }
+  }
+
+  private void checkPlace(Alert alert, TreeMap<Long, Seen> earlier) {
+    if (alert.revision()) {
+      Seen revised = earlier.get(alert.endMs());
+      if (revised == null || !revised.alert().id().equals(alert.id())) {
+        report(Kind.REVISION, alert, "revises no alert");
+      } else if (revised.alert().equals(alert)) {
+        report(Kind.REPEATED, alert, "has the same revision twice");
+      }
+      return;
+    }
+    Long near = earlier.higherKey(alert.endMs() - rule.quietMs());
+    if (near != null && near < alert.endMs() + rule.quietMs()) {
+      report(Kind.REPEATED, alert, "is covered by the alert that ends at " + near);
+    }
+  }
+
+  /** The last word on a match must not leave out events of sites that are back. */
+  private void checkNeedsNoRevision(Seen last) {
+    Alert alert = last.alert();
+    if (alert.unheard().isEmpty()) {
+      return;
+    }
+    long allBackMs =
+        evidence.faults.stream()
+            .filter(it -> it.delaysEverything() || alert.unheard().contains(it.site()))
+            .mapToLong(Fault::recoveredMs)
+            .reduce(last.atMs() + Fault.DEADLINE_MS, Math::max);
+    if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)) {
+      double full =
+          evidence.reference.probability(Evidence.select(window(alert), it -> isAsOf(alert, it)));
+      if (full > alert.probability() + ACCURACY) {
+        report(Kind.REVISION, alert, "was never revised to " + full + " for " + alert.unheard());
+      }
+    }
+  }
+
+  private static boolean isAsOf(Alert alert, Saved event) {
+    return event.saved().savedAtMs() <= alert.asOfMs();
+  }
+
+  private List<Saved> window(Alert alert) {
+    return evidence.window(alert.key(), alert.endMs());
+  }
+
+  private void report(Kind kind, Alert alert, String detail) {
+    violations.add(new Violation(kind, alert.id() + " " + detail));
+  }
+}

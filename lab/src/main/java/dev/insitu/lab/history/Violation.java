@@ -1,0 +1,26 @@
+package dev.insitu.lab.history;
+
+import java.util.Locale;
+
+/** One broken promise. */
+public record Violation(Kind kind, String detail) {
+  public enum Kind {
+    /** An acknowledged event is lost or changed, or the numbering is broken. */
+    SAVED,
+    MISSED,
+    LATE,
+    FALSE_ALERT,
+    /** A match is alerted twice, or within its key's QUIET. */
+    REPEATED,
+    /** Coordinators serve different logs. */
+    DIVERGED,
+    REVISION,
+    GAP,
+    STATUS
+  }
+
+  @Override
+  public String toString() {
+    return kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + detail;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.insitu.lab.reference;
+
+import dev.insitu.rules.Event;
+import java.util.List;
+
+/** The probability of one kind of rule body. Windows hold relevant events, in time order. */
+sealed interface Model permits AggregateModel, PatternModel {
+  /** A probability lies between these two. */
+  record Bounds(double low, double high) {}
+
+  /** Above 0 for a relevant event, and no less than it can add to any window's probability. */
+  double chance(Event event);
+
+  /** Totals that the rule can't hold without. One event adds at most 1 to each. */
+  double[] needs();
+
+  /** What the event is expected to add to each of the {@link #needs}. */
+  double[] supplies(Event event);
+
+  double probability(List<Event> window);
+
+  /** Bounds that leave {@code target} outside, or else are both the probability. */
+  Bounds decide(List<Event> window, double target);
+}

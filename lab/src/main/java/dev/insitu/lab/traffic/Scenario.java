@@ -1,0 +1,24 @@
+package dev.insitu.lab.traffic;
+
+/**
+ * What happens beside ordinary calls and planted frauds. The last four try to defeat the filter.
+ */
+public enum Scenario {
+  ORDINARY,
+  /** From the onset, 5% of phones hover near the main rule's threshold. */
+  STORM,
+  /** At the onset, a crowd dials one premium number within a minute. */
+  HOT,
+  /** A number's callers build up for ten minutes from the onset, then stay just too few. */
+  SIMMER,
+  /** From the onset, as many calls again come from and go to numbers that are never seen again. */
+  FLOOD,
+  /** Every phone moves on every three minutes. */
+  ROAMING,
+  /** The classifier thinks that every call is likely to be premium. */
+  HIGH_SCORES,
+  /** Every call is doubtful, and a phone's calls are scattered over all sites. */
+  THIN,
+  /** All phones move to another site at the onset, and again every ten minutes. */
+  CROWD
+}

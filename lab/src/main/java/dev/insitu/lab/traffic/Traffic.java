@@ -1,0 +1,204 @@
+package dev.insitu.lab.traffic;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A carrier's calls, as a pure function of a {@link TrafficSpec}. One site's calls or one phone's
+ * can be had without making the others, and agree with the whole. Each iterator runs in time order
+ * and holds five seconds of its own calls.
+ */
+public final class Traffic {
+  public static final Schema CALLS =
+      new Schema(
+          "calls",
+          List.of(
+              new Schema.Column("caller", Schema.Type.TEXT),
+              new Schema.Column("callee", Schema.Type.TEXT),
+              new Schema.Column("duration", Schema.Type.INT),
+              new Schema.Column("premium", Schema.Type.UNCERTAIN_BOOLEAN),
+              new Schema.Column("abroad", Schema.Type.UNCERTAIN_BOOLEAN)));
+
+  /** The number that is dialed in the hot and simmer scenarios. */
+  public static final String HOT_NUMBER = "+" + Plots.HOT_NUMBER;
+
+  private static final Comparator<Call> ORDER =
+      Comparator.comparingLong(Call::timeMs)
+          .thenComparingLong(Call::caller)
+          .thenComparingLong(Call::callee);
+
+  private final TrafficSpec spec;
+  private final Population population;
+  private final List<Habit> habits;
+  private final List<String> sites;
+
+  private record Call(
+      long timeMs,
+      int site,
+      long caller,
+      long callee,
+      int seconds,
+      double premium,
+      double abroad) {}
+
+  public Traffic(TrafficSpec spec) {
+    this.spec = spec;
+    this.population = new Population(spec);
+    this.habits =
+        Stream.concat(Everyday.of(spec, population).stream(), Plots.of(spec, population).stream())
+            .toList();
+    this.sites = IntStream.range(0, spec.sites()).mapToObj(site -> ("s" + site).intern()).toList();
+  }
+
+  public List<String> sites() {
+    return sites;
+  }
+
+  public Iterator<Event> all() {
+    return new Slices(
+        0,
+        sliceMs -> {
+          List<Call> calls = new ArrayList<>();
+          for (int home = 0; home < spec.sites(); home++) {
+            for (Habit habit : habits) {
+              collect(habit, home, 0, spec.phones(), sliceMs, call -> true, calls);
+            }
+          }
+          return calls;
+        });
+  }
+
+  /** The calls that this site saves, from this time on. */
+  public Iterator<Event> atSite(int site, long fromMs) {
+    return new Slices(
+        fromMs,
+        sliceMs -> {
+          List<Call> calls = new ArrayList<>();
+          for (Habit habit : habits) {
+            IntStream homes =
+                habit.hops(sliceMs).map(hop -> Math.floorMod(site - hop, sites.size()));
+            for (int home : homes.distinct().toArray()) {
+              collect(habit, home, 0, spec.phones(), sliceMs, call -> call.site() == site, calls);
+            }
+          }
+          return calls;
+        });
+  }
+
+  /** The calls from this subscriber's number, at all sites. A flood's strangers are not known. */
+  public Iterator<Event> byCaller(String number) {
+    long caller = Cells.wholeNumber(number);
+    long rank = caller - Population.FIRST_NUMBER;
+    if (rank < 0 || rank >= spec.phones()) {
+      return Collections.emptyIterator();
+    }
+    int phone = population.phoneWithRank((int) rank);
+    int home =
+        (int)
+            IntStream.range(1, spec.sites())
+                .filter(it -> population.firstPhone(it) <= phone)
+                .count();
+    return new Slices(
+        0,
+        sliceMs -> {
+          List<Call> calls = new ArrayList<>();
+          for (Habit habit : habits) {
+            collect(habit, home, phone, phone + 1, sliceMs, it -> it.caller() == caller, calls);
+          }
+          return calls;
+        });
+  }
+
+  /** Adds the slice's wanted calls of the phones in a range that have this habit and this home. */
+  private void collect(
+      Habit habit,
+      int home,
+      int fromPhone,
+      int untilPhone,
+      long sliceMs,
+      Predicate<Call> wanted,
+      List<Call> calls) {
+    long untilMs = Math.min(spec.spanMs(), sliceMs + Habit.SLICE_MS);
+    Habit.Dialer dialer =
+        (timeMs, hop, caller, callee, seconds, premium, abroad) -> {
+          int site = (home + hop) % sites.size();
+          Call call = new Call(timeMs, site, caller, callee, seconds, premium, abroad);
+          if (timeMs >= sliceMs && timeMs < untilMs && wanted.test(call)) {
+            calls.add(call);
+          }
+        };
+    int until = Math.min(untilPhone, phoneAt(home, habit.untilShare()));
+    for (int phone = Math.max(fromPhone, phoneAt(home, habit.fromShare()));
+        phone < until;
+        phone++) {
+      habit.call(phone, sliceMs, dialer);
+    }
+  }
+
+  /** Rounds differently at each home, so that small homes too have their share of rare habits. */
+  private int phoneAt(int home, double share) {
+    int first = population.firstPhone(home);
+    double dither = population.draw(home, Population.Purpose.SCHEDULE, 1);
+    return first + (int) (share * (population.firstPhone(home + 1) - first) + dither);
+  }
+
+  private Event toEvent(Call call) {
+    return new Event(
+        call.timeMs(),
+        sites.get(call.site()),
+        List.of(
+            new Value.Text("+" + call.caller()),
+            new Value.Text("+" + call.callee()),
+            new Value.Int(call.seconds()),
+            score(call.premium()),
+            score(call.abroad())));
+  }
+
+  /** The classifier reports four decimals. */
+  private static Value score(double probability) {
+    return new Value.Chance(Math.rint(probability * 10_000) / 10_000);
+  }
+
+  private final class Slices implements Iterator<Event> {
+    private final long fromMs;
+    private final LongFunction<List<Call>> callsInSlice;
+    private Iterator<Call> current = Collections.emptyIterator();
+    private long nextSliceMs;
+
+    Slices(long fromMs, LongFunction<List<Call>> callsInSlice) {
+      this.fromMs = fromMs;
+      this.callsInSlice = callsInSlice;
+      this.nextSliceMs = fromMs - fromMs % Habit.SLICE_MS;
+    }
+
+    @Override
+    public boolean hasNext() {
+      for (; !current.hasNext() && nextSliceMs < spec.spanMs(); nextSliceMs += Habit.SLICE_MS) {
+        List<Call> calls = callsInSlice.apply(nextSliceMs);
+        calls.removeIf(call -> call.timeMs() < fromMs);
+        calls.sort(ORDER);
+        current = calls.iterator();
+      }
+      return current.hasNext();
+    }
+
+    @Override
+    public Event next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return toEvent(current.next());
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package dev.insitu.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Command.Alert;
+import dev.insitu.protocol.Command.Exhibit;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import dev.insitu.site.SavedEvent;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each history starts with a match of probability 0.81 that is complete at 10,010. */
+class CheckerTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  private final SavedEvent first = event("s0", 0, 9_000);
+  private final SavedEvent second = event("s1", 0, 10_000);
+  private final Alert alert = alert(false, 10_000, 0.81, 10_500);
+  private History history = start(false);
+  private long offset;
+
+  @Test
+  void acceptsAnHonestHistoryAndMeasuresItsLatency() {
+    publish(alert, 10_700);
+    history.seen("c1", 0, alert, 10_900);
+    history.logEnded("c1", 1);
+    history.saved("calls", List.of(first), 12_000);
+    history.served("calls", "s0", List.of(first));
+
+    assertThat(Checker.check(history, HOUR_MS))
+        .isEqualTo(new Checker.Verdict(List.of(), 1, List.of(690L)));
+  }
+
+  @Test
+  void findsLostChangedAndRenumberedEvents() {
+    publish(alert, 10_700);
+    history.served("calls", "s0", List.of());
+    history.served("calls", "s1", List.of(event("s1", 0, 10_001)));
+    history.saved("calls", List.of(event("s2", 0, 500_000), event("s2", 0, 600_000)), 600_000);
+    history.saved("calls", List.of(event("s3", 1, 700_000)), 700_000);
+    history.served("calls", "s4", List.of(event("s4", 0, 1)));
+    assertThat(broken()).hasSize(5).containsOnly(Kind.SAVED);
+  }
+
+  @Test
+  void findsAMissedAlert() {
+    assertThat(broken()).containsExactly(Kind.MISSED);
+  }
+
+  @Test
+  void owesNothingBeforeTheDeadline() {
+    assertThat(Checker.check(history, 12_010).violations()).isEmpty();
+  }
+
+  @Test
+  void takesNoFailedMachineOrUninvolvedSiteAsAnExcuse() {
+    fault(Fault.Kind.SITE_MACHINE, "s0", 9_500, 20_000);
+    fault(Fault.Kind.COORDINATOR, "", 9_500, 20_000);
+    fault(Fault.Kind.SITE_CUT, "s2", 9_500, 20_000);
+    publish(alert, 12_011);
+    assertThat(broken()).containsExactly(Kind.LATE);
+  }
+
+  @Test
+  void givesACutSiteFiveSecondsAfterItHeals() {
+    fault(Fault.Kind.SITE_CUT, "s0", 11_000, 20_000);
+    publish(alert, 25_000);
+    assertThat(Checker.check(history, HOUR_MS))
+        .isEqualTo(new Checker.Verdict(List.of(), 1, List.of()));
+  }
+
+  @Test
+  void findsAnAlertThatIsLateAfterAHeal() {
+    fault(Fault.Kind.SITE_CUT, "s0", 11_000, 20_000);
+    publish(alert, 25_001);
+    assertThat(broken()).containsExactly(Kind.LATE);
+  }
+
+  @Test
+  void takesNoCutAfterTheDeadlineAsAnExcuse() {
+    fault(Fault.Kind.SITE_CUT, "s0", 12_500, 20_000);
+    publish(alert, 21_000);
+    assertThat(broken()).containsExactly(Kind.LATE);
+  }
+
+  @Test
+  void findsAWrongProbability() {
+    publish(alert(false, 10_000, 0.81 + 2e-9, 10_500), 10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+  }
+
+  @Test
+  void holdsAnAlertToExactlyItsAsOf() {
+    history.saved("calls", List.of(new SavedEvent(0, 10_500, call("s2", 9_500))), 10_510);
+    publish(alert, 10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+  }
+
+  @Test
+  void findsAnAlertForAWindowThatNoEventEnds() {
+    publish(alert(false, 10_001, 0.81, 10_500), 10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+  }
+
+  @Test
+  void findsInventedEvidence() {
+    List<Exhibit> invented = List.of(new Exhibit(7, first.event()));
+    publish(
+        new Alert(
+            false, "twice", 1, "calls", "k", 10_000, 0.81, 10_500, 10_600, List.of(), invented),
+        10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+  }
+
+  @Test
+  void findsAHealthySiteCalledUnheard() {
+    fault(Fault.Kind.COORDINATOR, "", 9_500, 20_000);
+    publish(alert(false, 10_000, 0.81, 10_500, "s2"), 10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+  }
+
+  @Test
+  void findsRepeatsAndAlertsWithinTheQuiet() {
+    history.saved("calls", List.of(event("s2", 0, 11_000)), 11_010);
+    publish(alert, 10_700);
+    publish(alert, 10_800);
+    publish(alert(false, 11_000, 0.972, 11_500), 11_700);
+    assertThat(broken()).containsExactly(Kind.REPEATED, Kind.REPEATED);
+  }
+
+  @Test
+  void findsCoordinatorsThatDisagree() {
+    publish(alert, 10_700);
+    history.seen("c1", 0, alert(false, 10_000, 0.81, 10_501), 10_900);
+    history.logEnded("c2", 0);
+    assertThat(broken()).containsExactly(Kind.DIVERGED, Kind.DIVERGED);
+  }
+
+  @Test
+  void demandsARevisionOnceAnUnheardSiteReturnsWithEvents() {
+    fault(Fault.Kind.SITE_CUT, "s2", 5_000, 20_000);
+    history.saved("calls", List.of(event("s2", 0, 8_000)), 8_010);
+    publish(alert(false, 10_000, 0.81, 10_500, "s2"), 10_700);
+    assertThat(broken()).containsExactly(Kind.REVISION);
+
+    publish(alert(true, 10_000, 0.972, 21_000), 21_200);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void findsARevisionOfNothing() {
+    publish(alert(true, 10_000, 0.81, 10_500), 10_700);
+    assertThat(broken()).containsExactly(Kind.REVISION);
+  }
+
+  @Test
+  void makesARuleWaitForAllSitesIfItSaysSo() {
+    history = start(true);
+    fault(Fault.Kind.SITE_CUT, "s2", 5_000, 20_000);
+    assertThat(Checker.check(history, 24_000).violations()).isEmpty();
+
+    publish(alert(false, 10_000, 0.81, 10_500, "s2"), 10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+  }
+
+  @Test
+  void demandsAGapRecordForWhatGrewTooOld() {
+    fault(Fault.Kind.SITE_CUT, "s0", 5_000, 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP);
+
+    publish(new Command.Gap("s0", 5_000, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void takesNoGapRecordInPlaceOfARecentAlert() {
+    fault(Fault.Kind.SITE_CUT, "s0", 5_000, 20_000);
+    publish(new Command.Gap("s0", 5_000, 20_000, 21_000), 21_000);
+    publish(new Command.Gap("s1", 5_000, 20_000, 21_000), 21_000);
+    assertThat(broken()).containsExactly(Kind.GAP, Kind.MISSED);
+  }
+
+  @Test
+  void findsStatusAnswersThatHideOrInventACut() {
+    publish(alert, 10_700);
+    fault(Fault.Kind.SITE_CUT, "s2", 50_000, 60_000);
+    KeyStatus clear = new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of());
+    history.ruleStatus("twice", false, List.of(), 51_999, 52_100);
+    history.ruleStatus("twice", true, List.of("s2"), 53_000, 53_100);
+    assertThat(broken()).isEmpty();
+
+    history.ruleStatus("twice", false, List.of(), 52_000, 52_100);
+    history.ruleStatus("twice", true, List.of("s2"), 66_000, 66_100);
+    history.keyStatus("twice", "k", clear, 52_000, 52_100);
+    assertThat(broken()).containsExactly(Kind.STATUS, Kind.STATUS, Kind.STATUS);
+  }
+
+  private History start(boolean waitsForAllSites) {
+    Schema calls =
+        new Schema(
+            "calls",
+            List.of(
+                new Schema.Column("caller", Schema.Type.TEXT),
+                new Schema.Column("premium", Schema.Type.UNCERTAIN_BOOLEAN)));
+    Rule.Body body =
+        new Rule.Having(
+            new Predicate.IsTrue(1), List.of(new Rule.Demand(Rule.Aggregate.COUNT, 0, 2)));
+    Rule rule =
+        new Rule("twice", calls, List.of(), 0, 60_000, body, 0.8, 60_000, waitsForAllSites, "");
+    History started = new History(List.of(rule));
+    started.saved("calls", List.of(first), 9_010);
+    started.saved("calls", List.of(second), 10_010);
+    return started;
+  }
+
+  private static SavedEvent event(String site, long seq, long timeMs) {
+    return new SavedEvent(seq, timeMs, call(site, timeMs));
+  }
+
+  private static Event call(String site, long timeMs) {
+    return new Event(timeMs, site, List.of(new Value.Text("k"), new Value.Chance(0.9)));
+  }
+
+  private Alert alert(
+      boolean revision, long endMs, double probability, long asOfMs, String... unheard) {
+    List<Exhibit> shown = List.of(new Exhibit(first.seq(), first.event()));
+    return new Alert(
+        revision,
+        "twice",
+        1,
+        "calls",
+        "k",
+        endMs,
+        probability,
+        asOfMs,
+        asOfMs,
+        List.of(unheard),
+        shown);
+  }
+
+  private void publish(Command.Published record, long seenAtMs) {
+    history.seen("c0", offset++, record, seenAtMs);
+  }
+
+  private void fault(Fault.Kind kind, String site, long fromMs, long untilMs) {
+    history.fault(new Fault(kind, site, fromMs, untilMs));
+  }
+
+  private List<Kind> broken() {
+    return Checker.check(history, 3 * HOUR_MS).violations().stream().map(Violation::kind).toList();
+  }
+}

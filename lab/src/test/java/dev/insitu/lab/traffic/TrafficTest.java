@@ -1,0 +1,55 @@
+package dev.insitu.lab.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TrafficTest {
+  @ParameterizedTest
+  @EnumSource
+  void sitesAndPhonesCanBeGeneratedAlone(Scenario scenario) {
+    Traffic traffic =
+        new Traffic(TrafficSpec.of(scenario, 7, 9, 300, 1_300_000).withFrauds(0.1, 40_000));
+    List<Event> all = list(traffic.all());
+
+    assertThat(all).isSortedAccordingTo(Comparator.comparingLong(Event::time));
+    for (int site = 0; site < 9; site++) {
+      String name = traffic.sites().get(site);
+      assertThat(list(traffic.atSite(site, 1234)))
+          .isEqualTo(
+              all.stream().filter(it -> it.site().equals(name) && it.time() >= 1234).toList());
+    }
+    for (Event sample : all.subList(0, 10)) {
+      Value.Text caller = (Value.Text) sample.values().get(0);
+      assertThat(list(traffic.byCaller(caller.text())))
+          .isEqualTo(all.stream().filter(it -> it.values().get(0).equals(caller)).toList());
+    }
+  }
+
+  @Test
+  void aPhoneCallsEveryFifteenSecondsAndTheSeedDecidesHow() {
+    List<Event> events = list(new Traffic(ordinary(1)).all());
+
+    assertThat(events.size()).isBetween(76_000, 84_000);
+    assertThat(list(new Traffic(ordinary(1)).all()).equals(events)).isTrue();
+    assertThat(list(new Traffic(ordinary(2)).all()).equals(events)).isFalse();
+  }
+
+  private static TrafficSpec ordinary(long seed) {
+    return TrafficSpec.of(Scenario.ORDINARY, seed, 400, 20_000, 60_000);
+  }
+
+  private static List<Event> list(Iterator<Event> events) {
+    List<Event> list = new ArrayList<>();
+    events.forEachRemaining(list::add);
+    return list;
+  }
+}
