@@ -3,7 +3,7 @@ package dev.insitu.lab.traffic;
 import java.nio.file.Path;
 
 /** A mistake in a trace file, with its line and the reason. */
-public final class TraceException extends RuntimeException {
+public final class TraceException extends IllegalArgumentException {
   TraceException(Path file, long line, String reason) {
     super("%s, line %d: %s".formatted(file, line, reason));
   }
