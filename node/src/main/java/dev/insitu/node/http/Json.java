@@ -34,6 +34,11 @@ final class Json {
     return bytes.toByteArray();
   }
 
+  /** How many bytes an {@link #object} has so far. */
+  static int written(JsonGenerator json) {
+    return ((ByteArrayOutputStream) json.getOutputTarget()).size() + json.getOutputBuffered();
+  }
+
   static void writeNames(JsonGenerator json, String field, List<String> names) throws IOException {
     json.writeArrayFieldStart(field);
     for (String name : names) {

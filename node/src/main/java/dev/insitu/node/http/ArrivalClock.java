@@ -1,0 +1,44 @@
+package dev.insitu.node.http;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Tells when a request arrived, and whether that can be believed. While this process is stopped or
+ * starved, requests wait in the kernel, and seem to arrive only once it runs again. Regular ticks
+ * on the server's thread show when that may have happened.
+ */
+final class ArrivalClock {
+  static final long TICK_MS = 50;
+
+  /** A longer time between two ticks is a pause. */
+  private static final long PAUSE_MS = 150;
+
+  /** Enough to accept and read all that waited through a pause. */
+  private static final long AFTERMATH_MS = 250;
+
+  /** A reading of the steady clock, and whether it was taken as soon as the request came. */
+  record Arrival(long steadyMs, boolean prompt) {}
+
+  private final LongSupplier steadyMs;
+  private long tickedMs;
+  private long doubtedUntilMs;
+
+  ArrivalClock(LongSupplier steadyMs) {
+    this.steadyMs = steadyMs;
+    this.tickedMs = steadyMs.getAsLong();
+    this.doubtedUntilMs = tickedMs;
+  }
+
+  void tick() {
+    long nowMs = steadyMs.getAsLong();
+    if (nowMs - tickedMs > PAUSE_MS) {
+      doubtedUntilMs = nowMs + AFTERMATH_MS;
+    }
+    tickedMs = nowMs;
+  }
+
+  Arrival read() {
+    long nowMs = steadyMs.getAsLong();
+    return new Arrival(nowMs, nowMs - tickedMs <= PAUSE_MS && nowMs >= doubtedUntilMs);
+  }
+}

@@ -1,0 +1,25 @@
+package dev.insitu.node.http;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What a route answers. */
+sealed interface Reply {
+  record Whole(int status, String mediaType, byte[] body, Map<String, String> headers)
+      implements Reply {}
+
+  /**
+   * An answer without an end. The next chunk is asked for only once the last has left, so a reader
+   * who stalls holds one chunk and nothing else.
+   */
+  record Endless(String mediaType, Supplier<CompletableFuture<byte[]>> chunks) implements Reply {}
+
+  static Reply ok(String mediaType, byte[] body) {
+    return new Whole(200, mediaType, body, Map.of());
+  }
+
+  static Reply json(Json.Fields fields) {
+    return ok("application/json", Json.object(fields));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.insitu.node.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A method and a path, in whose pattern a part in braces stands for any one segment. */
+record Route(String method, String pattern, Access access, Handler handler) {
+  enum Access {
+    ANYONE,
+    TOKEN
+  }
+
+  /** Refuses a request by throwing a {@link Problem}, or by failing with one. */
+  interface Handler {
+    CompletableFuture<Reply> handle(Request request);
+  }
+
+  /** The segments that stand where the pattern has braces, if the path is this route's. */
+  Optional<List<String>> match(List<String> segments) {
+    String[] expected = pattern.split("/", -1);
+    if (expected.length != segments.size()) {
+      return Optional.empty();
+    }
+    List<String> arguments = new ArrayList<>();
+    for (int i = 0; i < expected.length; i++) {
+      if (expected[i].startsWith("{")) {
+        arguments.add(segments.get(i));
+      } else if (!expected[i].equals(segments.get(i))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(arguments);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.insitu.node.ingest;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.io.NumberInput;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.insitu.rules.Value;
+import java.io.IOException;
+import java.nio.CharBuffer;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads RFC 4180 CSV whose first line names the columns, in any order. */
+final class CsvDecoder {
+  /** The reader tells where it failed only in its message. */
+  private static final Pattern LINE_IN_MESSAGE = Pattern.compile("line (\\d+)");
+
+  private final EventBuilder events;
+  private final JsonCells jsonCells;
+
+  CsvDecoder(EventBuilder events) {
+    this.events = events;
+    this.jsonCells = new JsonCells(events);
+  }
+
+  void decode(CharBuffer text) {
+    Iterator<CsvRecord> rows =
+        CsvReader.builder()
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .allowUnclosedQuote(false)
+            .ofCsvRecord(text.toString())
+            .iterator();
+    try {
+      if (rows.hasNext()) {
+        int[] columns = readHeader(rows.next());
+        rows.forEachRemaining(row -> readRow(row, columns));
+      }
+    } catch (CsvParseException malformed) {
+      Matcher line = LINE_IN_MESSAGE.matcher(malformed.getMessage());
+      if (line.find()) {
+        events.moveTo(Long.parseLong(line.group(1)));
+      }
+      throw events.bad("malformed CSV: a quote is out of place, or there are far too many cells");
+    }
+  }
+
+  private int[] readHeader(CsvRecord header) {
+    events.moveTo(header.getStartingLineNumber());
+    int[] columns = header.getFields().stream().mapToInt(events::column).toArray();
+    Set<Integer> named = new HashSet<>();
+    for (int column : columns) {
+      if (!named.add(column)) {
+        throw events.bad(column, "is in the header twice");
+      }
+    }
+    for (int column = 0; column < events.columns().size(); column++) {
+      if (!named.contains(column)) {
+        throw events.bad(column, "is missing from the header");
+      }
+    }
+    return columns;
+  }
+
+  private void readRow(CsvRecord row, int[] columns) {
+    events.moveTo(row.getStartingLineNumber());
+    if (row.getFieldCount() != columns.length) {
+      throw events.bad(row.getFieldCount() + " cells, but the header has " + columns.length);
+    }
+    for (int i = 0; i < columns.length; i++) {
+      String cell = row.getField(i);
+      if (columns[i] != EventBuilder.TIME) {
+        events.set(columns[i], value(columns[i], cell));
+      } else if (!cell.isEmpty()) {
+        events.setTime(events.wholeNumber(EventBuilder.TIME, cell));
+      }
+    }
+    events.endEvent();
+  }
+
+  private Value value(int column, String cell) {
+    return switch (events.columns().get(column).type()) {
+      case TEXT -> events.text(column, cell);
+      case INT -> number(column, cell);
+      case UNCERTAIN_BOOLEAN -> new Value.Chance(chance(column, cell));
+      case UNCERTAIN_TEXT ->
+          cell.startsWith("{") ? choice(column, cell) : events.text(column, cell);
+      case UNCERTAIN_INT -> cell.startsWith("{") ? choice(column, cell) : number(column, cell);
+    };
+  }
+
+  private Value number(int column, String cell) {
+    return events.number(column, events.wholeNumber(column, cell));
+  }
+
+  private double chance(int column, String cell) {
+    if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
+      return Boolean.parseBoolean(cell) ? 1 : 0;
+    }
+    // Java's own syntax is wider: it takes NaN, hexadecimal and a trailing d.
+    if (!NumberInput.looksLikeValidNumber(cell)) {
+      throw events.bad(column, "must be a probability, not " + EventBuilder.quote(cell));
+    }
+    return events.probability(column, NumberInput.parseDouble(cell, true));
+  }
+
+  private Value choice(int column, String cell) {
+    try (JsonParser json = JsonCells.FACTORY.createParser(cell)) {
+      json.nextToken();
+      Value choice = jsonCells.read(json, column);
+      if (json.nextToken() != null) {
+        throw events.bad(column, "has something after its outcomes");
+      }
+      return choice;
+    } catch (IOException malformed) {
+      throw events.bad(column, "holds " + JsonCells.explain(malformed));
+    }
+  }
+}

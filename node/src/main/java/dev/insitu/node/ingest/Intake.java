@@ -1,0 +1,13 @@
+package dev.insitu.node.ingest;
+
+import dev.insitu.rules.Schema;
+import java.util.BitSet;
+
+/**
+ * What a batch is held against as it is read.
+ *
+ * @param summedColumns the columns that some rule adds up, which must not be negative
+ * @param nowMs cluster time when the batch arrived
+ * @param shiftMs what is added to each time that the sender gave
+ */
+public record Intake(String site, Schema stream, BitSet summedColumns, long nowMs, long shiftMs) {}

@@ -1,0 +1,106 @@
+package dev.insitu.node.ingest;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Estimates how far each sender's clock is from cluster time. Not safe for concurrent use.
+ *
+ * <p>A request gives one <em>sample</em>: its arrival in cluster time, less its {@code Sent-At}.
+ * That is the true shift plus a delay, which is never negative. So a lower sample is believed at
+ * once. A higher one is either a delayed request or a clock that was set back, and only later
+ * requests can tell which.
+ */
+public final class SenderClocks {
+  /** A sample at most this far above the estimate confirms it. */
+  private static final long AGREEMENT_MS = 100;
+
+  /** A smaller gain is ignored, since each change of shift can reorder neighbouring events. */
+  private static final long LEAST_GAIN_MS = 20;
+
+  /** How long after its last confirmation an estimate outweighs all higher samples. */
+  private static final long TRUSTED_MS = 4000;
+
+  /** How long higher samples must persist to be believed. A burst of held-up ones doesn't. */
+  private static final long PROBATION_MS = 400;
+
+  private final Map<String, Estimate> estimates;
+
+  /** Keeps so many sources, and forgets the one that has been silent longest to admit another. */
+  public SenderClocks(int maxSources) {
+    estimates =
+        new LinkedHashMap<>(16, 0.75f, true) {
+          @Override
+          protected boolean removeEldestEntry(Map.Entry<String, Estimate> eldest) {
+            return size() > maxSources;
+          }
+        };
+  }
+
+  /**
+   * What to add to the times in a request, or nothing if that can't be known until the sender has
+   * tried again.
+   *
+   * @param prompt false if this process may have left the request waiting before it read the clock
+   */
+  public OptionalLong shiftMs(String source, long sentAtMs, long arrivedMs, boolean prompt) {
+    long sampleMs = arrivedMs - sentAtMs;
+    Estimate estimate = estimates.get(source);
+    if (estimate == null) {
+      if (!prompt) {
+        return OptionalLong.empty();
+      }
+      estimate = new Estimate(sampleMs, arrivedMs);
+      estimates.put(source, estimate);
+    }
+    if (!estimate.absorb(sampleMs, arrivedMs) && prompt) {
+      estimate.challenge(sampleMs, arrivedMs);
+    }
+    return estimate.isTrusted(arrivedMs) ? OptionalLong.of(estimate.shiftMs) : OptionalLong.empty();
+  }
+
+  private static final class Estimate {
+    private long shiftMs;
+    private long confirmedMs;
+
+    /** The lowest of the higher samples since the last confirmation, and when it first showed. */
+    private long rivalMs = Long.MAX_VALUE;
+
+    private long rivalSinceMs;
+
+    Estimate(long shiftMs, long nowMs) {
+      this.shiftMs = shiftMs;
+      this.confirmedMs = nowMs;
+    }
+
+    boolean isTrusted(long nowMs) {
+      return nowMs - confirmedMs < TRUSTED_MS;
+    }
+
+    /** Takes in a sample that confirms or lowers the estimate, and tells whether it was one. */
+    boolean absorb(long sampleMs, long nowMs) {
+      if (sampleMs > shiftMs + AGREEMENT_MS) {
+        return false;
+      }
+      confirm(sampleMs < shiftMs - LEAST_GAIN_MS ? sampleMs : shiftMs, nowMs);
+      return true;
+    }
+
+    void challenge(long sampleMs, long nowMs) {
+      if (sampleMs + AGREEMENT_MS < rivalMs) {
+        rivalSinceMs = nowMs;
+      }
+      rivalMs = Math.min(rivalMs, sampleMs);
+      if (!isTrusted(nowMs) && nowMs - rivalSinceMs >= PROBATION_MS) {
+        confirm(rivalMs, nowMs);
+      }
+    }
+
+    private void confirm(long confirmedShiftMs, long nowMs) {
+      shiftMs = confirmedShiftMs;
+      confirmedMs = nowMs;
+      rivalMs = Long.MAX_VALUE;
+    }
+  }
+}
