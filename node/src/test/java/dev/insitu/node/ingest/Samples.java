@@ -1,0 +1,36 @@
+package dev.insitu.node.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Schema.Column;
+import dev.insitu.rules.Schema.Type;
+import java.util.BitSet;
+import java.util.List;
+
+/** A stream with a column of every type, of which {@code cost} is summed. */
+final class Samples {
+  static final long NOW_MS = 10_000_000;
+  static final long SHIFT_MS = -7;
+  static final int COST = 4;
+
+  static final Schema STREAM =
+      new Schema(
+          "calls",
+          List.of(
+              new Column("who", Type.TEXT),
+              new Column("cell", Type.INT),
+              new Column("odd", Type.UNCERTAIN_BOOLEAN),
+              new Column("land", Type.UNCERTAIN_TEXT),
+              new Column("cost", Type.UNCERTAIN_INT)));
+
+  static final Intake INTAKE =
+      new Intake("s0", STREAM, BitSet.valueOf(new long[] {1 << COST}), NOW_MS, SHIFT_MS);
+
+  private Samples() {}
+
+  static List<Event> decode(BatchFormat format, String body) {
+    return format.decode(body.getBytes(UTF_8), INTAKE);
+  }
+}
