@@ -3,6 +3,7 @@ package dev.insitu.node.ingest;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates how far each sender's clock is from cluster time. Not safe for concurrent use.
@@ -55,19 +56,23 @@ public final class SenderClocks {
       estimates.put(source, estimate);
     }
     if (!estimate.absorb(sampleMs, arrivedMs) && prompt) {
-      estimate.challenge(sampleMs, arrivedMs);
+      estimate.challenge(sampleMs, sentAtMs, arrivedMs);
     }
     return estimate.isTrusted(arrivedMs) ? OptionalLong.of(estimate.shiftMs) : OptionalLong.empty();
+  }
+
+  /** A higher shift that the samples since the last confirmation suggest. */
+  private record Rival(long shiftMs, long sentAtMs, long sinceMs, boolean seconded) {
+    /** A retry with the same Sent-At counts, or its sender would be refused forever. */
+    boolean isSecondedBy(long sampleMs, long otherSentAtMs) {
+      return Math.abs(sampleMs - shiftMs) <= AGREEMENT_MS || otherSentAtMs == sentAtMs;
+    }
   }
 
   private static final class Estimate {
     private long shiftMs;
     private long confirmedMs;
-
-    /** The lowest of the higher samples since the last confirmation, and when it first showed. */
-    private long rivalMs = Long.MAX_VALUE;
-
-    private long rivalSinceMs;
+    private @Nullable Rival rival;
 
     Estimate(long shiftMs, long nowMs) {
       this.shiftMs = shiftMs;
@@ -87,20 +92,21 @@ public final class SenderClocks {
       return true;
     }
 
-    void challenge(long sampleMs, long nowMs) {
-      if (sampleMs + AGREEMENT_MS < rivalMs) {
-        rivalSinceMs = nowMs;
+    void challenge(long sampleMs, long sentAtMs, long nowMs) {
+      if (rival != null && rival.isSecondedBy(sampleMs, sentAtMs)) {
+        rival = new Rival(Math.min(rival.shiftMs, sampleMs), rival.sentAtMs, rival.sinceMs, true);
+      } else if (rival == null || !rival.seconded || sampleMs < rival.shiftMs) {
+        rival = new Rival(sampleMs, sentAtMs, nowMs, false);
       }
-      rivalMs = Math.min(rivalMs, sampleMs);
-      if (!isTrusted(nowMs) && nowMs - rivalSinceMs >= PROBATION_MS) {
-        confirm(rivalMs, nowMs);
+      if (!isTrusted(nowMs) && rival.seconded && nowMs - rival.sinceMs >= PROBATION_MS) {
+        confirm(rival.shiftMs, nowMs);
       }
     }
 
     private void confirm(long confirmedShiftMs, long nowMs) {
       shiftMs = confirmedShiftMs;
       confirmedMs = nowMs;
-      rivalMs = Long.MAX_VALUE;
+      rival = null;
     }
   }
 }

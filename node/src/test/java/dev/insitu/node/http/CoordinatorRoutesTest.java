@@ -41,7 +41,8 @@ class CoordinatorRoutesTest {
   private static Command.Alert alert(int exhibits) {
     Event event = new Event(100, "s0", List.of(new Value.Text("+1"), new Value.Chance(0.875)));
     List<Command.Exhibit> evidence = Collections.nCopies(exhibits, new Command.Exhibit(121, event));
-    return new Command.Alert(false, "r", 1, "calls", "+1", 100, 0.875, 350, 520, List.of("s2"), evidence);
+    return new Command.Alert(
+        false, "r", 1, "calls", "+1", 100, 0.875, 350, 520, List.of("s2"), evidence);
   }
 
   @Test
@@ -58,7 +59,8 @@ class CoordinatorRoutesTest {
 
   @Test
   void aLongPollEndsWithARecordOrItsWait() {
-    assertThat(client.get("/v1/alerts?from=5&wait=10").body()).isEqualTo("{\"records\":[],\"next\":5}");
+    assertThat(client.get("/v1/alerts?from=5&wait=10").body())
+        .isEqualTo("{\"records\":[],\"next\":5}");
     CompletableFuture<Answer> poll = client.start("GET", "/v1/alerts?from=0&wait=60000", "");
     coordinator.publish(List.of(GAP));
     assertThat(poll.join().json().get("next").asInt()).isEqualTo(1);
@@ -145,7 +147,8 @@ class CoordinatorRoutesTest {
         .isEqualTo("{\"name\":\"busy\",\"version\":3,\"effective_at\":2000}");
     assertThat(client.call("PUT", "/v1/rules/idle", rule).status()).isEqualTo(400);
     JsonNode mistake = client.call("PUT", "/v1/rules/busy", rule.replace("premium", "x")).json();
-    assertThat(List.of(mistake.get("line").asInt(), mistake.get("column").asInt())).containsExactly(2, 7);
+    assertThat(List.of(mistake.get("line").asInt(), mistake.get("column").asInt()))
+        .containsExactly(2, 7);
     assertThat(client.call("DELETE", "/v1/rules/idle", "").status()).isEqualTo(404);
   }
 }

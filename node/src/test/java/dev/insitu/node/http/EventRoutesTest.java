@@ -31,7 +31,8 @@ class EventRoutesTest {
 
   private Answer post(String body, String... headers) {
     Stream<String> type = Stream.of("Content-Type", "Text/CSV; charset=utf-8");
-    return client.call("POST", EVENTS, body, Stream.concat(type, Stream.of(headers)).toArray(String[]::new));
+    return client.call(
+        "POST", EVENTS, body, Stream.concat(type, Stream.of(headers)).toArray(String[]::new));
   }
 
   @Test

@@ -45,7 +45,8 @@ final class FakeSite extends FakeNode implements SiteApi {
 
   private Receipt add(Batch batch) {
     long nowMs = clusterMs(steadyMs);
-    Receipt receipt = new Receipt.Saved(events.size(), batch.events().size(), nowMs, batch.shiftMs());
+    Receipt receipt =
+        new Receipt.Saved(events.size(), batch.events().size(), nowMs, batch.shiftMs());
     batch.events().forEach(event -> events.add(new SavedEvent(events.size(), nowMs, event)));
     if (batch.identity() != null) {
       receipts.put(batch.identity(), receipt);

@@ -67,9 +67,12 @@ class HttpServerTest {
     assertThat(client.converse(POST + "Content-Length: 1001\r\nExpect: 100-continue\r\n\r\n"))
         .startsWith("HTTP/1.1 413");
     String chunks = ("200\r\n" + "x".repeat(512) + "\r\n").repeat(2) + "0\r\n\r\n";
-    assertThat(client.converse(POST + "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks))
+    assertThat(
+            client.converse(
+                POST + "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks))
         .startsWith("HTTP/1.1 413");
-    assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status()).isEqualTo(200);
+    assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status())
+        .isEqualTo(200);
   }
 
   @Test
@@ -86,12 +89,15 @@ class HttpServerTest {
   void unansweredBodiesAreBounded() throws IOException {
     TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000));
     site.disk = new CompletableFuture<>();
-    CompletableFuture<Answer> first = client.start("POST", EVENTS, BATCH, "Content-Type", "text/csv");
+    CompletableFuture<Answer> first =
+        client.start("POST", EVENTS, BATCH, "Content-Type", "text/csv");
     awaitSaved(1);
-    assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status()).isEqualTo(429);
+    assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status())
+        .isEqualTo(429);
     site.disk.complete(null);
     assertThat(first.join().status()).isEqualTo(200);
-    assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status()).isEqualTo(200);
+    assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status())
+        .isEqualTo(200);
   }
 
   @Test

@@ -75,7 +75,8 @@ final class TestClient {
     for (int i = 0; i < headers.length; i += 2) {
       request.setHeader(headers[i], headers[i + 1]);
     }
-    return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).thenApply(Answer::new);
+    return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        .thenApply(Answer::new);
   }
 
   Socket open(String text) throws IOException {

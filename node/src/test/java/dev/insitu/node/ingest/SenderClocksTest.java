@@ -10,7 +10,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class SenderClocksTest {
-  private final SenderClocks clocks = new SenderClocks(2);
+  private SenderClocks clocks = new SenderClocks(2);
 
   /** A request that leaves at a cluster time, from a sender who needs this shift. */
   private OptionalLong send(long leftMs, long trueShiftMs, long delayMs) {
@@ -45,6 +45,23 @@ class SenderClocksTest {
   }
 
   @Test
+  void aRetryThatKeepsItsSentAtIsNotRefusedForever() {
+    send(0, 4000, 0);
+    assertThat(send(60_000, 7000, 0)).isEmpty();
+    assertThat(send(60_000, 7000, 1000)).hasValue(7000);
+  }
+
+  @Test
+  void aRequestDelayedAcrossAStepIsNotTakenForTheStep() {
+    send(0, 0, 0);
+    send(100, 0, 900);
+    for (long leftMs = 1000; leftMs <= 4000; leftMs += 500) {
+      send(leftMs, 3000, 0);
+    }
+    assertThat(send(4500, 3000, 0)).hasValue(3000);
+  }
+
+  @Test
   void aBurstOfHeldUpRequestsIsNoStep() {
     send(0, 4000, 0);
     for (long leftMs = 50; leftMs < 5900; leftMs += 50) {
@@ -73,11 +90,12 @@ class SenderClocksTest {
   }
 
   /** Delays are up to 80 ms, and every seventh request is held for up to 2 s. */
-  @Property
+  @Property(tries = 10_000)
   void followsAStepWithinFiveSecondsAndIsSteadyOtherwise(
       @ForAll long seed,
       @ForAll @IntRange(min = -10_000, max = 10_000) int stepMs,
       @ForAll @IntRange(min = 10, max = 1500) int gapMs) {
+    clocks = new SenderClocks(1); // all tries share one instance of this class
     Random random = new Random(seed);
     long steppedMs = 20_000;
     for (long arrivedMs = 0, count = 1; arrivedMs < 40_000; arrivedMs += gapMs, count++) {
@@ -86,7 +104,9 @@ class SenderClocksTest {
       long trueShiftMs = leftMs < steppedMs ? 0 : stepMs;
       OptionalLong shiftMs = send(leftMs, trueShiftMs, delayMs);
       if (arrivedMs < steppedMs || arrivedMs >= steppedMs + 5000) {
-        assertThat(shiftMs.orElseThrow() - trueShiftMs).as("at %d", arrivedMs).isBetween(-250L, 250L);
+        assertThat(shiftMs.orElseThrow() - trueShiftMs)
+            .as("at %d", arrivedMs)
+            .isBetween(-250L, 250L);
       }
     }
   }
