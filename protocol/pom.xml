@@ -10,6 +10,19 @@
   <artifactId>insitu-protocol</artifactId>
   <description>What sites and coordinators say to each other, and its encoding</description>
 
+  <dependencyManagement>
+    <dependencies>
+      <!-- Jazzer asks for an older JUnit launcher than our JUnit works with. -->
+      <dependency>
+        <groupId>org.junit</groupId>
+        <artifactId>junit-bom</artifactId>
+        <version>5.14.5</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
+
   <dependencies>
     <dependency>
       <groupId>dev.insitu</groupId>
@@ -20,6 +33,12 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
       <version>8.5.18</version>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <version>0.30.0</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>
