@@ -7,8 +7,8 @@ import java.util.List;
 
 /** What exact evaluation costs for each event, known before any event is seen. */
 public final class Cost {
-  /** What an UNCERTAIN TEXT or INT is taken to hold; the real number is up to the sender. */
-  private static final int ASSUMED_OUTCOMES = 16;
+  /** Sites refuse an UNCERTAIN TEXT or INT with more outcomes than this. */
+  private static final int MOST_OUTCOMES = 64;
 
   private Cost() {}
 
@@ -21,12 +21,12 @@ public final class Cost {
     return states;
   }
 
-  /** The number of times that the predicate is evaluated for one event. */
+  /** The most times that the predicate is evaluated for one event. */
   public static double worldsAnEvent(Schema stream, Predicate predicate, List<Demand> demands) {
     int[] summed = Demands.summedColumns(Demands.binding(demands));
     return Odds.settledFirst(stream, Formula.of(stream, predicate), summed).stream()
         .mapToObj(column -> stream.columns().get(column).type())
-        .mapToDouble(type -> type == Schema.Type.UNCERTAIN_BOOLEAN ? 2 : ASSUMED_OUTCOMES)
+        .mapToDouble(type -> type == Schema.Type.UNCERTAIN_BOOLEAN ? 2 : MOST_OUTCOMES)
         .reduce(1, (left, right) -> left * right);
   }
 }

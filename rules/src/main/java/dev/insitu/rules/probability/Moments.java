@@ -11,7 +11,7 @@ package dev.insitu.rules.probability;
  * @param most the most that S can be
  */
 record Moments(double mean, double variance, double skew, int largest, long most) {
-  /** Far more than the relative rounding error of adding up a billion terms. */
+  /** More than the relative rounding error of adding up a million terms. */
   private static final double ROUNDING = 1e-9;
 
   /** The Berry–Esseen constant for unequal terms (Shevtsova, 2010). */

@@ -26,7 +26,7 @@ final class BodyReader {
   private static final int MOST_STEPS = 100;
   private static final int MOST_DEMANDS = 100;
   private static final long MOST_STATES = 1 << 24;
-  private static final long MOST_WORLDS_AN_EVENT = 1 << 12;
+  private static final long MOST_WORLDS_AN_EVENT = 1 << 18;
 
   private final Scope scope;
   private final PredicateReader predicates;

@@ -50,8 +50,8 @@ final class Mistakes extends BaseErrorListener {
     if (token.getText().equals("\"")) {
       throw at(token, "unexpected \"", "text goes in single quotes, and names in none");
     }
-    IntervalSet expected =
-        cause == null ? ((Parser) recognizer).getExpectedTokens() : cause.getExpectedTokens();
+    // The cause has a set too, but it can date from a choice that was made some tokens ago.
+    IntervalSet expected = ((Parser) recognizer).getExpectedTokens();
     throw at(token, "unexpected " + quote(token), "expected " + describe(expected));
   }
 

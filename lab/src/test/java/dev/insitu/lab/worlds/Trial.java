@@ -1,0 +1,60 @@
+package dev.insitu.lab.worlds;
+
+import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** A random rule and some events of one key, in time order and often at equal times. */
+record Trial(Rule rule, List<Event> events, SplittableRandom random) {
+  private static final List<String> SITES = List.of("s0", "s1", "s2", "s3");
+  private static final int MOST_WORLDS = 5000;
+
+  static Trial of(long seed, int mostEvents) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomRules rules = new RandomRules(random, SITES, 1000);
+    Rule rule = Script.parse(RandomRules.SCHEMA_TEXT + rules.ruleText("r")).rules().get(0);
+    List<Event> events = new ArrayList<>();
+    long time = 0;
+    for (int left = random.nextInt(mostEvents); left >= 0; left--) {
+      time += random.nextInt(3);
+      events.add(new Event(time, SITES.get(random.nextInt(SITES.size())), rules.eventValues(7)));
+    }
+    return new Trial(rule, events, random);
+  }
+
+  List<Event> relevant() {
+    return events.stream().filter(event -> PossibleWorlds.isRelevant(rule, event)).toList();
+  }
+
+  /** As many of the relevant events as can be enumerated quickly. */
+  List<Event> enumerable() {
+    List<Event> window = new ArrayList<>();
+    long worlds = 1;
+    for (Event event : relevant()) {
+      if (worlds * PossibleWorlds.count(event) <= MOST_WORLDS) {
+        worlds *= PossibleWorlds.count(event);
+        window.add(event);
+      }
+    }
+    return window;
+  }
+
+  /** The rule with another threshold, kept within what the language allows. */
+  Rule withThreshold(double threshold) {
+    return new Rule(
+        rule.name(),
+        rule.stream(),
+        rule.sites(),
+        rule.keyColumn(),
+        rule.withinMs(),
+        rule.body(),
+        Math.min(1, Math.max(1e-9, threshold)),
+        rule.quietMs(),
+        rule.waitsForAllSites(),
+        rule.text());
+  }
+}

@@ -1,0 +1,111 @@
+package dev.insitu.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each row replaces a part of a good script. A ^ marks where the error must point. */
+class MistakesTest {
+  private static final String GOOD =
+      """
+      CREATE STREAM s (k TEXT, n INT, b UNCERTAIN BOOLEAN, t UNCERTAIN TEXT,
+        u UNCERTAIN INT, v UNCERTAIN INT, w UNCERTAIN INT);
+      CREATE RULE one ON s PARTITION BY k WITHIN 10 MINUTES
+      WHERE b
+      HAVING COUNT(*) > 2
+      WITH PROBABILITY >= 0.8 QUIET 1 HOUR;
+      CREATE RULE two ON s PARTITION BY n WITHIN 1 SECOND
+      PATTERN (x x) DEFINE x AS NOT b WITH PROBABILITY >= 0.5;
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CREATE STREAM | CREATE ^TABLE             | unexpected TABLE         | RULE or STREAM
+          CREATE RULE one | ^RULE one               | unexpected RULE          | CREATE
+          n INT         | n ^FLOAT                  | unexpected FLOAT         | INT, TEXT or UNCERTAIN
+          n INT         | n ^BOOLEAN                | unexpected BOOLEAN       | UNCERTAIN
+          n INT         | ^k INT                    | already a column k       | rename
+          n INT         | ^time INT                 | time is reserved         | saved_at
+          n INT         | ^Site TEXT                | Site is reserved         | every event
+          RULE two      | RULE ^one                 | already a rule one       | rename
+          one ON s      | one ON ^z                 | no stream z              | use s
+          BY k          | BY ^t                     | t can't be a key         | TEXT or INT
+          BY k          | BY ^site                  | site can't be a key      | declared
+          BY k          | BY ^within                | unexpected within        | expected a name
+          10 MINUTES    | 10 ^DAYS                  | unexpected DAYS          | HOURS, MILLISECONDS
+          10 MINUTES    | ^25 HOURS                 | too long                 | 24 HOURS
+          10 MINUTES    | ^9223372036854775807 HOURS | too long                | 24 HOURS
+          10 MINUTES    | ^0 SECONDS                | no length                | longer
+          10 MINUTES    | ^1.5 MINUTES              | not a whole number       | digits
+          1 HOUR        | ^-1 HOUR                  | negative                 | minus
+          1 HOUR        | ^9000 HOURS               | over a year              | 8760 HOURS
+          0.8           | ^80                       | at most 1                | write 0.8
+          0.8           | ^0                        | above 0                  | write 0.8
+          0.8           | ^1e-12                    | too small                | 1e-9
+          >= 0.8        | ^> 0.8                    | unexpected >             | '>='
+          WHERE b       | WHERE ^c                  | no column c              | k, n, b, t, u, v, w or site
+          WHERE b       | WHERE ^n                  | n is not true or false   | compare
+          WHERE b       | WHERE n = ^'1'            | n is a number            | without quotes
+          WHERE b       | WHERE k IN ('a', ^1)      | k is text                | single quotes
+          WHERE b       | WHERE b > ^0.5            | b is true or false       | WITH PROBABILITY
+          WHERE b       | WHERE b ^> FALSE          | no order                 | = or <>
+          WHERE b       | WHERE ^n LIKE '1%'        | n is not text            | text column
+          WHERE b       | WHERE k LIKE ^'%1'        | only prefixes            | at the end
+          WHERE b       | WHERE ^1 IN (1)           | test a column            | name
+          WHERE b       | WHERE k = ^'a             | never closed             | same line
+          WHERE b       | WHERE k = ^"a"            | unexpected "             | single quotes
+          WHERE b       | WHERE b ^& b              | unexpected &             | expected
+          WHERE b       | WHERE n = ^99999999999999999999 | 64 bits            | 18 at most
+          WHERE b       | ^WHERE u < v AND v < w AND w < u AND (t = 'a' OR b) AND t > 'b' | every combination | one place
+          COUNT(*) > 2  | COUNT(*) ^< 2             | can't be compared with < | late event
+          COUNT(*) > 2  | ^AVG(n) > 2               | unexpected AVG           | COUNT or SUM
+          COUNT(*) > 2  | COUNT(^n) > 2             | unexpected n             | '*' or DISTINCT
+          COUNT(*) > 2  | SUM(^k) > 2               | k is not a number        | INT
+          COUNT(*) > 2  | COUNT(DISTINCT ^t) > 2    | uncertain t              | TEXT or INT
+          COUNT(*) > 2  | COUNT(DISTINCT k) > 2 AND ^COUNT(DISTINCT n) > 2 | two COUNT(DISTINCT) | keep one
+          COUNT(*) > 2  | ^SUM(n) > 9999 AND SUM(u) > 9999 | 16,777,216 states | coarser units
+          COUNT(*) > 2  | ^SUM(n) > 9223372036854775807 | 16,777,216 states    | lower
+          (x x)         | (x ^y)                    | y is not defined         | use x
+          (x x)         | (x^, x)                   | unexpected ,             | ')' or a name
+          AS NOT b      | AS NOT b, ^y AS b         | y is never used          | remove
+          AS NOT b      | AS NOT b, ^x AS b         | already a step x         | rename
+          """)
+  void pointsAtTheMistake(String good, String bad, String reason, String hint) {
+    assertThat(GOOD).containsOnlyOnce(good);
+    assertRefused(GOOD.replace(good, bad), reason, hint);
+  }
+
+  @Test
+  void pointsAtTheEndOfATextThatStopsShort() {
+    assertRefused("CREATE STREAM s (\nk TEXT^", "unexpected end of text", "',' or ')'");
+  }
+
+  @Test
+  void refusesWhatIsTooLarge() {
+    String nested = "(".repeat(50) + "^" + "(".repeat(100_000);
+    assertRefused(GOOD.replace("WHERE b", "WHERE " + nested), "more than 50 deep", "needs none");
+    String chained = "n = 1 OR ".repeat(1000) + "^b";
+    assertRefused(GOOD.replace("WHERE b", "WHERE " + chained), "at most 1000 tests", "IN");
+    assertRefused(GOOD.replace("x x", "x ".repeat(100) + "^x"), "at most 100 steps", "COUNT(*)");
+  }
+
+  private static void assertRefused(String marked, String reason, String hint) {
+    String before = marked.substring(0, marked.indexOf('^'));
+    assertThatExceptionOfType(RuleException.class)
+        .isThrownBy(() -> Script.parse(marked.replace("^", "")))
+        .satisfies(
+            refusal -> {
+              assertThat(refusal.reason()).contains(reason);
+              assertThat(refusal.hint()).contains(hint);
+              assertThat(refusal.line()).isEqualTo(before.split("\n", -1).length);
+              assertThat(refusal.column()).isEqualTo(before.length() - before.lastIndexOf('\n'));
+            });
+  }
+}
