@@ -12,6 +12,9 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ClusterCommand.class,
+      DeployCommand.class,
+      ReplaceCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Insitu {

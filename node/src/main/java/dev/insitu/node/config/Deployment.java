@@ -1,5 +1,7 @@
 package dev.insitu.node.config;
 
+import static java.util.Collections.disjoint;
+
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
@@ -51,6 +53,23 @@ public record Deployment(
         root.get("authority").readableFile(),
         topology,
         addresses);
+  }
+
+  /** The same deployment after every node of one machine has moved to another. */
+  public Deployment replacing(String oldHost, String newHost) {
+    Placement placement = new Placement(addresses);
+    List<String> moving = placement.nodesOn(oldHost);
+    List<String> present = placement.nodesOn(newHost);
+    if (moving.isEmpty()) {
+      throw new IllegalArgumentException("no node of this deployment runs on " + oldHost);
+    }
+    for (Group site : topology.sites()) {
+      if (!disjoint(site.members(), moving) && !disjoint(site.members(), present)) {
+        throw new IllegalArgumentException(newHost + " already has a member of " + site.name());
+      }
+    }
+    moving.forEach(node -> placement.place(node, newHost));
+    return new Deployment(rules, plan, token, authority, topology, placement.addresses());
   }
 
   private static List<Group> groups(

@@ -1,5 +1,7 @@
 package dev.insitu.node.config;
 
+import java.util.List;
+
 /** The three addresses of a node: for clients, for links, and for its group's replicated log. */
 public record Endpoints(Address http, Address link, Address replication) {
 
@@ -15,6 +17,10 @@ public record Endpoints(Address http, Address link, Address replication) {
         new Address(host, http.port()),
         new Address(host, link.port()),
         new Address(host, replication.port()));
+  }
+
+  List<Address> all() {
+    return List.of(http, link, replication);
   }
 
   /** These addresses, except for those that the setting gives. */

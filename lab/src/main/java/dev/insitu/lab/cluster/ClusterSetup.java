@@ -1,0 +1,74 @@
+package dev.insitu.lab.cluster;
+
+import dev.insitu.lab.cluster.WideArea.Wiring;
+import dev.insitu.node.config.Deployment;
+import dev.insitu.node.config.DeploymentFolder;
+import dev.insitu.node.config.Endpoints;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.Topology.Group;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Readies a folder for a local cluster: starts its network, and writes its nodes' files. */
+record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
+  private static final long NETWORK_START_MS = 60_000;
+
+  static Path networkLog(DeploymentFolder folder) {
+    return folder.root().resolve("network").resolve("network.log");
+  }
+
+  /** Returns the manifest of a cluster whose nodes have yet to be started. */
+  Manifest prepare() throws IOException {
+    Topology topology = spec.topology();
+    if (Files.exists(folder.deploymentFile())
+        && !Deployment.read(folder.deploymentFile()).topology().equals(topology)) {
+      throw new IllegalArgumentException(
+          folder.root() + " holds the data of a different cluster; choose another folder");
+    }
+    Path log = networkLog(folder);
+    Path request = log.resolveSibling("request.json");
+    Path answer = log.resolveSibling("wiring.json");
+    Files.deleteIfExists(answer);
+    JsonFiles.write(
+        request, new WideArea.Request(topology, spec.roundTripMs(), spec.siteMegabits()));
+    Daemon network =
+        Daemon.start(log, JavaOptions.NETWORK, WideArea.class.getName(), request, answer);
+    try {
+      Patience.await(NETWORK_START_MS, () -> Files.exists(answer) || !network.isRunning());
+      if (!Files.exists(answer)) {
+        throw new IOException("the network did not start; " + network.lastWords());
+      }
+      return configure(topology, JsonFiles.read(answer, Wiring.class), network);
+    } catch (IOException | RuntimeException failure) {
+      network.kill();
+      throw failure;
+    }
+  }
+
+  private Manifest configure(Topology topology, Wiring wiring, Daemon network) throws IOException {
+    Deployment deployment = folder.create(spec.rules(), spec.plan(), topology, wiring.addresses());
+    List<Group> groups = new ArrayList<>(topology.sites());
+    groups.addAll(topology.teams());
+    List<LocalNode> nodes = new ArrayList<>();
+    for (Group group : groups) {
+      boolean site = topology.sites().contains(group);
+      for (String name : group.members()) {
+        Endpoints own = wiring.addresses().get(name);
+        folder.reroute(name, own, wiring.detours().get(name));
+        nodes.add(
+            new LocalNode(
+                name,
+                site ? "site" : "coordinator",
+                site ? group.name() : null,
+                group.name(),
+                "http://" + own.http(),
+                0,
+                Files.createDirectories(folder.data(name)).toString()));
+      }
+    }
+    return new Manifest(deployment.token(), nodes, network.pid(), wiring.controlUrl());
+  }
+}

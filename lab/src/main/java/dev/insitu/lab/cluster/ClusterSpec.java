@@ -1,0 +1,70 @@
+package dev.insitu.lab.cluster;
+
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.Topology.Group;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a local cluster is made of.
+ *
+ * @param coordinators how many, dealt in turn to three locations
+ * @param roundTripMs between any two places
+ * @param siteMegabits the bandwidth of a site's link, a second and in either direction
+ */
+public record ClusterSpec(
+    int sites,
+    Path rules,
+    Plan plan,
+    int coordinators,
+    int beatMs,
+    int roundTripMs,
+    double siteMegabits) {
+
+  public static final int DEFAULT_COORDINATORS = 3;
+  public static final int DEFAULT_ROUND_TRIP_MS = 80;
+  public static final int DEFAULT_SITE_MEGABITS = 100;
+  private static final List<String> LOCATIONS = List.of("west", "north", "east");
+
+  public ClusterSpec {
+    require(sites >= 1 && sites <= 400, "a local cluster has from 1 to 400 sites");
+    require(coordinators >= 1 && coordinators <= 99, "there are from 1 to 99 coordinators");
+    require(beatMs >= 10 && beatMs <= 10_000, "a beat lasts from 10 to 10000 ms");
+    require(roundTripMs >= 0, "a round trip can't be negative");
+    require(siteMegabits > 0, "the bandwidth must be above 0");
+  }
+
+  public ClusterSpec(int sites, Path rules, Plan plan) {
+    this(
+        sites,
+        rules,
+        plan,
+        DEFAULT_COORDINATORS,
+        Topology.DEFAULT_BEAT_MS,
+        DEFAULT_ROUND_TRIP_MS,
+        DEFAULT_SITE_MEGABITS);
+  }
+
+  Topology topology() {
+    List<Group> siteGroups =
+        IntStream.range(0, sites)
+            .mapToObj(site -> "s" + site)
+            .map(name -> new Group(name, List.of(name + "a", name + "b", name + "c")))
+            .toList();
+    List<Group> teams = new ArrayList<>();
+    for (int team = 0; team < Math.min(coordinators, LOCATIONS.size()); team++) {
+      IntStream members = IntStream.iterate(team, n -> n < coordinators, n -> n + LOCATIONS.size());
+      teams.add(new Group(LOCATIONS.get(team), members.mapToObj(n -> "c" + n).toList()));
+    }
+    return new Topology(siteGroups, teams, beatMs);
+  }
+
+  private static void require(boolean condition, String rule) {
+    if (!condition) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+}

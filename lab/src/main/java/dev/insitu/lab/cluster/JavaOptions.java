@@ -1,0 +1,35 @@
+package dev.insitu.lab.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** How to run many Java processes on one machine. */
+final class JavaOptions {
+  static final List<String> NETWORK =
+      List.of("-XX:-UsePerfData", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmn16m");
+
+  private JavaOptions() {}
+
+  /** What the user puts in {@code INSITU_NODE_JAVA_OPTIONS} comes last, and so prevails. */
+  static List<String> forOneOf(int nodes) {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:-UsePerfData",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:ActiveProcessorCount=2",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=30",
+                "-Xms96m",
+                "-Xmx2g"));
+    if (nodes > Runtime.getRuntime().availableProcessors()) {
+      // The optimizing compilers of so many processes would starve the work that they speed up.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    String chosen = System.getenv().getOrDefault("INSITU_NODE_JAVA_OPTIONS", "").strip();
+    if (!chosen.isEmpty()) {
+      options.addAll(List.of(chosen.split("\\s+")));
+    }
+    return options;
+  }
+}

@@ -1,0 +1,221 @@
+package dev.insitu.lab.cluster;
+
+import dev.insitu.node.config.DeploymentFolder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A whole cluster on this machine: a process for each node, and one for the network between them.
+ * Its state is in its folder, so any process can take charge of it. Safe for concurrent use.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final long READY_LIMIT_MS = 300_000;
+  private static final long DYING_LIMIT_MS = 1_000;
+  private static final int HTTP_LIMIT_MS = 10_000;
+
+  private final DeploymentFolder folder;
+  private final Path manifestFile;
+
+  private LocalCluster(Path root) throws IOException {
+    folder = new DeploymentFolder(root.toRealPath());
+    manifestFile = folder.root().resolve("cluster.json");
+  }
+
+  /**
+   * Starts a cluster and returns once every node is ready. If it can't, it leaves nothing running.
+   * Nodes keep the data that an earlier cluster of the same shape left in the folder.
+   */
+  public static LocalCluster up(Path root, ClusterSpec spec, Consumer<String> progress)
+      throws IOException {
+    LocalCluster cluster = new LocalCluster(Files.createDirectories(root));
+    if (Files.exists(cluster.manifestFile)) {
+      if (cluster.network().isRunning()) {
+        throw new IllegalArgumentException("a cluster is already running in " + root);
+      }
+      cluster.down();
+      progress.accept("keeping the data of the earlier cluster in " + root);
+    }
+    JsonFiles.write(cluster.manifestFile, new ClusterSetup(cluster.folder, spec).prepare());
+    try {
+      progress.accept("starting %d nodes".formatted(cluster.nodes().size()));
+      for (LocalNode node : cluster.nodes()) {
+        cluster.start(node.name());
+      }
+      for (LocalNode node : cluster.nodes()) {
+        cluster.awaitReady(node.name());
+      }
+      progress.accept("all are ready; " + cluster.manifestFile + " lists them");
+      return cluster;
+    } catch (IOException | RuntimeException failure) {
+      cluster.down();
+      throw failure;
+    }
+  }
+
+  /** Takes charge of the cluster that was started in this folder. */
+  public static LocalCluster at(Path root) throws IOException {
+    if (!existsAt(root)) {
+      throw new IllegalArgumentException("no cluster was started in " + root);
+    }
+    return new LocalCluster(root);
+  }
+
+  public static boolean existsAt(Path root) {
+    return Files.exists(root.resolve("cluster.json"));
+  }
+
+  public String token() throws IOException {
+    return manifest().token();
+  }
+
+  /** The members of each site in turn, and then the coordinators. */
+  public List<LocalNode> nodes() throws IOException {
+    return manifest().nodes();
+  }
+
+  public LocalNode node(String name) throws IOException {
+    return nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cluster has no node " + name));
+  }
+
+  /** Starts a dead node, and does not wait for it to be ready. */
+  public synchronized void start(String name) throws IOException {
+    Path lockFile = folder.root().resolve("cluster.lock");
+    try (FileChannel lock =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lock.lock();
+      Daemon earlier = process(name);
+      if (!Patience.await(DYING_LIMIT_MS, () -> !earlier.isRunning())) {
+        throw new IllegalArgumentException(name + " is already running");
+      }
+      List<String> options = JavaOptions.forOneOf(nodes().size());
+      Daemon started =
+          Daemon.start(
+              earlier.log(),
+              options,
+              "dev.insitu.cli.Insitu",
+              "node",
+              "--config",
+              folder.nodeFile(name));
+      JsonFiles.write(manifestFile, manifest().with(node(name).withPid(started.pid())));
+    }
+  }
+
+  public void awaitReady(String name) throws IOException {
+    Daemon process = process(name);
+    String url = node(name).url() + "/ready";
+    if (!Patience.await(READY_LIMIT_MS, () -> answers(url) || !process.isRunning())) {
+      throw new IOException(name + " did not get ready; " + process.lastWords());
+    }
+    if (!process.isRunning()) {
+      throw new IOException(name + " has stopped; " + process.lastWords());
+    }
+  }
+
+  public void kill(String name) throws IOException {
+    process(name).kill();
+  }
+
+  public void pause(String name) throws IOException {
+    process(name).signal("STOP");
+  }
+
+  public void resume(String name) throws IOException {
+    process(name).signal("CONT");
+  }
+
+  /** Silently stops all traffic from and to a site, or a location of coordinators. */
+  public void cut(String place) throws IOException {
+    tellNetwork("cut", known(place));
+  }
+
+  /** Silently stops what a place sends. It still hears others on connections that are open. */
+  public void cutOneWay(String place) throws IOException {
+    tellNetwork("mute", known(place));
+  }
+
+  public void heal(String place) throws IOException {
+    tellNetwork("heal", known(place));
+  }
+
+  /** What has crossed between places since the start, or since the last reset. */
+  public Traffic traffic() throws IOException {
+    return tellNetwork("traffic", "keep");
+  }
+
+  /** Returns the traffic so far, and counts from nothing again. */
+  public Traffic resetTraffic() throws IOException {
+    return tellNetwork("traffic", "reset");
+  }
+
+  /** Stops every process. The files stay. */
+  public synchronized void down() throws IOException {
+    for (LocalNode node : nodes()) {
+      kill(node.name());
+    }
+    network().kill();
+  }
+
+  @Override
+  public void close() throws IOException {
+    down();
+  }
+
+  private Manifest manifest() throws IOException {
+    return JsonFiles.read(manifestFile, Manifest.class);
+  }
+
+  private Daemon process(String name) throws IOException {
+    return new Daemon(folder.nodeFolder(name).resolve("node.log"), node(name).pid());
+  }
+
+  private Daemon network() throws IOException {
+    return new Daemon(ClusterSetup.networkLog(folder), manifest().networkPid());
+  }
+
+  private String known(String place) throws IOException {
+    List<String> places = nodes().stream().map(LocalNode::place).distinct().toList();
+    if (!places.contains(place)) {
+      throw new IllegalArgumentException(
+          "the cluster has no place %s; choose from %s".formatted(place, places));
+    }
+    return place;
+  }
+
+  private Traffic tellNetwork(String verb, String object) throws IOException {
+    if (!network().isRunning()) {
+      throw new IOException("the cluster in " + folder.root() + " is down");
+    }
+    return JsonFiles.JSON.readValue(
+        get(String.join("/", manifest().networkUrl(), verb, object)), Traffic.class);
+  }
+
+  private static boolean answers(String url) {
+    try {
+      get(url);
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private static byte[] get(String url) throws IOException {
+    var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(HTTP_LIMIT_MS);
+    connection.setReadTimeout(HTTP_LIMIT_MS);
+    try (InputStream body = connection.getInputStream()) {
+      return body.readAllBytes();
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.insitu.node.link;
+
+import dev.insitu.node.link.LinkCounters.Count;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.LinkDecoder;
+import dev.insitu.protocol.wire.LinkEncoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TLS connection. It is live from the other end's greeting, which shows that both ends have
+ * accepted each other, until either end retires it.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final long ANSWER_LIMIT_MS = 10_000;
+
+  private final Channel channel;
+  private final Map<String, Peer> welcome;
+  private final Inbox inbox;
+  private final int beatMs;
+  private @Nullable Peer dialed;
+  private @Nullable Peer peer;
+  private boolean greeted;
+
+  // Made on first use, since most links are spares and these hold adaptive models.
+  private @Nullable LinkEncoder encoder;
+  private @Nullable LinkDecoder decoder;
+
+  /**
+   * @param welcome those who may be at the other end, by name
+   * @param dialed whom this end dialed, or null if the other end did
+   */
+  Connection(
+      Channel channel, Map<String, Peer> welcome, @Nullable Peer dialed, Inbox inbox, int beatMs) {
+    this.beatMs = beatMs;
+    this.channel = channel;
+    this.welcome = welcome;
+    this.dialed = dialed;
+    this.inbox = inbox;
+    channel.closeFuture().addListener(closed -> onClosed());
+  }
+
+  /** Sends messages from the peer's outbox, in one flush. */
+  void write(List<Message> messages) {
+    ByteBuf frames = channel.alloc().buffer();
+    try {
+      messages.forEach(message -> encode(message, frames));
+      int bytes = frames.readableBytes();
+      peer.counters.add(Count.FRAMES, 1);
+      peer.outbox.adjust(bytes);
+      channel.writeAndFlush(frames).addListener(done -> peer.outbox.adjust(-bytes));
+    } catch (RuntimeException unfit) {
+      // The encoder remembers what the decoder will never see, so the connection is of no more use.
+      frames.release();
+      peer.counters.add(Count.DROPPED_MESSAGES, messages.size());
+      refuse(unfit.toString());
+    } finally {
+      peer.outbox.adjust(-messages.stream().mapToLong(Outbox::guessBytes).sum());
+    }
+  }
+
+  /** Stops sending, but reads on until the other end has done the same, so nothing is lost. */
+  void retire() {
+    peer.onGone(this);
+    channel.writeAndFlush(Unpooled.buffer(1).writeByte(0));
+    channel.eventLoop().schedule(() -> channel.close(), ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      identify(LinkSecurity.peerName(channel.pipeline().get(SslHandler.class)));
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object frame) {
+    if (peer == null || !channel.isOpen()) {
+      return;
+    }
+    if (frame instanceof byte[] payload) {
+      inbox.deliver(peer.name, decode(payload));
+    } else if (frame == Frames.Signal.GREETING) {
+      greeted = true;
+      peer.onLive(this);
+      endDial();
+    } else {
+      peer.onGone(this);
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      drop();
+    } else {
+      refuse(cause.getMessage());
+    }
+  }
+
+  private void identify(String name) {
+    if (dialed != null ? !dialed.name.equals(name) : !welcome.containsKey(name)) {
+      refuse("its certificate names " + name);
+      return;
+    }
+    peer = welcome.get(name);
+    channel.pipeline().get(ByteMeter.class).chargeTo(peer.counters);
+    if (peer.distant) {
+      Sockets.narrow(channel);
+    }
+    channel.writeAndFlush(Unpooled.buffer(1).writeByte(LinkEncoder.VERSION));
+    channel.eventLoop().schedule(this::requireGreeting, ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void requireGreeting() {
+    if (!greeted) {
+      drop();
+    }
+  }
+
+  private void encode(Message message, ByteBuf frames) {
+    if (encoder == null) {
+      encoder = new LinkEncoder(beatMs);
+    }
+    Frames.write(encoder.encode(message), frames);
+    peer.counters.add(Count.MESSAGES, 1);
+    peer.counters.add(Count.RECORDS, encoder.lastRecords());
+    peer.counters.add(Count.RECORD_BYTES, encoder.lastRecordBytes());
+  }
+
+  private Message decode(byte[] payload) {
+    if (decoder == null) {
+      decoder = new LinkDecoder(beatMs);
+    }
+    return decoder.decode(payload);
+  }
+
+  private void refuse(@Nullable String reason) {
+    if (channel.isOpen()) {
+      Object other = peer != null ? peer.name : channel.remoteAddress();
+      LOG.warn("Closing the connection with {}: {}", other, reason);
+      drop();
+    }
+  }
+
+  /** Closes below TLS, which would first try to say goodbye. */
+  private void drop() {
+    if (channel.isOpen()) {
+      channel.pipeline().firstContext().close();
+    }
+  }
+
+  private void onClosed() {
+    if (peer != null) {
+      peer.onGone(this);
+    }
+    endDial();
+  }
+
+  private void endDial() {
+    if (dialed != null) {
+      dialed.onDialEnded();
+      dialed = null;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.insitu.node.link;
+
+import dev.insitu.protocol.wire.LinkEncoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.List;
+
+/**
+ * What lies inside TLS: a version byte, and then frames, each a varint length and one encoded
+ * message. An empty frame says that the sender has moved on to a newer connection.
+ */
+final class Frames extends ByteToMessageDecoder {
+  static final int LIMIT_BYTES = 8 * 1024 * 1024;
+  private static final int LENGTH_LIMIT_BITS = 28;
+
+  /** What this decoder passes on besides the payloads of frames. */
+  enum Signal {
+    GREETING,
+    FAREWELL
+  }
+
+  private boolean greeted;
+  private boolean corrupt;
+
+  static void write(byte[] payload, ByteBuf out) {
+    if (payload.length > LIMIT_BYTES) {
+      throw new IllegalArgumentException("a message of " + payload.length + " bytes is too long");
+    }
+    int length = payload.length;
+    for (; length > 0x7f; length >>>= 7) {
+      out.writeByte(length | 0x80);
+    }
+    out.writeByte(length).writeBytes(payload);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    if (corrupt) {
+      in.skipBytes(in.readableBytes());
+    } else if (greeted) {
+      readFrame(in, out);
+    } else {
+      int version = in.readUnsignedByte();
+      require(version == LinkEncoder.VERSION, "it speaks another version of the link protocol");
+      greeted = true;
+      out.add(Signal.GREETING);
+    }
+  }
+
+  private void readFrame(ByteBuf in, List<Object> out) {
+    int at = in.readerIndex();
+    int length = 0;
+    for (int shift = 0, last = 0x80; last >= 0x80; shift += 7) {
+      require(shift < LENGTH_LIMIT_BITS, "a frame is too long");
+      if (at == in.writerIndex()) {
+        return;
+      }
+      last = in.getUnsignedByte(at++);
+      length |= (last & 0x7f) << shift;
+    }
+    require(length <= LIMIT_BYTES, "a frame is too long");
+    if (in.writerIndex() - at >= length) {
+      out.add(length == 0 ? Signal.FAREWELL : ByteBufUtil.getBytes(in, at, length));
+      in.readerIndex(at + length);
+    }
+  }
+
+  private void require(boolean condition, String complaint) {
+    if (!condition) {
+      corrupt = true;
+      throw new CorruptedFrameException(complaint);
+    }
+  }
+}

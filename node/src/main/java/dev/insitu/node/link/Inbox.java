@@ -1,0 +1,55 @@
+package dev.insitu.node.link;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
+import io.netty.channel.Channel;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+
+/** Hands the messages of one connection on, and stops reading it while the receiver lags. */
+final class Inbox {
+  private static final int LIMIT_BYTES = 128 * 1024;
+
+  private final Topology topology;
+  private final Executor executor;
+  private final BiConsumer<String, Message> receiver;
+  private final Channel channel;
+  private final AtomicInteger waitingBytes = new AtomicInteger();
+
+  Inbox(
+      Topology topology, Executor executor, BiConsumer<String, Message> receiver, Channel channel) {
+    this.topology = topology;
+    this.executor = executor;
+    this.receiver = receiver;
+    this.channel = channel;
+  }
+
+  void deliver(String from, Message message) {
+    if (message instanceof Message.Relay relay && !maySpeakFor(from, relay.from())) {
+      throw new SecurityException("it claims to speak for " + relay.from());
+    }
+    int bytes = Outbox.guessBytes(message);
+    if (waitingBytes.addAndGet(bytes) >= LIMIT_BYTES) {
+      throttle();
+    }
+    executor.execute(
+        () -> {
+          int before = waitingBytes.getAndAdd(-bytes);
+          if (before >= LIMIT_BYTES && before - bytes < LIMIT_BYTES && channel.isActive()) {
+            channel.eventLoop().execute(this::throttle);
+          }
+          receiver.accept(from, message);
+        });
+  }
+
+  /** Coordinators carry messages for anyone, but a site speaks only for itself. */
+  private boolean maySpeakFor(String sender, String origin) {
+    return Topology.indexOf(topology.teams(), sender) >= 0
+        || Topology.indexOf(topology.sites(), sender) == Topology.indexOf(topology.sites(), origin);
+  }
+
+  private void throttle() {
+    channel.config().setAutoRead(waitingBytes.get() < LIMIT_BYTES);
+  }
+}

@@ -1,0 +1,31 @@
+package dev.insitu.node.link;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Running totals for some of a node's links. Safe for concurrent use. */
+public final class LinkCounters {
+  public enum Count {
+    /** All that was handed to TCP, handshakes and TLS included. */
+    SENT_BYTES,
+    RECEIVED_BYTES,
+    /** Network sends, each of one or more messages. */
+    FRAMES,
+    MESSAGES,
+    /** The parts of sent messages that concern a key or an event. */
+    RECORDS,
+    RECORD_BYTES,
+    /** Messages that found no room, or no connection in time. */
+    DROPPED_MESSAGES,
+    CONNECTIONS
+  }
+
+  private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
+
+  public long get(Count count) {
+    return totals.get(count.ordinal());
+  }
+
+  void add(Count count, long amount) {
+    totals.addAndGet(count.ordinal(), amount);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.insitu.node.link;
+
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's links to its peers, over mutual TLS. Either end of a link may dial. Sending never
+ * blocks, and any thread may do it; all the rest happens on one event loop.
+ */
+public final class Links implements Network, AutoCloseable {
+  /** Allows for one repeated SYN. The kernel's later ones come too far apart to wait for. */
+  private static final int CONNECT_LIMIT_MS = 1_400;
+
+  private final NodeConfig config;
+  private final Executor executor;
+  private final BiConsumer<String, Message> receiver;
+  private final LinkSecurity security;
+  private final LinkCounters near = new LinkCounters();
+  private final LinkCounters distant = new LinkCounters();
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final EventLoopGroup thread;
+  private final EventLoop loop;
+
+  /** Looking up an address may block. Each peer has at most one lookup waiting here. */
+  private final ExecutorService resolver =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("link-resolver", true));
+
+  /**
+   * Makes links that are not yet open.
+   *
+   * @param receiver takes each message with the name of the peer that sent it, on the executor. If
+   *     that runs tasks in order, the messages of one connection arrive in order.
+   */
+  public Links(NodeConfig config, Executor executor, BiConsumer<String, Message> receiver)
+      throws IOException {
+    this.config = config;
+    this.executor = executor;
+    this.receiver = receiver;
+    security = new LinkSecurity(config.tls());
+    thread = Sockets.newThread("links");
+    loop = thread.next();
+    for (String name : config.topology().peersOf(config.name())) {
+      boolean far = !config.group().members().contains(name);
+      boolean arbiter = config.name().compareTo(name) < 0;
+      peers.put(name, new Peer(name, far, arbiter, far ? distant : near, loop, this::dial));
+    }
+  }
+
+  /** Listens, and dials every peer, so that spare links are warm before they are needed. */
+  public void open() throws IOException {
+    ChannelFuture binding =
+        Sockets.listener(loop)
+            .childHandler(pipeline(null))
+            .bind(config.listen().link().resolve())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "can't listen for links on %s: %s"
+              .formatted(config.listen().link(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    loop.execute(() -> peers.values().forEach(Peer::flush));
+  }
+
+  @Override
+  public void send(String node, Message message) {
+    if (!loop.isShuttingDown()) {
+      peer(node).send(message);
+    }
+  }
+
+  @Override
+  public boolean isCongested(String node) {
+    return peer(node).outbox.isCongested();
+  }
+
+  /** The totals for links within this node's site or location. */
+  public LinkCounters near() {
+    return near;
+  }
+
+  /** The totals for links to other sites and locations, whose bytes are the costly ones. */
+  public LinkCounters distant() {
+    return distant;
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    resolver.shutdownNow();
+  }
+
+  private Peer peer(String node) {
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      throw new IllegalArgumentException(config.name() + " keeps no link to " + node);
+    }
+    return peer;
+  }
+
+  private void dial(Peer peer) {
+    CompletableFuture.supplyAsync(() -> config.peers().of(peer.name).link().resolve(), resolver)
+        .whenCompleteAsync((address, failure) -> connect(peer, address), loop);
+  }
+
+  private void connect(Peer peer, @Nullable InetSocketAddress address) {
+    if (address == null || address.isUnresolved()) {
+      peer.onDialEnded();
+      return;
+    }
+    Sockets.dialer(loop)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MS)
+        .handler(pipeline(peer))
+        .connect(address)
+        .addListener(
+            (ChannelFuture attempt) -> {
+              // Without a socket there is no connection to report its own end.
+              if (!attempt.isSuccess() && !attempt.channel().isRegistered()) {
+                peer.onDialEnded();
+              }
+            });
+  }
+
+  private ChannelInitializer<Channel> pipeline(@Nullable Peer dialed) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        Inbox inbox = new Inbox(config.topology(), executor, receiver, channel);
+        Connection connection =
+            new Connection(channel, peers, dialed, inbox, config.topology().beatMs());
+        Sockets.watch(channel, dialed != null);
+        channel
+            .pipeline()
+            .addLast(new ByteMeter(), security.newHandler(channel, dialed != null))
+            .addLast(new Frames(), connection);
+      }
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package dev.insitu.node.link;
+
+import dev.insitu.node.link.LinkCounters.Count;
+import dev.insitu.protocol.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * All that waits to go to one peer: messages, whose size can only be guessed until a connection
+ * encodes them, and bytes that the kernel has yet to take. Safe for concurrent use.
+ */
+final class Outbox {
+  /** An eighth of a second of a 1 Mbit/s link. */
+  static final int CONGESTED_BYTES = 16 * 1024;
+
+  static final int FULL_BYTES = 4 * 1024 * 1024;
+  private static final int BATCH_BYTES = 64 * 1024;
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int MESSAGE_GUESS_BYTES = 32;
+  private static final int RECORD_GUESS_BYTES = 10;
+
+  private record Waiting(Message message, long sinceNanos) {}
+
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final LinkCounters counters;
+  private long backlogBytes;
+
+  Outbox(LinkCounters counters) {
+    this.counters = counters;
+  }
+
+  synchronized void offer(Message message) {
+    if (backlogBytes >= FULL_BYTES) {
+      counters.add(Count.DROPPED_MESSAGES, 1);
+    } else {
+      waiting.add(new Waiting(message, System.nanoTime()));
+      backlogBytes += guessBytes(message);
+    }
+  }
+
+  /** Takes the first messages. They count as backlog until {@link #adjust} says otherwise. */
+  synchronized List<Message> take() {
+    List<Message> messages = new ArrayList<>();
+    for (int bytes = 0; bytes < BATCH_BYTES && !waiting.isEmpty(); ) {
+      Message message = waiting.remove().message();
+      messages.add(message);
+      bytes += guessBytes(message);
+    }
+    return messages;
+  }
+
+  /** Whether any wait, once those are dropped that have waited too long to be of use. */
+  synchronized boolean hasMessages() {
+    long now = System.nanoTime();
+    while (!waiting.isEmpty() && now - waiting.element().sinceNanos() > PATIENCE_NANOS) {
+      backlogBytes -= guessBytes(waiting.remove().message());
+      counters.add(Count.DROPPED_MESSAGES, 1);
+    }
+    return !waiting.isEmpty();
+  }
+
+  synchronized void adjust(long bytes) {
+    backlogBytes += bytes;
+  }
+
+  synchronized boolean isCongested() {
+    return backlogBytes >= CONGESTED_BYTES;
+  }
+
+  static int guessBytes(Message message) {
+    if (message instanceof Message.Relay relay) {
+      return guessBytes(relay.message());
+    }
+    int records = 0;
+    if (message instanceof Message.Reports reports) {
+      records = reports.statements().size();
+    } else if (message instanceof Message.Requests requests) {
+      records = requests.requests().size();
+    }
+    return MESSAGE_GUESS_BYTES + records * RECORD_GUESS_BYTES;
+  }
+}

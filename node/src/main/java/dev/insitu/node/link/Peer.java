@@ -1,0 +1,159 @@
+package dev.insitu.node.link;
+
+import dev.insitu.node.link.LinkCounters.Count;
+import dev.insitu.protocol.Message;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The link to one node, across any number of connections. Only {@link #send} and the outbox are for
+ * other threads than the event loop.
+ */
+final class Peer {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
+  /** Lets messages that are sent together share a TLS record and a TCP segment. */
+  private static final long LINGER_MICROS = 1_000;
+
+  private static final long FIRST_BACKOFF_MS = 50;
+  private static final long BUSY_BACKOFF_LIMIT_MS = 1_000;
+  private static final long IDLE_BACKOFF_LIMIT_MS = 60_000;
+  private static final long SETTLING_MS = 10_000;
+
+  final String name;
+  final boolean distant;
+  final LinkCounters counters;
+  final Outbox outbox;
+  private final boolean arbiter;
+  private final EventLoop loop;
+  private final Consumer<Peer> dialer;
+  private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final Deque<Connection> live = new ArrayDeque<>();
+  private @Nullable Future<?> nextDial;
+  private boolean dialing;
+  private long dialedAtMs = nowMs() - IDLE_BACKOFF_LIMIT_MS;
+  private long connectedAtMs;
+  private long backoffMs = FIRST_BACKOFF_MS;
+
+  /**
+   * @param distant whether it is at another site or location
+   * @param arbiter whether this end chooses between two connections; the other end must not
+   * @param dialer starts a dial, and later calls {@link #onDialEnded}
+   */
+  Peer(
+      String name,
+      boolean distant,
+      boolean arbiter,
+      LinkCounters counters,
+      EventLoop loop,
+      Consumer<Peer> dialer) {
+    this.name = name;
+    this.distant = distant;
+    this.arbiter = arbiter;
+    this.counters = counters;
+    this.outbox = new Outbox(counters);
+    this.loop = loop;
+    this.dialer = dialer;
+  }
+
+  void send(Message message) {
+    outbox.offer(message);
+    flushSoon();
+  }
+
+  private void flushSoon() {
+    if (flushDue.compareAndSet(false, true)) {
+      loop.schedule(this::flush, LINGER_MICROS, TimeUnit.MICROSECONDS);
+    }
+  }
+
+  /** Sends what waits on the newest connection, or sees to it that there will be one. */
+  void flush() {
+    flushDue.set(false);
+    if (live.isEmpty()) {
+      planDial();
+    } else if (outbox.hasMessages()) {
+      live.getLast().write(outbox.take());
+      if (outbox.hasMessages()) {
+        // Encoding a backlog takes a while, so other peers get their turn in between.
+        flushSoon();
+      }
+    }
+  }
+
+  /**
+   * When both ends dial at once, they may disagree on which connection is newer. So only the
+   * arbiter retires the older one at once. The other end gives it time to, and then retires what
+   * the arbiter has evidently forgotten.
+   */
+  void onLive(Connection newest) {
+    counters.add(Count.CONNECTIONS, 1);
+    if (live.isEmpty()) {
+      connectedAtMs = nowMs();
+      LOG.info("Linked to {}", name);
+    }
+    live.addLast(newest);
+    if (live.size() > 1) {
+      loop.schedule(() -> retireBefore(newest), arbiter ? 0 : SETTLING_MS, TimeUnit.MILLISECONDS);
+    }
+    flush();
+  }
+
+  void onGone(Connection connection) {
+    if (live.remove(connection) && live.isEmpty()) {
+      LOG.info("Lost the link to {}", name);
+      if (nowMs() - connectedAtMs > BUSY_BACKOFF_LIMIT_MS) {
+        backoffMs = FIRST_BACKOFF_MS;
+      }
+      planDial();
+    }
+  }
+
+  /** A dial has failed, or has led to a live connection. */
+  void onDialEnded() {
+    dialing = false;
+    planDial();
+  }
+
+  private void retireBefore(Connection newest) {
+    if (live.contains(newest)) {
+      List.copyOf(live).stream().takeWhile(older -> older != newest).forEach(Connection::retire);
+    }
+  }
+
+  private void planDial() {
+    if (nextDial != null) {
+      nextDial.cancel(false);
+    }
+    boolean busy = outbox.hasMessages();
+    if (live.isEmpty() && !dialing && !loop.isShuttingDown()) {
+      long pauseMs = busy ? Math.min(backoffMs, BUSY_BACKOFF_LIMIT_MS) : backoffMs;
+      long jitterMs = ThreadLocalRandom.current().nextLong(pauseMs / 4);
+      long waitMs = dialedAtMs + pauseMs - jitterMs - nowMs();
+      nextDial = loop.schedule(this::dial, waitMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void dial() {
+    if (live.isEmpty()) {
+      dialing = true;
+      dialedAtMs = nowMs();
+      backoffMs = Math.min(2 * backoffMs, IDLE_BACKOFF_LIMIT_MS);
+      dialer.accept(this);
+    }
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,121 @@
+package dev.insitu.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.insitu.protocol.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+  @TempDir Path root;
+  private DeploymentFolder folder;
+
+  @BeforeEach
+  void deploy() throws IOException {
+    HostList hosts =
+        hosts("site s0 a b c  # a comment\n\nsite s1 b c d\nteam west w w\nteam east e");
+    Path rules = Files.writeString(root.resolve("my.sql"), "");
+    folder = new DeploymentFolder(root.resolve("out"));
+    folder.create(rules, Plan.EVEN, hosts.topology(250), hosts.addresses());
+  }
+
+  @Test
+  void readsWhatWasDeployedWhereverItIsCopied() throws IOException {
+    DeploymentFolder moved = new DeploymentFolder(Files.move(folder.root(), root.resolve("moved")));
+    NodeConfig config = NodeConfig.read(moved.nodeFile("s1a"));
+
+    assertThat(config.data()).isEqualTo(moved.data("s1a"));
+    assertThat(config.plan()).isEqualTo(Plan.EVEN);
+    assertThat(config.topology().beatMs()).isEqualTo(250);
+    assertThat(config.topology().coordinators()).containsExactly("c0", "c1", "c2");
+    assertThat(config.group().members()).containsExactly("s1a", "s1b", "s1c");
+    assertThat(config.listen()).isEqualTo(Endpoints.startingAt("0.0.0.0", 7403));
+    assertThat(config.peers().of("c1")).isEqualTo(Endpoints.startingAt("w", 7403));
+    assertThat(config.toString()).doesNotContain(config.token());
+  }
+
+  @Test
+  void aNodesOwnAddressesPrevail() throws IOException {
+    Endpoints listen = Endpoints.startingAt("127.0.0.1", 100);
+    Endpoints detour = Endpoints.startingAt("proxy", 200);
+    folder.reroute("s0a", listen, Map.of("c0", detour));
+    NodeConfig config = NodeConfig.read(folder.nodeFile("s0a"));
+    assertThat(List.of(config.listen(), config.peers().of("c0"))).containsExactly(listen, detour);
+  }
+
+  @Test
+  void aRunningNodeFollowsAReplacementAndIgnoresABrokenFile() throws IOException {
+    NodeConfig config = NodeConfig.read(folder.nodeFile("s0b"));
+    Path file = folder.deploymentFile();
+    folder.save(Deployment.read(file).replacing("a", "d"));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    assertThat(config.peers().of("s0a")).isEqualTo(Endpoints.startingAt("d", 7403));
+
+    Files.writeString(file, "{");
+    assertThat(config.peers().of("s0a")).isEqualTo(Endpoints.startingAt("d", 7403));
+  }
+
+  @Test
+  void aReplacementKeepsASitesMembersApart() {
+    assertThatThrownBy(() -> Deployment.read(folder.deploymentFile()).replacing("a", "b"))
+        .hasMessage("b already has a member of s0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          node   | "data" :     | "date" :          | 4:3  | unknown setting 'date'   | choose from
+          node   | "s0a",       | "s9z",            | 2:3  | no node 's9z'            | member
+          node   | "s0a",       | 7,                | 2:3  | 'name' must be text      | quotes
+          node   | "s0a",       | "s0a"             | 3:3  | not JSON                 | commas
+          node   | "data" :     | "name" :          | 4:3  | 'name' is given twice    | remove
+          node   | s0a.key      | lost.key          | 6:3  | can't read               | relative
+          node   | {            | {"dial":{"x":{}}, | 1:10 | no node 'x'              | member
+          node   | }            | } 1               | 7:3  | text after the end       | remove
+          shared | "even"       | "odd"             | 3:3  | unknown plan 'odd'       | adaptive
+          shared | : 250        | : 0               | 6:3  | 'beatMs' is out of range | from 10
+          shared | "token"      | // "token"        | 1:1  | lacks 'token'            | add
+          shared | a:7401       | a                 | 12:7 | 'a' is not an address    | host:port
+          shared | "s0b"        | "s0a"             | 15:7 | 's0a' is taken           | another
+          shared | "s0b"        | "S 0"             | 15:7 | is not a name            | letter
+          """)
+  void pointsAtAMistake(
+      String which, String right, String wrong, String place, String reason, String hint)
+      throws IOException {
+    Path file = which.equals("node") ? folder.nodeFile("s0a") : folder.deploymentFile();
+    Files.writeString(file, Files.readString(file).replace(right, wrong));
+    assertThatThrownBy(() -> NodeConfig.read(folder.nodeFile("s0a")))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith(file + ":" + place + ": ")
+        .hasMessageContainingAll(reason, hint);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "site s0 a b, 1:1, three machines",
+    "site s0 a b a, 1:13, fail together",
+    "team w a;team w b, 2:6, taken",
+    "site s0 a b c, 1:1, needs a site and a team"
+  })
+  void pointsAtAMistakeInAHostList(String lines, String place, String reason) {
+    assertThatThrownBy(() -> hosts(lines.replace(';', '\n')))
+        .hasMessageContainingAll("hosts:" + place + ": ", reason);
+  }
+
+  private HostList hosts(String text) throws IOException {
+    return new HostList(Files.writeString(root.resolve("hosts"), text));
+  }
+}

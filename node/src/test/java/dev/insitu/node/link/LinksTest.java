@@ -1,0 +1,215 @@
+package dev.insitu.node.link;
+
+import static dev.insitu.node.link.TestLinks.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.insitu.node.config.Authority;
+import dev.insitu.node.config.Endpoints;
+import dev.insitu.node.config.TlsFiles;
+import dev.insitu.node.link.LinkCounters.Count;
+import dev.insitu.node.link.TestLinks.End;
+import dev.insitu.node.link.TestLinks.Received;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Ping;
+import dev.insitu.protocol.Message.Relay;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.LinkEncoder;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.ssl.OpenSsl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LinksTest {
+  @TempDir Path folder;
+  private TestLinks nodes;
+
+  @BeforeEach
+  void makeAuthority() throws IOException {
+    nodes = new TestLinks(folder);
+  }
+
+  @AfterEach
+  void closeLinks() {
+    nodes.close();
+  }
+
+  @Test
+  void carriesMessagesInOrderUnderTheCertifiedName() throws Exception {
+    End site = nodes.open("s0a");
+    End coordinator = coordinatorOf(site);
+    for (int i = 0; i < 1000; i++) {
+      site.links().send("c0", new Ping(i));
+    }
+    for (int i = 0; i < 1000; i++) {
+      assertThat(coordinator.next()).isEqualTo(new Received("s0a", new Ping(i)));
+    }
+    assertThat(site.links().distant().get(Count.MESSAGES)).isEqualTo(1000);
+    assertThat(site.links().distant().get(Count.FRAMES)).isLessThan(1000);
+    assertThat(site.links().near().get(Count.SENT_BYTES)).isZero();
+  }
+
+  @Test
+  void aSmallMessageCostsItsLengthAndOneUnpaddedRecord() throws Exception {
+    assumeTrue(OpenSsl.isAvailable());
+    End site = nodes.open("s0a");
+    End coordinator = coordinatorOf(site);
+    long handshake = site.links().distant().get(Count.SENT_BYTES);
+    site.links().send("c0", new Ping(7));
+    coordinator.next();
+
+    int payload = new LinkEncoder(Topology.DEFAULT_BEAT_MS).encode(new Ping(7)).length;
+    long sent = site.links().distant().get(Count.SENT_BYTES);
+    assertThat(sent - handshake).isEqualTo(22 + 1 + payload);
+    assertThat(coordinator.links().distant().get(Count.RECEIVED_BYTES)).isEqualTo(sent);
+    assertThat(handshake).as("a handshake, one way").isLessThan(1000);
+  }
+
+  @RepeatedTest(5)
+  void losesNothingWhenBothEndsDialAtOnce() throws Exception {
+    End site = nodes.make("s0a", nodes.certificateOf("s0a"), Runnable::run);
+    End coordinator = nodes.make("c0", nodes.certificateOf("c0"), Runnable::run);
+    site.links().open();
+    coordinator.links().open();
+    for (int i = 0; i < 200; i++) {
+      site.links().send("c0", new Ping(i));
+      coordinator.links().send("s0a", new Ping(i));
+      Thread.sleep(1);
+    }
+    await(() -> site.received().size() == 200 && coordinator.received().size() == 200);
+    assertThat(site.links().distant().get(Count.CONNECTIONS)).isBetween(1L, 2L);
+  }
+
+  @Test
+  void findsAPeerThatReturnsAtAnotherAddress() throws Exception {
+    End site = nodes.open("s0a");
+    coordinatorOf(site).links().close();
+    End replacement = nodes.open("c0");
+    await(
+        () -> {
+          site.links().send("c0", new Ping(1));
+          return !replacement.received().isEmpty();
+        });
+  }
+
+  @Test
+  void refusesACertificateOfAnotherAuthority() throws Exception {
+    Path elsewhere = folder.resolve("foreign");
+    TlsFiles foreign = new Authority(elsewhere.resolve("authority.pem")).issue("s0a", elsewhere);
+    Path trusted = nodes.certificateOf("s0a").authority();
+    assertRefused(new TlsFiles(foreign.certificate(), foreign.key(), trusted), "c0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stranger", "s1a"})
+  void refusesANameThatIsNoPeer(String name) throws Exception {
+    assertRefused(nodes.certificateOf(name), "s0b");
+  }
+
+  @Test
+  void sendsNothingToAnotherNodeAtAPeersAddress() throws Exception {
+    End other = nodes.open("s0b");
+    nodes.addresses.put("c0", nodes.addresses.get("s0b"));
+    End site = nodes.open("s0a");
+    site.links().send("c0", new Ping(1));
+    await(() -> site.links().distant().get(Count.DROPPED_MESSAGES) == 1);
+    assertThat(other.received()).isEmpty();
+  }
+
+  @Test
+  void aSiteCannotSpeakForAnother() throws Exception {
+    End site = nodes.open("s0a");
+    End coordinator = coordinatorOf(site);
+    site.links().send("c0", new Relay("s1a", "c0", new Ping(1)));
+    await(() -> site.links().distant().get(Count.CONNECTIONS) > 1);
+    assertThat(coordinator.received()).isEmpty();
+  }
+
+  @Test
+  void aStalledReceiverCongestsItsSenderAndThenGetsMore() throws Exception {
+    Queue<Runnable> stalled = new ConcurrentLinkedQueue<>();
+    End site = nodes.open("s0a", nodes.certificateOf("s0a"), stalled::add);
+    End coordinator = coordinatorOf(site);
+    Random random = new Random(1);
+    await(
+        () -> {
+          coordinator.links().send("s0a", bulk(random));
+          return coordinator.links().distant().get(Count.DROPPED_MESSAGES) > 0;
+        });
+    assertThat(coordinator.links().isCongested("s0a")).isTrue();
+    assertThat(site.links().distant().get(Count.RECEIVED_BYTES)).isLessThan(Outbox.FULL_BYTES);
+
+    await(
+        () -> {
+          Stream.generate(stalled::poll).takeWhile(task -> task != null).forEach(Runnable::run);
+          return !coordinator.links().isCongested("s0a");
+        });
+    assertThat(site.received()).isNotEmpty();
+  }
+
+  @Test
+  void givesUpAConnectionThatTakesNothing() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    End site = nodes.open("s0a", nodes.certificateOf("s0a"), never -> {});
+    Endpoints siteAddresses = nodes.addresses.get("s0a");
+    End coordinator = coordinatorOf(site);
+    nodes.addresses.put("s0a", siteAddresses);
+    Random random = new Random(2);
+    await(
+        () -> {
+          if (!coordinator.links().isCongested("s0a")) {
+            coordinator.links().send("s0a", bulk(random));
+          }
+          return coordinator.links().distant().get(Count.CONNECTIONS) > 1;
+        });
+    assertThat(coordinator.links().distant().get(Count.DROPPED_MESSAGES))
+        .as("messages that could not be encoded")
+        .isZero();
+  }
+
+  /** Has s0a present these files to a peer that sends to it, until the message is given up. */
+  private void assertRefused(TlsFiles tls, String peerName) throws Exception {
+    End peer = nodes.open(peerName);
+    End impostor = nodes.open("s0a", tls, Runnable::run);
+    impostor.links().send(peerName, new Ping(1));
+    peer.links().send("s0a", new Ping(2));
+    await(() -> dropped(impostor) == 1 && dropped(peer) == 1);
+    assertThat(peer.received()).isEmpty();
+    assertThat(impostor.received()).isEmpty();
+  }
+
+  private static long dropped(End end) {
+    return end.links().near().get(Count.DROPPED_MESSAGES)
+        + end.links().distant().get(Count.DROPPED_MESSAGES);
+  }
+
+  /** Opens c0 where it can't dial the site, so that there is exactly one connection. */
+  private End coordinatorOf(End site) throws IOException {
+    nodes.addresses.remove("s0a");
+    End coordinator = nodes.open("c0");
+    await(() -> site.links().distant().get(Count.CONNECTIONS) > 0);
+    await(() -> coordinator.links().distant().get(Count.CONNECTIONS) > 0);
+    return coordinator;
+  }
+
+  private static Message bulk(Random random) {
+    List<Request> requests =
+        Stream.<Request>generate(() -> new Request.Shrink(0, "+" + (random.nextLong() >>> 8), 1))
+            .limit(1000)
+            .toList();
+    return new Message.Requests(false, requests);
+  }
+}
