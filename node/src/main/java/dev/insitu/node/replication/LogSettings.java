@@ -1,0 +1,65 @@
+package dev.insitu.node.replication;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What one member must know to join its group.
+ *
+ * @param directory holds this log and nothing else
+ * @param members every member, this one included, with the address at which this member dials it.
+ *     The names must be the same on every member and never change; the addresses may differ.
+ */
+public record LogSettings(
+    String group,
+    String self,
+    Path directory,
+    InetSocketAddress listen,
+    Map<String, InetSocketAddress> members,
+    Optional<Tls> tls,
+    Profile profile) {
+
+  public LogSettings {
+    members = Map.copyOf(members);
+    if (!members.containsKey(self)) {
+      throw new IllegalArgumentException(self + " is not among the members of " + group);
+    }
+  }
+
+  /** PEM files. A certificate names its member as both common name and DNS name. */
+  public record Tls(Path certificate, Path key, Path authority) {}
+
+  /** How far apart the members are, and the timing that suits it. */
+  public enum Profile {
+    /** A site: messages are free, but a busy leader must not be taken for a dead one. */
+    LOCAL(100, 250, false),
+    /** The coordinators: every byte counts, and readers wait on followers. */
+    WIDE(250, 325, true);
+
+    /** The longest that a leader leaves a follower without a message. */
+    final long heartbeatMs;
+
+    /** After this much silence a follower asks the others whether they still hear the leader. */
+    final long suspectAfterMs;
+
+    /** Whether a commit gets a message of its own, or waits for the next entry or heartbeat. */
+    final boolean announcesCommits;
+
+    Profile(long heartbeatMs, long suspectAfterMs, boolean announcesCommits) {
+      this.heartbeatMs = heartbeatMs;
+      this.suspectAfterMs = suspectAfterMs;
+      this.announcesCommits = announcesCommits;
+    }
+  }
+
+  List<String> others() {
+    return members.keySet().stream().filter(name -> !name.equals(self)).sorted().toList();
+  }
+
+  int majority() {
+    return members.size() / 2 + 1;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.insitu.node.replication;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.util.function.CheckedFunction;
+
+/** Ratis's gRPC transport, but with requests for votes and the choice of addresses in our hands. */
+record Transport(
+    GrpcServicesImpl grpc,
+    CheckedFunction<RequestVoteRequestProto, RequestVoteReplyProto, IOException> canvass)
+    implements RaftServerRpc {
+
+  /** Ratis makes one of these by name, and asks it for the factory that we left in its care. */
+  static final class Type implements RpcType {
+    private static final String FACTORY = "insitu.factory";
+
+    static Parameters using(ServerFactory factory) {
+      Parameters parameters = new Parameters();
+      parameters.put(FACTORY, factory, ServerFactory.class);
+      return parameters;
+    }
+
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(FACTORY, ServerFactory.class);
+    }
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return canvass.apply(request);
+  }
+
+  /** Members are dialled by the local settings alone, which {@link Peers} has already passed on. */
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    return grpc.appendEntries(request);
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    return grpc.installSnapshot(request);
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return grpc.startLeaderElection(request);
+  }
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {
+    grpc.handleException(peer, failure, reconnect);
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return grpc.getInetSocketAddress();
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public void start() throws IOException {
+    grpc.start();
+  }
+
+  @Override
+  public void close() throws IOException {
+    grpc.close();
+  }
+}

@@ -1,0 +1,233 @@
+package dev.insitu.node.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.node.replication.LogSettings.Profile;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** Members m0, m1, … in this process, with real disks, and a {@link Relay} for each pair. */
+final class Group implements AutoCloseable {
+  private static final long PATIENCE_S = 60;
+
+  static {
+    RatisOptions.prepareProcess();
+  }
+
+  final List<String> names;
+  final Map<List<String>, Relay> relays = new HashMap<>();
+  IntFunction<VoteGate> gates = VoteGate::new;
+  Function<String, Optional<LogSettings.Tls>> tls = name -> Optional.empty();
+
+  private final Path root;
+  private final Profile profile;
+  private final long roundTripMs;
+  private final Map<String, InetSocketAddress> addresses = new HashMap<>();
+  private final Map<String, RatisLog> logs = new ConcurrentHashMap<>();
+  private final Map<String, Tape> tapes = new ConcurrentHashMap<>();
+  private final ExecutorService replicas = Executors.newCachedThreadPool();
+
+  Group(Path root, int size) throws IOException {
+    this(root, size, Profile.LOCAL, 0);
+  }
+
+  Group(Path root, int size, Profile profile, long roundTripMs) throws IOException {
+    this.root = root;
+    this.profile = profile;
+    this.roundTripMs = roundTripMs;
+    this.names = IntStream.range(0, size).mapToObj(i -> "m" + i).toList();
+    for (String name : names) {
+      giveNewAddress(name);
+    }
+  }
+
+  /** The others learn of it when they next start. */
+  void giveNewAddress(String name) throws IOException {
+    addresses.put(name, unusedAddress());
+    for (String caller : except(name)) {
+      Relay old = relays.put(List.of(caller, name), new Relay(addresses.get(name), roundTripMs));
+      if (old != null) {
+        old.close();
+      }
+    }
+  }
+
+  /** Below the ports of outgoing connections, which could take one while its member is down. */
+  private InetSocketAddress unusedAddress() {
+    while (true) {
+      var address =
+          new InetSocketAddress("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 20_000));
+      try (ServerSocket probe = new ServerSocket(address.getPort(), 1, address.getAddress())) {
+        if (!addresses.containsValue(address)) {
+          return address;
+        }
+      } catch (IOException taken) {
+        // Try another.
+      }
+    }
+  }
+
+  LogSettings settings(String name) {
+    Map<String, InetSocketAddress> members = new HashMap<>(addresses);
+    except(name).forEach(other -> members.put(other, relays.get(List.of(name, other)).address()));
+    return new LogSettings(
+        "group", name, root.resolve(name), addresses.get(name), members, tls.apply(name), profile);
+  }
+
+  void start(String name) throws IOException {
+    tapes.put(name, new Tape());
+    logs.put(name, RatisLog.open(settings(name), tape(name), replicas, gates));
+  }
+
+  void startAll() throws Exception {
+    for (String name : names) {
+      start(name);
+    }
+    awaitCaughtUp(names);
+  }
+
+  void stop(String name) {
+    logs.remove(name).close();
+  }
+
+  void stopAll() {
+    logs.keySet().forEach(this::stop);
+  }
+
+  RatisLog log(String name) {
+    return logs.get(name);
+  }
+
+  Tape tape(String name) {
+    return tapes.get(name);
+  }
+
+  List<String> except(String... left) {
+    return names.stream().filter(name -> !List.of(left).contains(name)).toList();
+  }
+
+  String leader() throws Exception {
+    return leaderAmong(names);
+  }
+
+  String leaderAmong(List<String> candidates) throws Exception {
+    List<String> found = new ArrayList<>();
+    await(
+        "a leader",
+        () -> {
+          candidates.stream()
+              .filter(n -> logs.containsKey(n) && tape(n).leading)
+              .forEach(found::add);
+          return !found.isEmpty();
+        });
+    return found.get(0);
+  }
+
+  void setLink(String one, String other, Relay.State state) throws IOException {
+    relays.get(List.of(one, other)).set(state);
+    relays.get(List.of(other, one)).set(state);
+  }
+
+  void setLinks(String name, Relay.State state) throws IOException {
+    for (String other : except(name)) {
+      setLink(name, other, state);
+    }
+  }
+
+  long write(String via, String text) throws Exception {
+    return write(via, text, text.length());
+  }
+
+  /** Appends the text, padded to a size, until that is acknowledged. Returns its index. */
+  long write(String via, String text, int size) throws Exception {
+    byte[] entry = Arrays.copyOf(bytes(text), size);
+    List<byte[]> answer = new ArrayList<>();
+    await(
+        "an acknowledgement of " + text,
+        () -> {
+          try {
+            return answer.add(log(via).append(entry).get(PATIENCE_S, TimeUnit.SECONDS));
+          } catch (ExecutionException refused) {
+            return false;
+          }
+        });
+    return Long.parseLong(new String(answer.get(0), StandardCharsets.UTF_8));
+  }
+
+  List<String> writeSeries(String via, String prefix, int count, int size) throws Exception {
+    List<String> texts = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+    for (String text : texts) {
+      write(via, text, size);
+    }
+    return texts;
+  }
+
+  void awaitCaughtUp(List<String> members) throws Exception {
+    await(members + " to catch up", () -> members.stream().allMatch(n -> log(n).isCaughtUp()));
+  }
+
+  void assertAllHold(List<String> texts) throws Exception {
+    awaitCaughtUp(names);
+    write(names.get(0), "last");
+    for (String name : names) {
+      await(name + " to apply all", () -> tape(name).texts().contains("last"));
+      assertThat(tape(name).texts()).as(name).containsSubsequence(texts);
+    }
+  }
+
+  void wipeDisk(String name) throws IOException {
+    FileUtils.deleteFully(root.resolve(name));
+  }
+
+  void copyDisk(String from, String to) throws IOException {
+    wipeDisk(to);
+    try (Stream<Path> paths = Files.walk(root.resolve(from))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, root.resolve(to).resolve(root.resolve(from).relativize(path)));
+      }
+    }
+  }
+
+  static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static void await(String what, Callable<Boolean> condition) throws Exception {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_S);
+    while (!condition.call()) {
+      assertThat(System.nanoTime() < deadline).as("gave up waiting for " + what).isTrue();
+      Thread.sleep(10);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopAll();
+    for (Relay relay : relays.values()) {
+      relay.close();
+    }
+    replicas.shutdown();
+  }
+}

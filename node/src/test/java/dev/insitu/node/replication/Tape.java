@@ -1,0 +1,44 @@
+package dev.insitu.node.replication;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A replica that keeps the text of its entries, and answers each with its index. */
+final class Tape implements ReplicatedLog.Replica {
+  static final String POISON = "poison";
+
+  final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
+  final AtomicInteger resets = new AtomicInteger();
+  volatile boolean leading;
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    String text = new String(entry, StandardCharsets.UTF_8).trim();
+    if (text.equals(POISON) || entries.ceilingKey(index) != null) {
+      throw new IllegalStateException("cannot apply " + text + " at " + index);
+    }
+    entries.put(index, text);
+    return Long.toString(index).getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public void reset() {
+    entries.clear();
+    resets.incrementAndGet();
+  }
+
+  @Override
+  public void onLeadership(boolean leading) {
+    if (leading == this.leading) {
+      throw new IllegalStateException("told twice that leading is " + leading);
+    }
+    this.leading = leading;
+  }
+
+  List<String> texts() {
+    return List.copyOf(entries.values());
+  }
+}
