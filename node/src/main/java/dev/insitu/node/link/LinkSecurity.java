@@ -23,6 +23,11 @@ final class LinkSecurity {
   /** Long enough for machines that start dozens of nodes at once. */
   private static final long HANDSHAKE_LIMIT_MS = 10_000;
 
+  static {
+    // Both providers read this once. No link resumes a session, so tickets would be 1 KB wasted.
+    System.setProperty("jdk.tls.server.enableSessionTicketExtension", "false");
+  }
+
   private final SslContext dialing;
   private final SslContext accepting;
 
@@ -63,6 +68,7 @@ final class LinkSecurity {
     return builder
         .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
         .protocols("TLSv1.3")
+        // The default, a post-quantum hybrid, would nearly triple the size of a handshake.
         .option(OpenSslContextOption.GROUPS, new String[] {"X25519"})
         .trustManager(files.authority().toFile())
         // A certificate names a node and not a host, and each connection checks that name.

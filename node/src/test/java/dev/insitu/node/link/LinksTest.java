@@ -75,7 +75,9 @@ class LinksTest {
     long sent = site.links().distant().get(Count.SENT_BYTES);
     assertThat(sent - handshake).isEqualTo(22 + 1 + payload);
     assertThat(coordinator.links().distant().get(Count.RECEIVED_BYTES)).isEqualTo(sent);
-    assertThat(handshake).as("a handshake, one way").isLessThan(1000);
+    assertThat(handshake + site.links().distant().get(Count.RECEIVED_BYTES))
+        .as("a handshake without session tickets")
+        .isLessThan(1400);
   }
 
   @RepeatedTest(5)
