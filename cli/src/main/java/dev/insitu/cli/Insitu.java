@@ -12,9 +12,13 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       DeployCommand.class,
       ReplaceCommand.class,
+      ReferenceCommand.class,
+      TrafficCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Insitu {

@@ -25,6 +25,12 @@ public final class Checker {
 
   /** Judges a history whose alert log was watched until {@code endMs}. */
   public static Verdict check(History history, long endMs) {
+    synchronized (history) {
+      return judge(history, endMs);
+    }
+  }
+
+  private static Verdict judge(History history, long endMs) {
     List<Violation> violations = new ArrayList<>();
     List<Long> latenciesMs = new ArrayList<>();
     SavedCheck.run(history, violations);
@@ -54,7 +60,7 @@ public final class Checker {
 
   private static boolean hadOutage(History history, String site, long beforeMs) {
     return history.faults.stream()
-        .filter(fault -> fault.fromMs() <= beforeMs)
+        .filter(fault -> fault.fromMs() <= beforeMs && fault.kind() != Fault.Kind.BACKFILL)
         .anyMatch(it -> it.delaysEverything() || (it.delaysItsSite() && it.site().equals(site)));
   }
 

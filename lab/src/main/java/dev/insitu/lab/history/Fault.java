@@ -28,13 +28,13 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
     COORDINATOR,
     /** Most coordinators are down or apart. Every alert may wait. */
     COORDINATORS_DOWN,
-    /** Old events are loaded far faster than they happened. Every alert may wait. */
+    /** Old events are loaded faster than they happened, or nodes warm up. Every alert may wait. */
     BACKFILL
   }
 
   /** The last instant at which the fault may still show. */
   long recoveredMs() {
-    if (kind == Kind.SITE_MACHINE || kind == Kind.COORDINATOR) {
+    if (kind == Kind.SITE_MACHINE || kind == Kind.COORDINATOR || kind == Kind.BACKFILL) {
       return untilMs + DEADLINE_MS;
     }
     return untilMs + (untilMs - fromMs < SHORT_OUTAGE_MS ? SHORT_CATCH_UP_MS : LONG_CATCH_UP_MS);

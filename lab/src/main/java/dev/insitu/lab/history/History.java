@@ -15,8 +15,8 @@ import java.util.Map;
 
 /**
  * What clients sent to a cluster and got from it, and what was done to it meanwhile. All times of
- * observation are on one clock, which should be within a second or so of cluster time. Many threads
- * may record; check it once they have stopped.
+ * observation are on one clock, which should be within a second or so of cluster time. Safe for
+ * concurrent use.
  */
 public final class History {
   record Term(Rule rule, long fromMs, long untilMs) {}

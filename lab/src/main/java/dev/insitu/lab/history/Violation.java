@@ -10,6 +10,8 @@ public record Violation(Kind kind, String detail) {
     MISSED,
     LATE,
     FALSE_ALERT,
+    /** An alert leaves out a site that had no fault. */
+    UNHEARD,
     /** A match is alerted twice, or within its key's QUIET. */
     REPEATED,
     /** Coordinators serve different logs. */

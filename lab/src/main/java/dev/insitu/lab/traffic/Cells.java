@@ -31,7 +31,7 @@ public final class Cells {
     if (value instanceof Value.Int number) {
       row.append(number.number());
     } else if (value instanceof Value.Chance chance) {
-      row.append(chance.probability());
+      append(row, chance.probability());
     } else if (value instanceof Value.Choice choice) {
       ObjectNode outcomes = JSON.createObjectNode();
       choice.outcomes().forEach(it -> outcomes.put(plain(it.value()), it.probability()));
@@ -50,6 +50,16 @@ public final class Cells {
       }
     }
     row.append(text);
+  }
+
+  /** Scores of four decimals are written as 0.0004, which reads better than 4.0E-4. */
+  private static void append(StringBuilder row, double probability) {
+    long digits = Math.round(probability * 10_000);
+    if (digits < 10_000 && digits / 10_000.0 == probability) {
+      row.append("0.").append(Long.toString(10_000 + digits), 1, 5);
+    } else {
+      row.append(probability);
+    }
   }
 
   static long wholeNumber(String text) {

@@ -27,7 +27,7 @@ public record TrafficSpec(
     int callers) {
 
   /** The mean time between two calls of a phone, before {@code harmless}. */
-  public static final long CALL_GAP_MS = 15_000;
+  static final long CALL_GAP_MS = 15_000;
 
   public TrafficSpec {
     require(sites >= 1, "there must be a site");
@@ -46,6 +46,11 @@ public record TrafficSpec(
     int callers = scenario == Scenario.SIMMER ? 5_000 : 100_000;
     return new TrafficSpec(
         scenario, seed, sites, phones, spanMs, spanMs / 3, 1, 1 / 20_000.0, 40_000, 1, 1, callers);
+  }
+
+  /** How many phones make so many calls, before {@code harmless}. */
+  public static int phonesFor(double callsPerSecond) {
+    return (int) (callsPerSecond * CALL_GAP_MS / 1000);
   }
 
   public TrafficSpec withOnset(long newOnsetMs, int newCallers) {
@@ -68,6 +73,10 @@ public record TrafficSpec(
     return new TrafficSpec(
         scenario, seed, sites, phones, spanMs, onsetMs, harmless, share, paceMs, mobility, noise,
         callers);
+  }
+
+  public TrafficSpec withFraudsPerMinute(double frauds, long paceMs) {
+    return withFrauds(Math.min(1, 10 * frauds / phones), paceMs);
   }
 
   public TrafficSpec withHabits(double newHarmless, double newMobility, double newNoise) {

@@ -123,7 +123,7 @@ class CheckerTest {
   void findsAHealthySiteCalledUnheard() {
     fault(Fault.Kind.COORDINATOR, "", 9_500, 20_000);
     publish(alert(false, 10_000, 0.81, 10_500, "s2"), 10_700);
-    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+    assertThat(broken()).containsExactly(Kind.UNHEARD);
   }
 
   @Test

@@ -1,0 +1,101 @@
+package dev.insitu.lab.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.insitu.lab.history.Violation;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The figures of a run's measured part, and the promises broken in any part.
+ *
+ * @param checkedEvents all that were saved, in the history and the warm-up too
+ * @param eventsPerCoreSecond over the processor time of all nodes
+ */
+public record BenchReport(
+    int sites,
+    double seconds,
+    long events,
+    PerThousand perThousandEvents,
+    String busiestLink,
+    long peakSecondBytes,
+    Latency acknowledgementMs,
+    long longestAcknowledgementGapMs,
+    Latency alertMs,
+    double eventsPerCoreSecond,
+    double siteCores,
+    double coordinatorCores,
+    int faults,
+    long checkedEvents,
+    int checkedAlerts,
+    List<Violation> violations) {
+
+  private static final int MOST_VIOLATIONS_SHOWN = 20;
+
+  /** Bytes are counted outside the nodes, TLS and TCP/IP headers included. */
+  public record PerThousand(
+      double bytes, double siteLinkBytes, double coordinatorBytes, double records, double frames) {}
+
+  public record Latency(long samples, long p50, long p99, long max) {
+    static Latency of(Histogram waitsMs) {
+      return new Latency(
+          waitsMs.getTotalCount(),
+          waitsMs.getValueAtPercentile(50),
+          waitsMs.getValueAtPercentile(99),
+          waitsMs.getMaxValue());
+    }
+
+    @Override
+    public String toString() {
+      return samples == 0
+          ? "none to measure"
+          : "p50 %,d ms, p99 %,d ms, max %,d ms, of %,d".formatted(p50, p99, max, samples);
+    }
+  }
+
+  public String toJson() {
+    return new ObjectMapper()
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .valueToTree(this)
+        .toPrettyString();
+  }
+
+  public String toText() {
+    StringBuilder text = new StringBuilder();
+    violations.stream().limit(MOST_VIOLATIONS_SHOWN).forEach(it -> text.append(it).append('\n'));
+    return text
+        + """
+        load              %,d events in %.0f s at %d sites, %,.0f a second a site; %d faults
+        per 1,000 events  %,.0f bytes (%,.0f on sites' links, %,.0f among coordinators)
+                          %,.1f records, %,.1f frames
+        busiest link      %s, %,d bytes in its peak second
+        acknowledgements  %s; longest gap %,d ms
+        alerts            %s
+        processor         %,.0f events a core-second (sites %.2f cores, coordinators %.2f)
+        checked           %,d events and %,d alerts against the reference: %s"""
+            .formatted(
+                events,
+                seconds,
+                sites,
+                events / seconds / sites,
+                faults,
+                perThousandEvents.bytes,
+                perThousandEvents.siteLinkBytes,
+                perThousandEvents.coordinatorBytes,
+                perThousandEvents.records,
+                perThousandEvents.frames,
+                busiestLink,
+                peakSecondBytes,
+                acknowledgementMs,
+                longestAcknowledgementGapMs,
+                alertMs,
+                eventsPerCoreSecond,
+                siteCores,
+                coordinatorCores,
+                checkedEvents,
+                checkedAlerts,
+                violations.isEmpty()
+                    ? "no promise broken"
+                    : violations.size() + " PROMISES BROKEN");
+  }
+}
