@@ -44,6 +44,9 @@ final class DeployCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           root + " already holds a deployment, whose nodes would refuse new certificates");
     }
+    if (beatMs < 10 || beatMs > 10_000) {
+      throw new IllegalArgumentException("a beat lasts from 10 to 10000 ms");
+    }
     HostList hosts = new HostList(hostsFile);
     folder.create(rules.checked(), plan, hosts.topology(beatMs), hosts.addresses());
     hosts

@@ -43,8 +43,8 @@ final class ReplaceCommand implements Callable<Integer> {
       }
     }
     System.err.printf(
-        "Give every machine the new %s; running nodes follow it.%nStart these nodes on %s,"
-            + " and keep %s switched off.%n",
+        "Give every machine the new %s, start these nodes on %s, and keep %s switched off.%n"
+            + "Then restart the others that share a log with them, one at a time.%n",
         folder.deploymentFile(), newHost, oldHost);
     return 0;
   }
