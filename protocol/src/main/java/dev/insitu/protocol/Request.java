@@ -4,6 +4,10 @@ package dev.insitu.protocol;
 public sealed interface Request {
   int lane();
 
+  sealed interface OfKey extends Request {
+    String key();
+  }
+
   /**
    * Push what it takes to stay under this level in this span: every event, for {@link Level#NONE}.
    *
@@ -11,13 +15,13 @@ public sealed interface Request {
    *     span
    */
   record Pull(int lane, String key, long fromMs, long untilMs, int level, int quota)
-      implements Request {}
+      implements OfKey {}
 
   /** The key has many claimants: release the claim, or make do with this level. */
-  record Shrink(int lane, String key, int level) implements Request {}
+  record Shrink(int lane, String key, int level) implements OfKey {}
 
   /** An alert stands for this span, so the limits in it may be lifted. */
-  record Rest(int lane, String key, long fromMs, long untilMs) implements Request {}
+  record Rest(int lane, String key, long fromMs, long untilMs) implements OfKey {}
 
   /** So many pulls since the last tally would have reached this site, had it an allowance. */
   record Tally(int lane, int pulls) implements Request {}

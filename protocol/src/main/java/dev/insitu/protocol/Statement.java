@@ -33,7 +33,7 @@ public sealed interface Statement {
   /** The claim ends at {@code fromMs}, and before that {@code level} was enough. */
   record Release(int lane, String key, long fromMs, int level) implements OfKey {}
 
-  /** The limits in this span are void. */
+  /** In this span the site is free of all limits. */
   record Lift(int lane, String key, long fromMs, long untilMs) implements OfKey {}
 
   /** The whole terms, for a reader who missed how they came about. */
@@ -42,6 +42,8 @@ public sealed interface Statement {
   /** The level that the site has for every key unasked. The first one opens the lane. */
   record Allowance(int lane, Steps level) implements Statement {}
 
-  /** As levels, the weight that a thousand events lately had under each filter of each rule. */
-  record Survey(int lane, List<Integer> levels) implements Statement {}
+  /** As levels, the weight that a hundred events lately had under each filter of each rule. */
+  record Survey(int lane, List<Integer> levels) implements Statement {
+    public static final int EVENTS = 100;
+  }
 }

@@ -31,7 +31,9 @@ public record Terms(Steps claimed, Steps limit) {
               .set(release.fromMs(), Time.FOREVER, Level.NONE),
           limit);
     } else if (statement instanceof Statement.Lift lift) {
-      return new Terms(claimed, limit.set(lift.fromMs(), lift.untilMs(), Level.UNLIMITED));
+      return new Terms(
+          claimed.set(lift.fromMs(), lift.untilMs(), Level.UNLIMITED),
+          limit.set(lift.fromMs(), lift.untilMs(), Level.UNLIMITED));
     } else if (statement instanceof Statement.Restate restate) {
       return restate.terms();
     }

@@ -1,0 +1,243 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What this coordinator knows in one lane: each key's dossier, and which keys need judging. */
+final class Board {
+  /** Every dossier sheds what has expired once in this time. */
+  private static final long SWEEP_MS = 300_000;
+
+  private static final int INTERNED = 1024;
+
+  private final List<SiteView> sites;
+  private final List<SiteView> covered;
+  private final @Nullable Steps[] allowances;
+  private final boolean[] spoke;
+  private final Map<String, Dossier> dossiers = new Object2ObjectOpenHashMap<>();
+  private final ArrayDeque<Dossier> sweep = new ArrayDeque<>();
+
+  /** Claims made at about the same time are equal, and so are all old ones: share them. */
+  private final @Nullable Terms[] interned = new Terms[INTERNED];
+
+  /** The keys that a higher allowance at some site could bring within reach of a hit. */
+  private final Set<Dossier> notable = new LinkedHashSet<>();
+
+  private final Map<Dossier, Case> cases = new LinkedHashMap<>();
+  private final Set<Case> due = new LinkedHashSet<>();
+  private Lane lane;
+  private long allowanceRoseFromMs = Time.FOREVER;
+  private double sweepCredit;
+
+  Board(Lane lane, List<SiteView> sites) {
+    this.lane = lane;
+    this.sites = sites;
+    this.covered = sites.stream().filter(site -> lane.covers(site.name)).toList();
+    this.allowances = new Steps[sites.size()];
+    this.spoke = new boolean[sites.size()];
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  void update(Lane later) {
+    lane = later;
+  }
+
+  List<SiteView> covered() {
+    return covered;
+  }
+
+  SiteView site(int index) {
+    return sites.get(index);
+  }
+
+  boolean isOpenAt(SiteView site) {
+    return allowances[site.index] != null;
+  }
+
+  /** Whether the site has given up its allowance. */
+  boolean hasWithdrawn(SiteView site) {
+    Steps allowance = allowances[site.index];
+    return allowance != null && allowance.at(Time.FOREVER) == Level.NONE;
+  }
+
+  int keys() {
+    return dossiers.size();
+  }
+
+  /** The keys with windows that are not decided yet. */
+  Collection<Case> cases() {
+    return cases.values();
+  }
+
+  @Nullable Case caseOf(String key) {
+    return cases.get(dossiers.get(key));
+  }
+
+  /** The key's dossier, or a blank one that is not kept. */
+  Dossier peek(String key) {
+    Dossier dossier = dossiers.get(key);
+    return dossier == null ? new Dossier(key) : dossier;
+  }
+
+  void take(SiteView site, Statement statement) {
+    spoke[site.index] = true;
+    if (statement instanceof Statement.Allowance allowance) {
+      Steps before = Objects.requireNonNullElse(allowances[site.index], Steps.NONE);
+      allowances[site.index] = allowance.level();
+      Steps higher = before.max(allowance.level());
+      if (!higher.equals(before)) {
+        allowanceRoseFromMs = Math.min(allowanceRoseFromMs, higher.start(higher.size() - 1));
+      }
+    } else if (statement instanceof Statement.Push push) {
+      Event event = lane.restore(site.name, push);
+      int relevance = lane.relevance(event);
+      Dossier dossier = dossier(push.key());
+      dossier.add(
+          new Sighting(
+              event, site, push.savedBeat(), push.seq(), relevance, lane.weight(event, relevance)));
+      reopen(dossier, new Span(event.time(), event.time() + lane.withinMs() - 1));
+    } else if (statement instanceof Statement.OfKey change) {
+      Dossier dossier = dossier(change.key());
+      dossier.setTerms(site.index, intern(dossier.termsOf(site.index).after(change)));
+      if (change instanceof Statement.Claim claim) {
+        reopen(dossier, new Span(claim.fromMs(), Time.FOREVER));
+      } else if (change instanceof Statement.Lift lift) {
+        reopen(dossier, new Span(lift.fromMs(), lift.untilMs() + lane.withinMs()));
+      } else if (change instanceof Statement.Restate) {
+        reopen(dossier, new Span(Time.DAWN, Time.FOREVER));
+      } else if (cases.containsKey(dossier)) {
+        Case open = cases.get(dossier);
+        open.answeredBy(site);
+        due.add(open);
+      }
+    }
+  }
+
+  /** Drops all that a site has said, because a snapshot follows. */
+  void forget(SiteView site) {
+    allowances[site.index] = null;
+    if (spoke[site.index]) {
+      sweep.forEach(dossier -> dossier.forget(site));
+    }
+    spoke[site.index] = false;
+  }
+
+  /** The ceilings of the sites that may hold unseen events of the key in a span. */
+  Map<SiteView, Steps> ceilings(Dossier dossier, long firstMs, long lastMs) {
+    Map<SiteView, Steps> ceilings = new LinkedHashMap<>();
+    for (SiteView site : covered) {
+      Steps allowance = allowances[site.index];
+      if (allowance != null && allowance.highest(firstMs, lastMs) > Level.NONE) {
+        ceilings.put(site, allowance);
+      }
+    }
+    for (int party = 0; party < dossier.parties(); party++) {
+      SiteView site = sites.get(dossier.site(party));
+      Steps ceiling = dossier.terms(party).ceiling(ceilings.getOrDefault(site, Steps.NONE));
+      if (ceiling.highest(firstMs, lastMs) > Level.NONE) {
+        ceilings.put(site, ceiling);
+      } else {
+        ceilings.remove(site);
+      }
+    }
+    return ceilings;
+  }
+
+  /** Whether the key's weight alone rules out a hit in these windows, whatever the allowances. */
+  boolean isPlainlyClear(Dossier dossier, Span ends) {
+    boolean clear =
+        dossier.weight(ends.firstMs() - lane.withinMs() + 1, ends.lastMs()) + lane.allowances()
+            < 1 - 1e-9;
+    if (!clear) {
+      notable.add(dossier);
+    }
+    return clear;
+  }
+
+  boolean hasDue() {
+    return !due.isEmpty() || allowanceRoseFromMs < Time.FOREVER;
+  }
+
+  void wake(Case open) {
+    due.add(open);
+  }
+
+  /** The case that has waited longest to be judged. */
+  @Nullable Case nextDue() {
+    if (allowanceRoseFromMs < Time.FOREVER) {
+      Span ends = new Span(allowanceRoseFromMs, Time.FOREVER);
+      notable.forEach(dossier -> reopen(dossier, ends));
+      allowanceRoseFromMs = Time.FOREVER;
+    }
+    Iterator<Case> oldest = due.iterator();
+    Case next = oldest.hasNext() ? oldest.next() : null;
+    due.remove(next);
+    return next;
+  }
+
+  void close(Case decided) {
+    cases.remove(decided.dossier);
+  }
+
+  /** Does its share, for the time that has passed, of forgetting what no judged window can hold. */
+  void sweep(long elapsedMs, long nowMs) {
+    sweepCredit =
+        Math.min(
+            sweepCredit + (double) sweep.size() * elapsedMs / SWEEP_MS, sweep.size() / 64.0 + 1);
+    for (; sweepCredit >= 1 && !sweep.isEmpty(); sweepCredit--) {
+      Dossier dossier = sweep.remove();
+      boolean blank = dossier.forgetBefore(nowMs - Time.KEPT_MS - lane.withinMs(), this::intern);
+      if (notable.contains(dossier) && isPlainlyClear(dossier, new Span(Time.DAWN, Time.FOREVER))) {
+        notable.remove(dossier);
+      }
+      if (blank && !cases.containsKey(dossier)) {
+        dossiers.remove(dossier.key);
+      } else {
+        sweep.add(dossier);
+      }
+    }
+  }
+
+  private void reopen(Dossier dossier, Span ends) {
+    Case open = cases.computeIfAbsent(dossier, Case::new);
+    open.fresh = ends.hull(open.fresh);
+    due.add(open);
+  }
+
+  private Dossier dossier(String key) {
+    Dossier dossier = dossiers.get(key);
+    if (dossier == null) {
+      dossier = new Dossier(key);
+      dossiers.put(key, dossier);
+      sweep.add(dossier);
+    }
+    return dossier;
+  }
+
+  private Terms intern(Terms terms) {
+    int slot = Math.floorMod(terms.hashCode(), INTERNED - 3);
+    if (!terms.equals(interned[slot])) {
+      interned[slot] = terms;
+    }
+    return Objects.requireNonNull(interned[slot]);
+  }
+}

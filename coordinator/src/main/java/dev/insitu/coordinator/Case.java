@@ -1,0 +1,40 @@
+package dev.insitu.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A key with windows that are not decided yet, and what is being done about them. */
+final class Case {
+  /** An alert on its way into the log. Until it is given up, it stands like one that is there. */
+  record Raised(String rule, long endMs, Proposals.Ticket ticket) {}
+
+  final Dossier dossier;
+  final List<Raised> raised = new ArrayList<>(0);
+
+  /** The ends of the windows that new statements bear on. */
+  @Nullable Span fresh;
+
+  /** The ends that were left waiting for a pull, a beat or the log. */
+  @Nullable Span waiting;
+
+  /** The ends that were left waiting for unreachable sites. */
+  @Nullable Span parked;
+
+  /** The sites that were unreachable when those were parked. */
+  Set<SiteView> awaited = Set.of();
+
+  /** The pull that is under way. */
+  @Nullable Inquiry inquiry;
+
+  Case(Dossier dossier) {
+    this.dossier = dossier;
+  }
+
+  void answeredBy(SiteView site) {
+    if (inquiry != null) {
+      inquiry.answeredBy(site);
+    }
+  }
+}

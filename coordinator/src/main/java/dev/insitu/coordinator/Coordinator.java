@@ -1,0 +1,347 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Pulse.Role;
+import dev.insitu.protocol.Message.Subscribe.Pace;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Script;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One coordinator. Reports come in through the {@link Intake} and land on each lane's {@link
+ * Board}; its {@link Judge} pulls through the {@link Uplinks} and proposes alerts to the {@link
+ * Ledger}. Only the ledger is durable. All else can be had again from the sites.
+ *
+ * <p>All calls must come from one thread.
+ */
+public final class Coordinator {
+  /** The sites' reports of one beat arrive within about this long, and are judged together. */
+  private static final long GATHER_MS = 100;
+
+  private static final long PASS_EVERY_MS = 20;
+
+  /** The events that one pass may look at: some tens of milliseconds of work. */
+  private static final long PASS_EFFORT = 400_000;
+
+  /** A longer time between polls means that this process was paused, or its clock stepped. */
+  private static final long PAUSE_MS = 350;
+
+  private static final long FORGET_AS_SPARE_MS = 60_000;
+  private static final long TALLY_EVERY_MS = 600_000;
+
+  /**
+   * A rule, and the sites that it covers and that can't be heard. It is pending if there are any.
+   */
+  public record RuleStatus(String name, List<String> unreachable) {}
+
+  /** Sizes, for monitoring. */
+  public record Stats(long keys, long openKeys, int unreachableSites) {}
+
+  private final String node;
+  private final Topology topology;
+  private final Script script;
+  private final Plan plan;
+  private final Network network;
+  private final List<SiteView> sites = new ArrayList<>();
+  private final Map<String, SiteView> siteOfMember = new HashMap<>();
+  private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
+  private final Ledger ledger;
+  private final Proposals proposals;
+  private final Roles roles;
+  private final Uplinks uplinks;
+  private final Gaps gaps;
+  private final Docket docket;
+  private final Planner planner;
+  private final Intake intake;
+  private final Revisions revisions;
+  private final Queries queries;
+  private Role role = Role.SPARE;
+  private long roleSinceMs = Time.FOREVER;
+  private long polledMs = Time.DAWN;
+  private long passedMs = Time.DAWN;
+  private long talliedMs = Time.DAWN;
+  private long wokenBeat;
+  private long judgedBeat;
+
+  /** The rules and the plan count only if the log has none yet. */
+  public Coordinator(
+      String node,
+      Topology topology,
+      Script script,
+      Plan plan,
+      Network network,
+      Function<byte[], CompletableFuture<?>> log) {
+    this.node = node;
+    this.topology = topology;
+    this.script = script;
+    this.plan = plan;
+    this.network = network;
+    for (Topology.Group group : topology.sites()) {
+      SiteView site = new SiteView(sites.size(), group.name());
+      sites.add(site);
+      group.members().forEach(member -> siteOfMember.put(member, site));
+    }
+    ledger = new Ledger(topology, script.streams());
+    proposals = new Proposals(log);
+    roles = new Roles(node, topology, network);
+    uplinks = new Uplinks(node, topology, network, ledger, sites);
+    gaps = new Gaps(topology, ledger, proposals);
+    docket =
+        new Docket(
+            node,
+            topology,
+            script.streams(),
+            sites,
+            (board, earlier) -> new Judge(board, ledger, uplinks, proposals, gaps, earlier));
+    planner = new Planner(topology, ledger, proposals);
+    intake = new Intake(node, topology, network, ledger, sites, docket, uplinks, gaps, planner);
+    revisions = new Revisions(ledger, docket, uplinks, proposals);
+    queries = new Queries(topology, this::send);
+  }
+
+  // Clients.
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public boolean isActive() {
+    return role == Role.ACTIVE;
+  }
+
+  /** Whether there are rules, some team judges by them, and this one has what its role needs. */
+  public boolean isReady() {
+    return ledger.isFounded()
+        && roles.knowsActive(polledMs)
+        && (!isActive()
+            || sites.stream().allMatch(site -> !site.reachable || docket.isOpenAt(site)));
+  }
+
+  public List<RuleStatus> ruleStatuses() {
+    List<String> unreachable =
+        roles.knowsActive(polledMs)
+            ? roles.unreachable()
+            : sites.stream().map(site -> site.name).toList();
+    return ledger.rules().stream()
+        .map(Ledger.Versioned::rule)
+        .map(
+            rule -> new RuleStatus(rule.name(), unreachable.stream().filter(rule::covers).toList()))
+        .toList();
+  }
+
+  /** The verdict on a key's last window. It fails if no active team answers in time. */
+  public CompletableFuture<KeyStatus> keyStatus(String rule, String key, long nowMs) {
+    return queries.keyStatus(rule, key, nowMs);
+  }
+
+  /** The first pending windows after a cursor; of one key, unless that is empty. */
+  public CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit, long nowMs) {
+    return queries.pending(key, after, limit, nowMs);
+  }
+
+  public Stats stats() {
+    return new Stats(
+        docket.judges().stream().mapToLong(judge -> judge.board().keys()).sum(),
+        docket.judges().stream().mapToLong(judge -> judge.board().cases().size()).sum(),
+        roles.unreachable().size());
+  }
+
+  // The log.
+
+  /** Takes the next committed entry. */
+  public void apply(byte[] entry) {
+    CommandCodec.decode(entry).forEach(ledger::apply);
+    docket.adopt(ledger.catalog());
+  }
+
+  // Links.
+
+  public void receive(String from, Message message, long nowMs) {
+    if (polledMs == Time.DAWN) {
+      return;
+    }
+    SiteView site = siteOfMember.get(from);
+    if (message instanceof Message.Relay relay) {
+      if (site == null || relay.from().equals(from)) {
+        relay(from, relay, nowMs);
+      }
+    } else if (site != null) {
+      fromSite(site, from, node, message, nowMs);
+    } else if (message instanceof Message.Pulse pulse) {
+      roles.receive(from, pulse, nowMs);
+    } else if (message instanceof Message.KeyAnswer answer) {
+      queries.receive(answer);
+    } else if (message instanceof Message.PendingAnswer answer) {
+      queries.receive(from, answer);
+    } else if (isActive() && message instanceof Message.KeyQuery query) {
+      docket
+          .inspect(query.rule(), query.key(), nowMs)
+          .ifPresent(inspection -> queries.begin(from, query.id(), inspection, nowMs));
+    } else if (isActive() && message instanceof Message.PendingQuery query) {
+      send(from, new Message.PendingAnswer(query.id(), docket.pending(query, ledger, nowMs)));
+    }
+  }
+
+  private void relay(String carrier, Message.Relay relay, long nowMs) {
+    SiteView source = siteOfMember.get(relay.from());
+    SiteView target = siteOfMember.get(relay.to());
+    if (source != null && relay.to().equals(node) && !carrier.equals(relay.from())) {
+      fromSite(source, relay.from(), carrier, relay.message(), nowMs);
+    } else if (source != null
+        && Topology.indexOf(topology.teams(), relay.to()) >= 0
+        && !relay.to().equals(node)) {
+      network.send(relay.to(), relay);
+    } else if (source == null
+        && target != null
+        && Topology.indexOf(topology.teams(), carrier)
+            != Topology.indexOf(topology.teams(), node)) {
+      network.send(relay.to(), relay);
+      roles.pulseSoon(nowMs);
+    } else if (source == null
+        && target != null
+        && relay.message() instanceof Message.Requests requests) {
+      requests
+          .requests()
+          .forEach(request -> uplinks.request(target, request, requests.urgent(), nowMs));
+    } else if (source == null && target != null && relay.message() instanceof Message.Subscribe) {
+      // A teammate has missed some of its share, and only a snapshot can make up for that.
+      target.forget();
+      uplinks.resubscribe(target, true, nowMs);
+    }
+  }
+
+  private void fromSite(SiteView site, String leader, String path, Message message, long nowMs) {
+    if (role != Role.SPARE) {
+      intake.receive(site, leader, path, message, nowMs);
+    } else if (message instanceof Message.Reports && uplinks.isGatewayOf(site)) {
+      uplinks.heard(site, leader, path);
+      uplinks.resubscribe(site, false, nowMs);
+    }
+  }
+
+  private void send(String to, Message message) {
+    if (to.equals(node)) {
+      toSelf.add(message);
+    } else {
+      network.send(to, message);
+    }
+  }
+
+  // Time.
+
+  /** Lets cluster time pass. Call it every few milliseconds, once the log has caught up. */
+  public void poll(long nowMs) {
+    long elapsedMs = nowMs - polledMs;
+    polledMs = nowMs;
+    if (elapsedMs < 0 || elapsedMs > PAUSE_MS) {
+      roles.restartTimers(nowMs);
+      intake.restartTimers(nowMs);
+      passedMs = Time.DAWN;
+    }
+    takeRole(nowMs);
+    sites.forEach(site -> intake.drain(site, nowMs));
+    if (isActive()
+        ? intake.watch(roles.contactMs(), nowMs)
+        : intake.follow(roles.unreachable(), nowMs)) {
+      docket.judges().forEach(Judge::wakeAll);
+    }
+    uplinks.probe(nowMs);
+    queries.poll(nowMs);
+    while (!toSelf.isEmpty()) {
+      receive(node, toSelf.remove(), nowMs);
+    }
+    judge(nowMs);
+    gaps.poll(isActive(), nowMs);
+    if (isActive()) {
+      plan(nowMs);
+    }
+    uplinks.flushUrgent();
+    proposals.flush(nowMs);
+    docket
+        .judges()
+        .forEach(judge -> judge.board().sweep(Math.max(0, Math.min(elapsedMs, PAUSE_MS)), nowMs));
+  }
+
+  private void takeRole(long nowMs) {
+    roles.poll(
+        nowMs,
+        sites.stream().allMatch(site -> site.hasCursor() || !site.reachable),
+        sites.stream().filter(site -> !site.reachable).map(site -> site.name).toList());
+    if (roles.role() != role) {
+      role = roles.role();
+      roleSinceMs = nowMs;
+      intake.restartTimers(nowMs);
+      uplinks.setPace(isActive() ? Pace.LIVE : role == Role.STANDBY ? Pace.LAZY : Pace.OFF, nowMs);
+      docket.judges().forEach(Judge::wakeAll);
+    } else if (role == Role.SPARE && nowMs - roleSinceMs > FORGET_AS_SPARE_MS) {
+      roleSinceMs = Time.FOREVER;
+      sites.forEach(SiteView::forget);
+      docket.clear(ledger.catalog());
+    }
+  }
+
+  /** Judges what is due, unless more of this beat's reports are about to come. */
+  private void judge(long nowMs) {
+    long beat = topology.beatOf(nowMs) - 1;
+    long closedBeat = beat;
+    for (SiteView site : sites) {
+      closedBeat = site.reachable ? Math.min(closedBeat, site.closedBeat) : closedBeat;
+    }
+    boolean gathering =
+        isActive() && closedBeat < beat && nowMs - topology.timeOf(beat) < GATHER_MS;
+    if (gathering || nowMs - passedMs < PASS_EVERY_MS) {
+      return;
+    }
+    passedMs = nowMs;
+    boolean news = intake.takeReconnected() || closedBeat != judgedBeat || beat != wokenBeat;
+    judgedBeat = closedBeat;
+    wokenBeat = beat;
+    Map<Board, Standpoint> standpoints = new HashMap<>();
+    Function<Board, Standpoint> standpointOf =
+        board ->
+            standpoints.computeIfAbsent(board, unused -> Standpoint.of(board, topology, nowMs));
+    for (Judge judge : docket.judges()) {
+      if (news && (isActive() || beat % 8 == 0)) {
+        judge.wakeWaiting(nowMs);
+      }
+      judge.wakeRaised(nowMs);
+      if (judge.board().hasDue()) {
+        judge.work(
+            standpointOf.apply(judge.board()), isActive(), new Windows.Effort(), PASS_EFFORT);
+      }
+    }
+    if (isActive()) {
+      if (news) {
+        revisions.poll(standpointOf);
+      }
+      queries.answer(standpointOf, uplinks);
+    }
+  }
+
+  private void plan(long nowMs) {
+    if (!ledger.isFounded()) {
+      planner.found(script, plan, nowMs);
+    } else if (roles.isLead()) {
+      planner.poll(sites, docket, gaps, nowMs);
+      if (Math.abs(nowMs - talliedMs) >= TALLY_EVERY_MS) {
+        talliedMs = nowMs;
+        int teamSize =
+            topology.teams().get(Topology.indexOf(topology.teams(), node)).members().size();
+        docket.judges().forEach(judge -> judge.tally(teamSize, nowMs));
+      }
+    }
+  }
+}

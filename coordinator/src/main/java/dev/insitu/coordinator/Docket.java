@@ -1,0 +1,190 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Schema;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/** The lanes that this coordinator judges, each with its board and its judge. */
+final class Docket {
+  private final Topology topology;
+  private final List<Schema> streams;
+  private final List<SiteView> sites;
+  private final int shard;
+  private final int shards;
+  private final BiFunction<Board, List<Judge>, Judge> appoint;
+  private final Map<Integer, Judge> judges = new TreeMap<>();
+  private int version;
+
+  Docket(
+      String node,
+      Topology topology,
+      List<Schema> streams,
+      List<SiteView> sites,
+      BiFunction<Board, List<Judge>, Judge> appoint) {
+    List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
+    this.topology = topology;
+    this.streams = streams;
+    this.sites = sites;
+    this.shard = team.indexOf(node);
+    this.shards = team.size();
+    this.appoint = appoint;
+  }
+
+  /** The position, in a team of this size, of the member that owns a key. */
+  static int shardOf(String key, int shards) {
+    return (int) ((key.hashCode() * 0x9E3779B97F4A7C15L >>> 33) % shards);
+  }
+
+  boolean owns(String key) {
+    return shardOf(key, shards) == shard;
+  }
+
+  Collection<Judge> judges() {
+    return judges.values();
+  }
+
+  /** Follows a change of the catalog. */
+  void adopt(Message.Catalog catalog) {
+    if (catalog.version() == version) {
+      return;
+    }
+    version = catalog.version();
+    judges.keySet().retainAll(catalog.lanes().stream().map(LaneSpec::id).toList());
+    for (LaneSpec spec : catalog.lanes()) {
+      Lane lane = new Lane(spec, streams);
+      Judge known = judges.get(spec.id());
+      if (known == null) {
+        List<Judge> earlier =
+            judges().stream()
+                .filter(judge -> judge.board().lane().spec().untilMs() == spec.fromMs())
+                .toList();
+        judges.put(spec.id(), appoint.apply(new Board(lane, sites), earlier));
+      } else {
+        known.board().update(lane);
+      }
+    }
+  }
+
+  /** Drops all that the sites have said. */
+  void clear(Message.Catalog catalog) {
+    judges.clear();
+    version = 0;
+    adopt(catalog);
+  }
+
+  void take(SiteView site, Statement statement) {
+    Judge judge = judges.get(statement.lane());
+    if (judge != null && judge.board().lane().covers(site.name)) {
+      judge.board().take(site, statement);
+    }
+  }
+
+  /** Whether the site has opened every lane that covers it. */
+  boolean isOpenAt(SiteView site) {
+    return judges().stream()
+        .map(Judge::board)
+        .allMatch(board -> board.isOpenAt(site) || !board.lane().covers(site.name));
+  }
+
+  /** An inspection of the window that ends at this instant, in the lane that answers for it. */
+  Optional<Inspection> inspect(String rule, String key, long endMs) {
+    for (Judge judge : judges()) {
+      Lane lane = judge.board().lane();
+      for (int position = 0; position < lane.members().size(); position++) {
+        Lane.Member member = lane.members().get(position);
+        if (member.rule().name().equals(rule)
+            && endMs >= lane.spec().fromMs()
+            && endMs < member.untilMs()) {
+          return Optional.of(new Inspection(judge.board(), position, key, endMs));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * The first windows after a cursor that wait for unreachable sites; of one key, if one is given.
+   */
+  List<PendingWindow> pending(Message.PendingQuery query, Ledger ledger, long nowMs) {
+    record Place(String rule, String key, Board board, int position, Case open) {}
+    List<Place> places = new ArrayList<>();
+    for (Judge judge : judges()) {
+      for (Case open : judge.board().cases()) {
+        List<Lane.Member> members = judge.board().lane().members();
+        for (int position = 0;
+            open.parked != null
+                && (query.key().isEmpty() || query.key().equals(open.dossier.key))
+                && position < members.size();
+            position++) {
+          places.add(
+              new Place(
+                  members.get(position).rule().name(),
+                  open.dossier.key,
+                  judge.board(),
+                  position,
+                  open));
+        }
+      }
+    }
+    places.removeIf(
+        place ->
+            new PendingWindow.Cursor(place.rule(), place.key(), Time.FOREVER)
+                    .compareTo(query.after())
+                < 0);
+    places.sort(Comparator.comparing(Place::rule).thenComparing(Place::key));
+    List<PendingWindow> found = new ArrayList<>();
+    for (Iterator<Place> next = places.iterator();
+        next.hasNext() && found.size() < query.limit(); ) {
+      Place place = next.next();
+      Lane.Member member = place.board().lane().members().get(place.position());
+      boolean resumed =
+          place.rule().equals(query.after().rule()) && place.key().equals(query.after().key());
+      Span ends =
+          Objects.requireNonNull(place.open().parked)
+              .within(resumed ? query.after().endMs() + 1 : Time.DAWN, member.untilMs() - 1);
+      Standpoint standpoint = Standpoint.of(place.board(), topology, nowMs);
+      Windows windows =
+          Windows.of(
+              place.board(), place.position(), place.open().dossier, ends, new Windows.Effort());
+      for (long endMs :
+          new Hearing(place.board().lane(), member, place.open(), windows, standpoint, ledger, null)
+              .openEnds(ends, query.limit() - found.size())) {
+        List<Sighting> window = windows.window(endMs);
+        List<String> holders =
+            window.stream()
+                .map(Sighting::site)
+                .filter(site -> !site.reachable)
+                .map(site -> site.name)
+                .distinct()
+                .toList();
+        List<String> awaited =
+            holders.isEmpty() || member.rule().waitsForAllSites() ? standpoint.unheard() : holders;
+        if (!awaited.isEmpty()) {
+          found.add(
+              new PendingWindow(
+                  place.rule(),
+                  place.key(),
+                  endMs,
+                  member.evaluator().probability(Standpoint.events(window)),
+                  awaited));
+        }
+      }
+    }
+    return found;
+  }
+}

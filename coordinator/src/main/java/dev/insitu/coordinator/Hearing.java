@@ -1,0 +1,251 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through one key's undecided windows under one rule, earliest first. Each is ruled out, stood
+ * for by an alert, alerted now, or left open with a note of what it waits for.
+ */
+final class Hearing {
+  /** Once the known events give this much, the unseen ones can't matter within 1e-9. */
+  static final double CERTAIN = 1 - 1e-10;
+
+  /** A pull is for the future, and can wait, if no event can yet exist that it bears on. */
+  private static final long FUTURE_MS = Time.EARLIEST_MS + 3 * Uplinks.GATHER_MS;
+
+  /**
+   * A lowered ceiling is held for so many windows: the hysteresis that keeps a storm from flapping.
+   */
+  private static final int HELD_WINDOWS = 6;
+
+  /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
+  private static final int MARGIN_LEVELS = 2;
+
+  /**
+   * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
+   */
+  private static final double LEAST_USEFUL = 1.0 / 4096;
+
+  private final Lane lane;
+  private final Lane.Member member;
+  private final Rule rule;
+  private final Case open;
+  private final Standpoint standpoint;
+  private final Windows all;
+  private final Windows reachable;
+  private final NavigableSet<Long> alerted;
+  private final @Nullable Proposals proposals;
+
+  /** The ends that are left open, and the pull that would decide the first of them. */
+  @Nullable Span waiting;
+
+  Inquiry.@Nullable Want want;
+
+  /** Without proposals, the hearing only finds out what is open. */
+  Hearing(
+      Lane lane,
+      Lane.Member member,
+      Case open,
+      Windows windows,
+      Standpoint standpoint,
+      Ledger ledger,
+      @Nullable Proposals proposals) {
+    this.lane = lane;
+    this.member = member;
+    this.rule = member.rule();
+    this.open = open;
+    this.standpoint = standpoint;
+    this.all = windows;
+    this.reachable = windows.amongReachable();
+    this.alerted = ledger.alertedEnds(rule.name(), open.dossier.key);
+    this.proposals = proposals;
+  }
+
+  /** Decides what the reachable sites alone can decide. */
+  void hear(Span ends) {
+    long fromMs = ends.firstMs();
+    for (Span found;
+        (found = nextOpen(reachable, new Span(fromMs, ends.lastMs()), true)) != null; ) {
+      if (proposals == null) {
+        waiting = new Span(found.firstMs(), ends.lastMs());
+        return;
+      }
+      long endMs = found.firstMs();
+      fromMs = endMs + 1;
+      boolean complete = reachable.isComplete(endMs);
+      boolean held = rule.waitsForAllSites() && !standpoint.unreachable().isEmpty();
+      if (held) {
+        return;
+      }
+      if (raise(proposals, endMs, complete)) {
+        continue;
+      }
+      waiting = new Span(endMs, ends.lastMs()).hull(waiting);
+      if (!complete && !isCertain(all.window(endMs), endMs)) {
+        fromMs = doubt(found, ends) + 1;
+      }
+      if (rule.quietMs() > 1) {
+        return;
+      }
+    }
+  }
+
+  /** The ends that only the return of unreachable sites can decide. */
+  @Nullable Span pending(Span ends) {
+    Span found = standpoint.unreachable().isEmpty() ? null : nextOpen(all, ends, false);
+    return found == null ? null : new Span(found.firstMs(), ends.lastMs());
+  }
+
+  /** The known ends of windows that may be hits and have no alert. */
+  List<Long> openEnds(Span ends, int limit) {
+    List<Long> found = new ArrayList<>();
+    for (Span next;
+        found.size() < limit && (next = nextOpen(all, ends, false)) != null;
+        ends = new Span(next.lastMs() + 1, ends.lastMs())) {
+      if (endsWindow(all.window(next.firstMs()), next.firstMs())) {
+        found.add(next.firstMs());
+      }
+    }
+    return found;
+  }
+
+  /** The first instant from this one on that no alert stands for. */
+  long quietUntil(long timeMs) {
+    for (Long endMs;
+        (endMs = alertAfter(timeMs - rule.quietMs())) != null
+            && endMs - rule.quietMs() < timeMs; ) {
+      timeMs = endMs + rule.quietMs();
+    }
+    return timeMs;
+  }
+
+  /** Searches the stretches that no alert stands for, and that are not held for a missing site. */
+  private @Nullable Span nextOpen(Windows windows, Span ends, boolean skipHeld) {
+    List<Sighting> missing =
+        skipHeld && !standpoint.unreachable().isEmpty()
+            ? all.known().stream().filter(sighting -> !sighting.site().reachable).toList()
+            : List.of();
+    for (long fromMs = quietUntil(ends.firstMs());
+        fromMs <= ends.lastMs();
+        fromMs = quietUntil(fromMs)) {
+      int next = Sighting.indexOf(missing, fromMs + 1);
+      if (next > 0 && missing.get(next - 1).timeMs() + rule.withinMs() > fromMs) {
+        fromMs = missing.get(next - 1).timeMs() + rule.withinMs();
+        continue;
+      }
+      Long alertMs = alertAfter(fromMs);
+      long lastMs =
+          Math.min(ends.lastMs(), alertMs == null ? Time.FOREVER : alertMs - rule.quietMs());
+      lastMs = next < missing.size() ? Math.min(lastMs, missing.get(next).timeMs() - 1) : lastMs;
+      Span found = windows.firstOpen(new Span(fromMs, lastMs));
+      if (found != null) {
+        return found;
+      }
+      fromMs = lastMs + 1;
+    }
+    return null;
+  }
+
+  private @Nullable Long alertAfter(long timeMs) {
+    Long first = alerted.higher(timeMs);
+    for (Case.Raised raised : open.raised) {
+      if (raised.endMs() > timeMs
+          && (first == null || raised.endMs() < first)
+          && raised.rule().equals(rule.name())) {
+        first = raised.endMs();
+      }
+    }
+    return first;
+  }
+
+  private boolean raise(Proposals proposals, long endMs, boolean complete) {
+    List<Sighting> counted = standpoint.counted(all.window(endMs));
+    if (!endsWindow(counted, endMs) || !member.evaluator().isHit(Standpoint.events(counted))) {
+      return false;
+    }
+    double probability = member.evaluator().probability(Standpoint.events(counted));
+    if (!complete && probability < CERTAIN) {
+      return false;
+    }
+    Command.Alert alert =
+        standpoint.alert(false, member, open.dossier.key, endMs, probability, counted);
+    open.raised.add(new Case.Raised(rule.name(), endMs, proposals.add(alert, standpoint.nowMs())));
+    return true;
+  }
+
+  private boolean isCertain(List<Sighting> window, long endMs) {
+    List<Event> events = Standpoint.events(window);
+    return endsWindow(window, endMs)
+        && member.evaluator().isHit(events)
+        && member.evaluator().probability(events) >= CERTAIN;
+  }
+
+  private static boolean endsWindow(List<Sighting> window, long endMs) {
+    return !window.isEmpty() && window.get(window.size() - 1).timeMs() == endMs;
+  }
+
+  /** Works out the cheapest pull that decides the doubt from here on, and returns its last end. */
+  private long doubt(Span first, Span ends) {
+    long nowMs = standpoint.nowMs();
+    long firstMs = first.firstMs();
+    Long alertMs = alertAfter(firstMs);
+    Span near =
+        new Span(firstMs, Math.max(firstMs, Math.min(firstMs + rule.withinMs(), ends.lastMs())));
+    near = alertMs == null ? near : near.within(firstMs, alertMs - rule.quietMs());
+    Span doubted =
+        new Span(firstMs, Objects.requireNonNullElse(reachable.lastOpen(near), near).lastMs());
+    boolean urgent = firstMs < nowMs + FUTURE_MS;
+
+    Span sure = reachable.under(Level.NONE).firstOpen(doubted);
+    int level =
+        sure != null
+                || (urgent && Inquiry.roundAfter(open.inquiry) > 0)
+                || lane.plan() != Plan.ADAPTIVE
+            ? Level.NONE
+            : levelFor(doubted);
+    long fromMs = firstMs - rule.withinMs() + 1;
+    long lastMs = doubted.lastMs();
+    if (lane.plan() == Plan.EVEN) {
+      lastMs += rule.withinMs();
+    } else if (sure != null && sure.firstMs() + rule.quietMs() > lastMs) {
+      lastMs = sure.firstMs();
+    } else if (level > Level.NONE) {
+      lastMs += HELD_WINDOWS * rule.withinMs();
+    }
+    if (!urgent && sure == null && (level == Level.NONE || reachable.hasUnlimited())) {
+      // No window ends there yet. It is enough to hear of any event that would end one.
+      want = new Inquiry.Want(doubted, Level.NONE, false).and(want);
+    } else {
+      want = new Inquiry.Want(new Span(fromMs, lastMs), level, urgent).and(want);
+    }
+    return doubted.lastMs();
+  }
+
+  /** A level that rules out these ends if every site keeps under it, or none. */
+  private int levelFor(Span ends) {
+    int low = Level.atLeast(LEAST_USEFUL * lane.heaviest()) + MARGIN_LEVELS;
+    if (reachable.under(low).firstOpen(ends) != null) {
+      return Level.NONE;
+    }
+    for (int high = Level.WHOLE; high - low > 1; ) {
+      int middle = (low + high) / 2;
+      if (reachable.under(middle).firstOpen(ends) == null) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low - MARGIN_LEVELS;
+  }
+}

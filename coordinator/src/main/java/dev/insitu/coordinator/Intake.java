@@ -1,0 +1,192 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Reports;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes in the sites' reports, in order and once each, and decides which sites can be heard. A
+ * gateway passes each teammate the statements on that teammate's keys.
+ */
+final class Intake {
+  /** Long enough for a site to elect a leader, and short enough to leave time for an alert. */
+  private static final long GRACE_MS = 900;
+
+  /** Contact with another team must be this much newer than a site's silence, to blame the site. */
+  private static final long PROOF_MS = 250;
+
+  private static final int MOST_EARLY = 256;
+
+  private final String node;
+  private final Topology topology;
+  private final List<String> team;
+  private final Network network;
+  private final Ledger ledger;
+  private final List<SiteView> sites;
+  private final Docket docket;
+  private final Uplinks uplinks;
+  private final Gaps gaps;
+  private final Planner planner;
+  private boolean reconnected;
+
+  Intake(
+      String node,
+      Topology topology,
+      Network network,
+      Ledger ledger,
+      List<SiteView> sites,
+      Docket docket,
+      Uplinks uplinks,
+      Gaps gaps,
+      Planner planner) {
+    this.node = node;
+    this.topology = topology;
+    this.team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
+    this.network = network;
+    this.ledger = ledger;
+    this.sites = sites;
+    this.docket = docket;
+    this.uplinks = uplinks;
+    this.gaps = gaps;
+    this.planner = planner;
+  }
+
+  /** Takes a message from the site's leader, which came by way of the given coordinator. */
+  void receive(SiteView site, String leader, String path, Message message, long nowMs) {
+    if (uplinks.heard(site, leader, path) || message instanceof Message.Hello) {
+      site.reconnectedMs = nowMs;
+      reconnected = true;
+    }
+    if (message instanceof Message.Hello && uplinks.isGatewayOf(site)) {
+      uplinks.resubscribe(site, true, nowMs);
+      team.stream()
+          .filter(mate -> !mate.equals(node))
+          .forEach(mate -> network.send(mate, new Message.Relay(leader, mate, message)));
+    } else if (message instanceof Reports && site.early.size() < MOST_EARLY) {
+      site.early.add(new Message.Relay(leader, node, message));
+      drain(site, nowMs);
+    }
+  }
+
+  /** Takes in the reports that were waiting for the log to reach their catalog. */
+  void drain(SiteView site, long nowMs) {
+    while (!site.early.isEmpty()
+        && ((Reports) site.early.peek().message()).catalog() <= ledger.catalog().version()) {
+      Message.Relay next = site.early.remove();
+      take(site, next.from(), (Reports) next.message(), nowMs);
+    }
+  }
+
+  /** Whether some site has had a new leader or path since the last call. */
+  boolean takeReconnected() {
+    boolean taken = reconnected;
+    reconnected = false;
+    return taken;
+  }
+
+  /** Gives every site a fresh start, as when this team takes over or this process was paused. */
+  void restartTimers(long nowMs) {
+    for (SiteView site : sites) {
+      site.progressMs =
+          site.reachable ? nowMs : Math.min(site.progressMs, nowMs - topology.beatMs());
+      site.askedMs = Time.FOREVER;
+      site.reconnectedMs = nowMs;
+    }
+  }
+
+  /** While active, decides which sites can be heard. Returns whether that changed. */
+  boolean watch(long contactMs, long nowMs) {
+    boolean changed = false;
+    for (SiteView site : sites) {
+      long owingSinceMs = site.owingSinceMs(topology.beatMs());
+      boolean reachable =
+          site.reachable
+              ? nowMs - owingSinceMs <= GRACE_MS || contactMs < owingSinceMs + PROOF_MS
+              : nowMs - owingSinceMs <= PROOF_MS
+                  && site.hasCursor()
+                  && topology.timeOf(site.closedBeat) >= nowMs - topology.beatMs() - GRACE_MS
+                  && docket.isOpenAt(site);
+      changed |= set(site, reachable, nowMs);
+    }
+    return changed;
+  }
+
+  /** While not active, takes the active team's word for it. Returns whether that changed. */
+  boolean follow(List<String> unreachable, long nowMs) {
+    boolean changed = false;
+    for (SiteView site : sites) {
+      changed |= set(site, !unreachable.contains(site.name), nowMs);
+    }
+    return changed;
+  }
+
+  private static boolean set(SiteView site, boolean reachable, long nowMs) {
+    boolean changed = site.reachable != reachable;
+    site.reachable = reachable;
+    site.returnedMs = changed ? nowMs : site.returnedMs;
+    return changed;
+  }
+
+  private void take(SiteView site, String leader, Reports reports, long nowMs) {
+    SiteView.Fit fit = site.fit(reports);
+    site.askedMs = reports.answers() ? Time.FOREVER : site.askedMs;
+    if (fit == SiteView.Fit.OUT_OF_ORDER) {
+      uplinks.resubscribe(site, false, nowMs);
+    } else if (fit != SiteView.Fit.REPEAT) {
+      if (fit == SiteView.Fit.FRESH_START) {
+        docket.judges().forEach(judge -> judge.board().forget(site));
+      }
+      for (Statement statement :
+          uplinks.isGatewayOf(site) ? share(leader, reports) : reports.statements()) {
+        if (statement instanceof Statement.Survey survey) {
+          planner.take(site, survey);
+        } else {
+          docket.take(site, statement);
+        }
+      }
+      site.advance(reports, nowMs);
+      gaps.note(site, reports, nowMs);
+      uplinks.reply(site, nowMs);
+    }
+  }
+
+  /** Passes the teammates their shares, and returns this coordinator's own. */
+  private List<Statement> share(String leader, Reports reports) {
+    if (team.size() == 1) {
+      return reports.statements();
+    }
+    List<List<Statement>> shares =
+        team.stream().<List<Statement>>map(mate -> new ArrayList<>()).toList();
+    for (Statement statement : reports.statements()) {
+      if (statement instanceof Statement.OfKey ofKey) {
+        shares.get(Docket.shardOf(ofKey.key(), team.size())).add(statement);
+      } else {
+        shares.forEach(share -> share.add(statement));
+      }
+    }
+    for (int i = 0; i < team.size(); i++) {
+      if (!team.get(i).equals(node)) {
+        network.send(
+            team.get(i),
+            new Message.Relay(
+                leader,
+                team.get(i),
+                new Reports(
+                    reports.kind(),
+                    reports.first(),
+                    reports.next(),
+                    reports.closedBeat(),
+                    reports.lateMinutes(),
+                    reports.catalog(),
+                    reports.answers(),
+                    shares.get(i))));
+      }
+    }
+    return shares.get(team.indexOf(node));
+  }
+}

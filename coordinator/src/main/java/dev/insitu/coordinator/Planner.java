@@ -1,0 +1,132 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slow chores of the active team's lead: choosing filters, and noting how far all is settled.
+ */
+final class Planner {
+  private static final long SETTLE_EVERY_MS = 60_000;
+
+  /** Whatever is open this long after its beat was closed waits for an unreachable site. */
+  private static final long SETTLE_MARGIN_MS = 30_000;
+
+  /** Another filter must weigh the traffic this much lighter to be worth a new lane. */
+  private static final double WORTHWHILE = 1.0 / 3;
+
+  /** Time for the sites to open a new lane before it takes over. */
+  private static final long NOTICE_MS = 10_000;
+
+  /** A lane that replaced another is kept at least this long. */
+  private static final long LEAST_LIFE_MS = 1_800_000;
+
+  private final Topology topology;
+  private final Ledger ledger;
+  private final Proposals proposals;
+  private final Map<Integer, Map<SiteView, List<Integer>>> surveys = new HashMap<>();
+  private long settledMs = Time.DAWN;
+  private Proposals.@Nullable Ticket founding;
+
+  Planner(Topology topology, Ledger ledger, Proposals proposals) {
+    this.topology = topology;
+    this.ledger = ledger;
+    this.proposals = proposals;
+  }
+
+  void found(Script script, Plan plan, long nowMs) {
+    if (founding == null || founding.isSpent(nowMs)) {
+      founding =
+          proposals.add(
+              new Command.Found(plan, script.rules().stream().map(Rule::text).toList()), nowMs);
+    }
+  }
+
+  void take(SiteView site, Statement.Survey survey) {
+    surveys
+        .computeIfAbsent(survey.lane(), lane -> new LinkedHashMap<>())
+        .put(site, survey.levels());
+  }
+
+  void poll(List<SiteView> sites, Docket docket, Gaps gaps, long nowMs) {
+    if (Math.abs(nowMs - settledMs) < SETTLE_EVERY_MS) {
+      return;
+    }
+    settledMs = nowMs;
+    long beat = topology.beatOf(nowMs - SETTLE_MARGIN_MS);
+    Map<String, Long> laggards = new TreeMap<>();
+    for (SiteView site : sites) {
+      if (!site.reachable
+          || site.closedBeat < beat
+          || gaps.isOwed(site)
+          || ledger.settledBeat(site.name) < beat && nowMs - site.returnedMs < SETTLE_MARGIN_MS) {
+        laggards.put(site.name, ledger.settledBeat(site.name));
+      }
+    }
+    proposals.add(new Command.Settled(beat, laggards), nowMs);
+    surveys
+        .keySet()
+        .retainAll(docket.judges().stream().map(judge -> judge.board().lane().id()).toList());
+    docket.judges().forEach(judge -> reconsider(judge.board(), nowMs));
+  }
+
+  /** Moves each rule of a lane to the filter under which the sites' traffic weighs least. */
+  private void reconsider(Board board, long nowMs) {
+    Lane lane = board.lane();
+    Collection<List<Integer>> levels = surveys.getOrDefault(lane.id(), Map.of()).values();
+    if (lane.spec().untilMs() != Time.FOREVER
+        || nowMs - lane.spec().fromMs() < LEAST_LIFE_MS && isSuccessor(lane)
+        || 2 * levels.size() <= board.covered().size()) {
+      return;
+    }
+    List<Integer> chosen = new ArrayList<>();
+    int offset = 0;
+    for (Lane.Member member : lane.members()) {
+      int first = offset;
+      IntToDoubleFunction weight =
+          filter ->
+              levels.stream()
+                  .mapToDouble(
+                      survey ->
+                          first + filter < survey.size()
+                              ? Level.weight(survey.get(first + filter))
+                              : 0)
+                  .sum();
+      int lightest =
+          IntStream.range(0, member.filters().size())
+              .boxed()
+              .min(Comparator.comparingDouble(weight::applyAsDouble))
+              .orElseThrow();
+      chosen.add(
+          weight.applyAsDouble(lightest) < WORTHWHILE * weight.applyAsDouble(member.inUse())
+              ? lightest
+              : member.inUse());
+      offset += member.filters().size();
+    }
+    if (!chosen.equals(lane.members().stream().map(Lane.Member::inUse).toList())) {
+      proposals.add(new Command.Refilter(lane.id(), chosen, nowMs + NOTICE_MS), nowMs);
+    }
+  }
+
+  private boolean isSuccessor(Lane lane) {
+    return ledger.rules().stream().noneMatch(rule -> rule.fromMs() == lane.spec().fromMs());
+  }
+}

@@ -1,0 +1,175 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Rule;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Answers clients' questions about keys. Any coordinator takes a question and puts it to every
+ * team; only the active one answers.
+ */
+final class Queries {
+  private static final long ASK_EVERY_MS = 600;
+  private static final long GIVE_UP_MS = 3_000;
+  private static final int MOST_OPEN = 4096;
+
+  private static final class Asked<T> {
+    final CompletableFuture<T> answer = new CompletableFuture<>();
+    final Map<String, List<PendingWindow>> parts = new HashMap<>();
+    final Message query;
+    final List<String> addressees;
+    final long sinceMs;
+    long askedMs = Time.DAWN;
+
+    Asked(Message query, List<String> addressees, long sinceMs) {
+      this.query = query;
+      this.addressees = addressees;
+      this.sinceMs = sinceMs;
+    }
+  }
+
+  private record Asker(String node, long id) {}
+
+  private record Answering(Inspection inspection, long sinceMs) {}
+
+  private final Topology topology;
+  private final BiConsumer<String, Message> send;
+  private final Map<Long, Asked<KeyStatus>> keys = new LinkedHashMap<>();
+  private final Map<Long, Asked<List<PendingWindow>>> lists = new LinkedHashMap<>();
+  private final Map<Asker, Answering> answering = new LinkedHashMap<>();
+  private long nextId;
+
+  /** The way to send must also deliver what this coordinator sends to itself. */
+  Queries(Topology topology, BiConsumer<String, Message> send) {
+    this.topology = topology;
+    this.send = send;
+  }
+
+  CompletableFuture<KeyStatus> keyStatus(String rule, String key, long nowMs) {
+    List<String> owners =
+        topology.teams().stream()
+            .map(team -> team.members().get(Docket.shardOf(key, team.members().size())))
+            .toList();
+    long id = newId(nowMs);
+    return ask(keys, id, new Asked<>(new Message.KeyQuery(id, rule, key), owners, nowMs));
+  }
+
+  CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit, long nowMs) {
+    long id = newId(nowMs);
+    return ask(
+        lists,
+        id,
+        new Asked<>(
+            new Message.PendingQuery(id, key, after, limit), topology.coordinators(), nowMs));
+  }
+
+  void receive(Message.KeyAnswer answer) {
+    Optional.ofNullable(keys.remove(answer.id()))
+        .ifPresent(asked -> asked.answer.complete(answer.status()));
+  }
+
+  void receive(String from, Message.PendingAnswer answer) {
+    Asked<List<PendingWindow>> asked = lists.get(answer.id());
+    if (asked == null) {
+      return;
+    }
+    asked.parts.put(from, answer.windows());
+    List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), from)).members();
+    if (asked.parts.keySet().containsAll(team)) {
+      lists.remove(answer.id());
+      asked.answer.complete(
+          team.stream()
+              .flatMap(member -> asked.parts.getOrDefault(member, List.of()).stream())
+              .sorted(Comparator.comparing(PendingWindow::cursor))
+              .limit(((Message.PendingQuery) asked.query).limit())
+              .toList());
+    }
+  }
+
+  /** Starts on the answer to a question. It will count all that was saved before now. */
+  void begin(String from, long id, Inspection inspection, long nowMs) {
+    if (answering.size() < MOST_OPEN) {
+      answering.putIfAbsent(new Asker(from, id), new Answering(inspection, nowMs));
+    }
+  }
+
+  void answer(Function<Board, Standpoint> standpoints, Uplinks uplinks) {
+    answering
+        .entrySet()
+        .removeIf(
+            entry -> {
+              Inspection inspection = entry.getValue().inspection();
+              Standpoint standpoint = standpoints.apply(inspection.board);
+              Inspection.Finding finding = inspection.advance(standpoint, uplinks);
+              if (finding == null || standpoint.asOfMs() < entry.getValue().sinceMs()) {
+                return Math.abs(standpoint.nowMs() - entry.getValue().sinceMs()) > GIVE_UP_MS;
+              }
+              send.accept(
+                  entry.getKey().node(),
+                  new Message.KeyAnswer(
+                      entry.getKey().id(), status(inspection.member.rule(), finding, standpoint)));
+              return true;
+            });
+  }
+
+  void poll(long nowMs) {
+    keys.values().removeIf(asked -> repeat(asked, nowMs));
+    lists.values().removeIf(asked -> repeat(asked, nowMs));
+  }
+
+  private static KeyStatus status(Rule rule, Inspection.Finding finding, Standpoint standpoint) {
+    boolean allHeard = standpoint.unreachable().isEmpty();
+    boolean hit = finding.probability() >= rule.threshold() - Rule.TOLERANCE;
+    boolean match = hit && !finding.missesKnownEvent() && (allHeard || !rule.waitsForAllSites());
+    return new KeyStatus(
+        match
+            ? KeyStatus.Verdict.MATCH
+            : allHeard ? KeyStatus.Verdict.CLEAR : KeyStatus.Verdict.PENDING,
+        finding.probability(),
+        standpoint.unheard());
+  }
+
+  /**
+   * Ids follow the clock, so that a late answer to an earlier life of this process fits nothing.
+   */
+  private long newId(long nowMs) {
+    nextId = Math.max(nextId + 1, nowMs << 8);
+    return nextId;
+  }
+
+  private <T> CompletableFuture<T> ask(Map<Long, Asked<T>> open, long id, Asked<T> asked) {
+    if (open.size() >= MOST_OPEN) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("too many questions are open"));
+    }
+    open.put(id, asked);
+    return asked.answer;
+  }
+
+  /** Returns whether the question is given up. */
+  private boolean repeat(Asked<?> asked, long nowMs) {
+    if (Math.abs(nowMs - asked.sinceMs) > GIVE_UP_MS) {
+      asked.answer.completeExceptionally(
+          new IllegalStateException("no active coordinator answered"));
+      return true;
+    }
+    if (nowMs - asked.askedMs >= ASK_EVERY_MS) {
+      asked.askedMs = nowMs;
+      asked.addressees.forEach(addressee -> send.accept(addressee, asked.query));
+    }
+    return false;
+  }
+}

@@ -1,0 +1,183 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Message.Pulse;
+import dev.insitu.protocol.Message.Pulse.Role;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which team judges and which stands by. This is a failure detector, not consensus: if two
+ * teams are active for a while, that costs bytes, and the {@link Ledger} refuses their duplicates.
+ *
+ * <p>The first member of a team is its lead. Leads pulse to each other, and teammates follow
+ * theirs.
+ */
+final class Roles {
+  private static final long FAST_PULSE_MS = 150;
+  private static final long SLOW_PULSE_MS = 1_000;
+
+  /** Silence that ends trust in someone who pulses fast. A spare waits twice as long. */
+  private static final long FAST_SILENCE_MS = 450;
+
+  private static final long SLOW_SILENCE_MS = 2_500;
+
+  private record Heard(Pulse pulse, long atMs) {}
+
+  private final String node;
+  private final Network network;
+  private final List<String> teammates;
+  private final List<String> leads;
+  private final String lead;
+  private final Map<String, Heard> heard = new HashMap<>();
+  private Role role = Role.SPARE;
+  private long epoch;
+  private long activeSeenMs = Time.DAWN;
+  private long watchingSinceMs;
+  private long contactMs = Time.DAWN;
+  private long pulsedLeadsMs = Time.DAWN;
+  private long pulsedTeamMs = Time.DAWN;
+  private List<String> unreachable = List.of();
+
+  Roles(String node, Topology topology, Network network) {
+    this.node = node;
+    this.network = network;
+    List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
+    this.lead = team.get(0);
+    this.teammates = isLead() ? team.subList(1, team.size()) : List.of(lead);
+    this.leads = topology.teams().stream().map(other -> other.members().get(0)).toList();
+  }
+
+  Role role() {
+    return role;
+  }
+
+  boolean isLead() {
+    return node.equals(lead);
+  }
+
+  /** When this team last heard from another: silence from a site before then was the site's own. */
+  long contactMs() {
+    return contactMs;
+  }
+
+  /** Whether some team is known to be judging, or about to take over. */
+  boolean knowsActive(long nowMs) {
+    return nowMs - activeSeenMs < 3 * FAST_SILENCE_MS;
+  }
+
+  /** The sites that the active team can't hear. */
+  List<String> unreachable() {
+    return unreachable;
+  }
+
+  /** Silence means nothing across a pause of this process, or a step of its clock. */
+  void restartTimers(long nowMs) {
+    watchingSinceMs = nowMs;
+    activeSeenMs = Math.min(activeSeenMs, nowMs);
+    contactMs = Time.DAWN;
+    pulsedLeadsMs = Time.DAWN;
+    pulsedTeamMs = Time.DAWN;
+    heard.replaceAll((from, last) -> new Heard(last.pulse(), nowMs));
+  }
+
+  void receive(String from, Pulse pulse, long nowMs) {
+    heard.put(from, new Heard(pulse, nowMs));
+    epoch = role == Role.ACTIVE ? epoch : Math.max(epoch, pulse.epoch());
+    if (!isLead()) {
+      contactMs = pulse.contactMs();
+    } else if (leads.contains(from)) {
+      contactMs = nowMs;
+    }
+    if (isLead() ? leads.contains(from) && pulse.role() == Role.ACTIVE : pulse.fit()) {
+      activeSeenMs = nowMs;
+      unreachable = pulse.unreachable();
+    }
+  }
+
+  /** Has the next poll pulse to the other leads, who are waiting for proof of contact. */
+  void pulseSoon(long nowMs) {
+    pulsedLeadsMs = Math.min(pulsedLeadsMs, nowMs - SLOW_PULSE_MS + FAST_PULSE_MS);
+  }
+
+  /**
+   * @param warm whether this coordinator has every reachable site's claims
+   * @param silent the sites that it can't hear, which counts only while it is active
+   */
+  void poll(long nowMs, boolean warm, List<String> silent) {
+    Role before = role;
+    boolean fit =
+        teammates.stream().allMatch(teammate -> recent(teammate, FAST_SILENCE_MS, nowMs) != null);
+    if (!isLead()) {
+      role = fit ? Objects.requireNonNull(heard.get(lead)).pulse().role() : Role.SPARE;
+    } else {
+      role = fit ? choose(nowMs, warm) : Role.SPARE;
+    }
+    boolean news = role != before;
+    if (role == Role.ACTIVE && isLead()) {
+      epoch += before == Role.ACTIVE ? 0 : 1;
+      activeSeenMs = nowMs;
+      contactMs = leads.size() == 1 ? nowMs : contactMs;
+      news |= before == Role.ACTIVE && !unreachable.equals(silent);
+      unreachable = before == Role.ACTIVE ? silent : unreachable;
+    }
+    if (isLead()
+        && (news
+            || nowMs - pulsedLeadsMs >= (role == Role.ACTIVE ? FAST_PULSE_MS : SLOW_PULSE_MS))) {
+      pulsedLeadsMs = nowMs;
+      Pulse pulse =
+          new Pulse(role, epoch, fit, warm, 0, role == Role.ACTIVE ? unreachable : List.of());
+      otherLeads().forEach(other -> network.send(other, pulse));
+    }
+    if (news || nowMs - pulsedTeamMs >= FAST_PULSE_MS) {
+      pulsedTeamMs = nowMs;
+      Pulse pulse = new Pulse(role, epoch, knowsActive(nowMs), warm, contactMs, unreachable);
+      teammates.forEach(teammate -> network.send(teammate, pulse));
+    }
+  }
+
+  private Role choose(long nowMs, boolean warm) {
+    int inContact = 1;
+    boolean outranked = false;
+    boolean betterStandby = false;
+    for (String other : otherLeads()) {
+      Pulse pulse = recent(other, SLOW_SILENCE_MS, nowMs);
+      if (pulse == null) {
+        continue;
+      }
+      inContact++;
+      boolean first = leads.indexOf(other) < leads.indexOf(node);
+      if (pulse.role() == Role.ACTIVE && recent(other, FAST_SILENCE_MS, nowMs) != null) {
+        outranked |=
+            role != Role.ACTIVE || pulse.epoch() > epoch || (pulse.epoch() == epoch && first);
+      } else if (pulse.role() == Role.STANDBY) {
+        betterStandby |= role != Role.STANDBY || (pulse.warm() == warm ? first : pulse.warm());
+      } else if (pulse.role() == Role.SPARE) {
+        betterStandby |= role == Role.SPARE && pulse.fit() && first;
+      }
+    }
+    if (2 * inContact <= leads.size()) {
+      return role == Role.ACTIVE ? Role.STANDBY : role;
+    }
+    long silenceMs = nowMs - Math.max(activeSeenMs, watchingSinceMs);
+    boolean due = silenceMs > (role == Role.STANDBY ? 1 : 2) * FAST_SILENCE_MS;
+    if (!outranked && (role == Role.ACTIVE || due)) {
+      return Role.ACTIVE;
+    }
+    return betterStandby ? Role.SPARE : Role.STANDBY;
+  }
+
+  private List<String> otherLeads() {
+    return leads.stream().filter(other -> !other.equals(node)).toList();
+  }
+
+  private @Nullable Pulse recent(String from, long withinMs, long nowMs) {
+    Heard last = heard.get(from);
+    return last != null && nowMs - last.atMs() <= withinMs ? last.pulse() : null;
+  }
+}

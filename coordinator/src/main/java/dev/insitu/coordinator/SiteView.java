@@ -1,0 +1,95 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Reports;
+import dev.insitu.protocol.Time;
+import java.util.ArrayDeque;
+
+/** How far this coordinator has read one site's reports, and whether the site can be heard. */
+final class SiteView {
+  private static final long NO_CURSOR = Message.Subscribe.SNAPSHOT;
+
+  enum Fit {
+    /** The reports carry on where the last ones ended. */
+    NEXT,
+    /** They begin a snapshot, which replaces all that the site has said. */
+    FRESH_START,
+    REPEAT,
+    /** Something is missing before them. */
+    OUT_OF_ORDER
+  }
+
+  final int index;
+  final String name;
+
+  /** Reports that name a catalog which this coordinator's copy of the log has yet to reach. */
+  final ArrayDeque<Message.Relay> early = new ArrayDeque<>();
+
+  /** The next report wanted. */
+  long cursor = NO_CURSOR;
+
+  long closedBeat = Long.MIN_VALUE;
+  int catalog;
+  boolean reachable = true;
+  long progressMs;
+
+  /** When it last became reachable or unreachable. */
+  long returnedMs = Time.DAWN;
+
+  /** When the oldest urgent request was sent that has no answer yet. */
+  long askedMs = Time.FOREVER;
+
+  /** When the site last had a new leader or a new path. Requests from before may be lost. */
+  long reconnectedMs = Time.DAWN;
+
+  private long snapshotNext = NO_CURSOR;
+  private long snapshotPart;
+
+  SiteView(int index, String name) {
+    this.index = index;
+    this.name = name;
+  }
+
+  boolean hasCursor() {
+    return cursor != NO_CURSOR;
+  }
+
+  /** Since when the site has owed a report or an answer. */
+  long owingSinceMs(int beatMs) {
+    return Math.min(progressMs + beatMs, askedMs);
+  }
+
+  Fit fit(Reports reports) {
+    if (reports.kind() != Reports.Kind.STREAM) {
+      return reports.first() == 0
+          ? Fit.FRESH_START
+          : reports.next() == snapshotNext && reports.first() == snapshotPart
+              ? Fit.NEXT
+              : Fit.OUT_OF_ORDER;
+    }
+    return reports.first() == cursor
+        ? Fit.NEXT
+        : hasCursor() && reports.next() <= cursor ? Fit.REPEAT : Fit.OUT_OF_ORDER;
+  }
+
+  void advance(Reports reports, long nowMs) {
+    progressMs =
+        reports.kind() == Reports.Kind.STREAM && reports.next() == cursor ? progressMs : nowMs;
+    catalog = reports.catalog();
+    if (reports.kind() == Reports.Kind.SNAPSHOT_PART) {
+      forget();
+      snapshotNext = reports.next();
+      snapshotPart = reports.first() + 1;
+    } else {
+      cursor = reports.next();
+      closedBeat = reports.closedBeat();
+      snapshotNext = NO_CURSOR;
+    }
+  }
+
+  void forget() {
+    cursor = NO_CURSOR;
+    closedBeat = Long.MIN_VALUE;
+    snapshotNext = NO_CURSOR;
+  }
+}

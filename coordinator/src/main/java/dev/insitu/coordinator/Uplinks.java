@@ -1,0 +1,205 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Subscribe;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What this coordinator sends to sites: subscriptions, requests and the catalog. It speaks directly
+ * to the sites that it is the team's gateway for, and to the others through their gateways.
+ */
+final class Uplinks {
+  /** A site that owes something for this long is tried by the other paths, in turn. */
+  private static final long PROBE_AFTER_MS = 250;
+
+  private static final long PROBE_EVERY_MS = 200;
+  private static final long UNREACHABLE_PROBE_EVERY_MS = 400;
+  private static final long RESUBSCRIBE_EVERY_MS = 200;
+  private static final long LAZY_RESUBSCRIBE_MS = 90_000;
+  private static final long DETOUR_MS = 30_000;
+  private static final long CATALOG_EVERY_MS = 1_000;
+
+  /** Requests that can wait leave in place of the acknowledgement of a beat, this often at most. */
+  static final long GATHER_MS = 10_000;
+
+  private static final int REQUESTS_PER_MESSAGE = 8192;
+
+  private final String node;
+  private final Topology topology;
+  private final Topology.Group team;
+  private final Network network;
+  private final Ledger ledger;
+  private final List<Uplink> uplinks = new ArrayList<>();
+  private final List<Uplink> urgent = new ArrayList<>();
+  private Subscribe.Pace pace = Subscribe.Pace.OFF;
+
+  private final class Uplink {
+    final SiteView site;
+    final String gateway;
+    final List<String> members;
+    final List<String> paths = new ArrayList<>();
+    List<Request> requests = new ArrayList<>();
+    boolean isUrgent;
+    long gatheringSinceMs;
+    String leader;
+
+    /** The coordinator through which the site was last heard; this one for the direct path. */
+    String path = node;
+
+    long subscribedMs = Time.DAWN;
+    long catalogSentMs = Time.DAWN;
+    int probes;
+    int directTries;
+
+    Uplink(SiteView site) {
+      this.site = site;
+      this.gateway = Topology.gateway(team, site.index);
+      this.members = topology.sites().get(site.index).members();
+      this.leader = members.get(0);
+      topology.teams().stream()
+          .filter(other -> other != team)
+          .forEach(other -> paths.add(Topology.gateway(other, site.index)));
+      paths.add(node);
+    }
+
+    boolean isOwn() {
+      return gateway.equals(node);
+    }
+
+    void send(String via, String member, Message message) {
+      if (!isOwn()) {
+        network.send(gateway, new Message.Relay(node, member, message));
+      } else if (via.equals(node)) {
+        network.send(member, message);
+      } else {
+        network.send(via, new Message.Relay(node, member, message));
+      }
+    }
+
+    void subscribe(String via, List<String> to, long nowMs) {
+      subscribedMs = nowMs;
+      to.forEach(
+          member ->
+              send(via, member, new Subscribe(pace, site.cursor, ledger.settledBeat(site.name))));
+    }
+
+    void flush() {
+      if (!requests.isEmpty()) {
+        send(path, leader, new Message.Requests(isUrgent, requests));
+      }
+      requests = new ArrayList<>();
+    }
+  }
+
+  Uplinks(String node, Topology topology, Network network, Ledger ledger, List<SiteView> sites) {
+    this.node = node;
+    this.topology = topology;
+    this.team = topology.teams().get(Topology.indexOf(topology.teams(), node));
+    this.network = network;
+    this.ledger = ledger;
+    sites.forEach(site -> uplinks.add(new Uplink(site)));
+  }
+
+  boolean isGatewayOf(SiteView site) {
+    return uplinks.get(site.index).isOwn();
+  }
+
+  void setPace(Subscribe.Pace next, long nowMs) {
+    pace = next;
+    for (Uplink uplink : uplinks) {
+      uplink.requests.clear();
+      if (uplink.isOwn()) {
+        uplink.subscribe(node, uplink.members, nowMs);
+      }
+    }
+  }
+
+  /** Notes who leads the site and by which path it speaks. Returns whether either is news. */
+  boolean heard(SiteView site, String leader, String path) {
+    Uplink uplink = uplinks.get(site.index);
+    boolean news = !uplink.leader.equals(leader) || (uplink.isOwn() && !uplink.path.equals(path));
+    uplink.leader = leader;
+    uplink.path = uplink.isOwn() ? path : node;
+    return news;
+  }
+
+  /** Asks for the reports from the site's cursor on, unless that was only just done. */
+  void resubscribe(SiteView site, boolean force, long nowMs) {
+    Uplink uplink = uplinks.get(site.index);
+    if (force || Math.abs(nowMs - uplink.subscribedMs) >= RESUBSCRIBE_EVERY_MS) {
+      uplink.subscribe(uplink.path, List.of(uplink.leader), nowMs);
+    }
+  }
+
+  /** Sends what was waiting for the site's next reports, which have just been taken in. */
+  void reply(SiteView site, long nowMs) {
+    Uplink uplink = uplinks.get(site.index);
+    uplink.probes = 0;
+    if (!uplink.isUrgent && nowMs - uplink.gatheringSinceMs >= (uplink.isOwn() ? GATHER_MS : 0)) {
+      uplink.flush();
+    }
+    if (uplink.isOwn()
+        && pace == Subscribe.Pace.LIVE
+        && site.catalog < ledger.catalog().version()
+        && Math.abs(nowMs - uplink.catalogSentMs) >= CATALOG_EVERY_MS) {
+      uplink.catalogSentMs = nowMs;
+      uplink.send(uplink.path, uplink.leader, ledger.catalog());
+    }
+  }
+
+  void request(SiteView site, Request request, boolean isUrgent, long nowMs) {
+    Uplink uplink = uplinks.get(site.index);
+    if (uplink.requests.isEmpty()) {
+      uplink.gatheringSinceMs = nowMs;
+    }
+    uplink.requests.add(request);
+    if (isUrgent && !uplink.isUrgent) {
+      uplink.isUrgent = true;
+      site.askedMs = Math.min(site.askedMs, nowMs);
+      urgent.add(uplink);
+    }
+    if (uplink.requests.size() >= REQUESTS_PER_MESSAGE) {
+      uplink.flush();
+    }
+  }
+
+  void flushUrgent() {
+    for (Uplink uplink : urgent) {
+      uplink.flush();
+      uplink.isUrgent = false;
+    }
+    urgent.clear();
+  }
+
+  /** Looks for sites that have fallen silent, and tries to reach them again. */
+  void probe(long nowMs) {
+    for (Uplink uplink : uplinks) {
+      if (!uplink.isOwn() || pace == Subscribe.Pace.OFF) {
+        continue;
+      }
+      SiteView site = uplink.site;
+      long sinceMs = Math.abs(nowMs - uplink.subscribedMs);
+      if (pace == Subscribe.Pace.LAZY) {
+        if (Math.min(sinceMs, nowMs - site.progressMs) > LAZY_RESUBSCRIBE_MS) {
+          uplink.subscribe(node, uplink.members, nowMs);
+        }
+      } else if (nowMs - site.owingSinceMs(topology.beatMs()) > PROBE_AFTER_MS) {
+        if (sinceMs >= (site.reachable ? PROBE_EVERY_MS : UNREACHABLE_PROBE_EVERY_MS)) {
+          uplink.subscribe(
+              uplink.paths.get(uplink.probes++ % uplink.paths.size()), uplink.members, nowMs);
+        }
+      } else if (!uplink.path.equals(node)
+          && sinceMs > (uplink.directTries < 3 ? 2 * topology.beatMs() : DETOUR_MS)) {
+        uplink.directTries++;
+        uplink.subscribe(node, List.of(uplink.leader), nowMs);
+      } else if (uplink.path.equals(node) && sinceMs > DETOUR_MS) {
+        uplink.directTries = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.insitu.site;
+
+import java.util.List;
+
+/** The site's latest reports, from which a subscriber that has fallen behind can catch up. */
+final class Backlog {
+  private static final int MOST_NOTES = 1 << 20;
+  private static final int MOST_REPORTS = 1 << 13;
+
+  /**
+   * A committed report.
+   *
+   * @param oldestMs the time of the oldest event that it is the first to account for
+   */
+  record Filed(long closedBeat, long oldestMs, boolean answers, List<Note> notes) {}
+
+  private final Filed[] ring = new Filed[MOST_REPORTS];
+  private long first;
+  private long next;
+  private int notes;
+
+  Backlog(long next) {
+    this.first = next;
+    this.next = next;
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** Whether a subscriber that wants this report next can be served. */
+  boolean reaches(long number) {
+    return number >= first && number <= next;
+  }
+
+  Filed get(long number) {
+    return ring[slot(number)];
+  }
+
+  void add(Filed report) {
+    while (next - first == MOST_REPORTS || (notes > MOST_NOTES && first < next)) {
+      notes -= get(first).notes().size();
+      ring[slot(first++)] = null;
+    }
+    ring[slot(next++)] = report;
+    notes += report.notes().size();
+  }
+
+  private static int slot(long number) {
+    return (int) (number % MOST_REPORTS);
+  }
+}

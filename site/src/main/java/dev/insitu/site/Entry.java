@@ -1,0 +1,67 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Statement;
+import java.util.List;
+
+/** What a site's log holds. */
+sealed interface Entry {
+  /**
+   * Batches from clients, proposed by any member.
+   *
+   * @param epoch the step of the last checkpoint that the proposer had applied when it looked for
+   *     earlier tries of these batches
+   */
+  record Save(long stampMs, long epoch, List<Offer> offers) implements Entry {}
+
+  sealed interface Offer {}
+
+  record Fresh(byte[] batch) implements Offer {}
+
+  /** A retry that the proposer could answer already. */
+  record Answered(Receipt receipt) implements Offer {}
+
+  /**
+   * A move of the leader. Moves are numbered, and one that is out of turn is ignored: it was worked
+   * out from a state that has since changed.
+   */
+  sealed interface Move extends Entry {
+    long step();
+  }
+
+  /** Nothing more will be saved at or before this beat. */
+  record Close(long step, long beat) implements Move {}
+
+  /**
+   * What the site tells the coordinators next.
+   *
+   * @param complete whether, with this, the filter holds for every closed event
+   * @param answers whether it answers urgent requests
+   * @param carried old terms, written again so that the log before them can be trimmed
+   * @param carriedAll whether all terms have now been carried past the last checkpoint
+   */
+  record Report(
+      long step,
+      boolean complete,
+      boolean answers,
+      List<Note> notes,
+      List<Statement> carried,
+      boolean carriedAll)
+      implements Move {}
+
+  record Adopt(long step, Message.Catalog catalog) implements Move {}
+
+  /** Holds off batches, so that the checkpoint that follows can state the next event number. */
+  record Seal(long step) implements Move {}
+
+  /** A place from which a member can start to replay the log. */
+  record Checkpoint(
+      long step,
+      long nextSeq,
+      long savedAtMs,
+      long closedBeat,
+      long nextReport,
+      Message.Catalog catalog,
+      List<Statement> allowances)
+      implements Move {}
+}

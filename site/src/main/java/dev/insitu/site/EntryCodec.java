@@ -1,0 +1,117 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.Plain;
+
+/** The encoding of the site's log. It never leaves the site, so it is made for speed. */
+final class EntryCodec {
+  private static final int SAVE = 0;
+  private static final int CLOSE = 1;
+  private static final int REPORT = 2;
+  private static final int ADOPT = 3;
+  private static final int SEAL = 4;
+  private static final int CHECKPOINT = 5;
+
+  private EntryCodec() {}
+
+  static byte[] encode(Entry entry) {
+    ByteWriter out = new ByteWriter();
+    if (entry instanceof Entry.Save save) {
+      begin(out, SAVE, save.epoch());
+      out.writeSignedLong(save.stampMs());
+      out.writeList(save.offers(), item -> writeOffer(out, item));
+    } else if (entry instanceof Entry.Close close) {
+      begin(out, CLOSE, close.step());
+      out.writeSignedLong(close.beat());
+    } else if (entry instanceof Entry.Report report) {
+      begin(out, REPORT, report.step());
+      out.writeBoolean(report.complete());
+      out.writeBoolean(report.answers());
+      out.writeList(report.notes(), item -> writeNote(out, item));
+      out.writeList(report.carried(), item -> Plain.writeStatement(out, item));
+      out.writeBoolean(report.carriedAll());
+    } else if (entry instanceof Entry.Adopt adopt) {
+      begin(out, ADOPT, adopt.step());
+      Plain.writeCatalog(out, adopt.catalog());
+    } else if (entry instanceof Entry.Seal seal) {
+      begin(out, SEAL, seal.step());
+    } else if (entry instanceof Entry.Checkpoint checkpoint) {
+      begin(out, CHECKPOINT, checkpoint.step());
+      out.writeVarLong(checkpoint.nextSeq());
+      out.writeSignedLong(checkpoint.savedAtMs());
+      out.writeSignedLong(checkpoint.closedBeat());
+      out.writeVarLong(checkpoint.nextReport());
+      Plain.writeCatalog(out, checkpoint.catalog());
+      out.writeList(checkpoint.allowances(), item -> Plain.writeStatement(out, item));
+    }
+    return out.toByteArray();
+  }
+
+  static Entry decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int type = (int) in.readVarLong();
+    long step = in.readSignedLong();
+    return switch (type) {
+      case SAVE -> new Entry.Save(in.readSignedLong(), step, in.readList(() -> readOffer(in)));
+      case CLOSE -> new Entry.Close(step, in.readSignedLong());
+      case REPORT ->
+          new Entry.Report(
+              step,
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readList(() -> readNote(in)),
+              in.readList(() -> Plain.readStatement(in)),
+              in.readBoolean());
+      case ADOPT -> new Entry.Adopt(step, Plain.readCatalog(in));
+      case SEAL -> new Entry.Seal(step);
+      case CHECKPOINT ->
+          new Entry.Checkpoint(
+              step,
+              in.readVarLong(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              in.readVarLong(),
+              Plain.readCatalog(in),
+              in.readList(() -> Plain.readStatement(in)));
+      default -> throw new IllegalStateException("the site's log was written by a newer version");
+    };
+  }
+
+  private static void begin(ByteWriter out, int type, long step) {
+    out.writeVarLong(type);
+    out.writeSignedLong(step);
+  }
+
+  private static void writeOffer(ByteWriter out, Entry.Offer offer) {
+    out.writeBoolean(offer instanceof Entry.Fresh);
+    if (offer instanceof Entry.Fresh fresh) {
+      out.writeBytes(fresh.batch());
+    } else {
+      Saves.writeReceipt(out, ((Entry.Answered) offer).receipt());
+    }
+  }
+
+  private static Entry.Offer readOffer(ByteReader in) {
+    return in.readBoolean()
+        ? new Entry.Fresh(in.readBytes())
+        : new Entry.Answered(Saves.readReceipt(in));
+  }
+
+  private static void writeNote(ByteWriter out, Note note) {
+    if (note instanceof Note.Pushed pushed) {
+      out.writeVarLong(2L * pushed.lane() + (pushed.exhibit() ? 2 : 1));
+      out.writeVarLong(pushed.seq());
+    } else {
+      out.writeVarLong(0);
+      Plain.writeStatement(out, ((Note.Said) note).statement());
+    }
+  }
+
+  private static Note readNote(ByteReader in) {
+    int tag = (int) in.readVarLong();
+    return tag == 0
+        ? new Note.Said(Plain.readStatement(in))
+        : new Note.Pushed((tag - 1) / 2, in.readVarLong(), tag % 2 == 0);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Reports;
+import dev.insitu.protocol.Message.Subscribe;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the site's committed reports to one team of coordinators, at the pace that it asked for.
+ */
+final class Feed {
+  /** A standby that takes over has at most this much to catch up on. */
+  private static final long LAZY_MS = 20_000;
+
+  private static final int MOST_LATE_MINUTES = 1 << 24;
+
+  private final SiteState state;
+  private final Subscribe subscription;
+  private final Consumer<Message> send;
+  private final BooleanSupplier congested;
+  private @Nullable Snapshot snapshot;
+  private long next;
+  private long dueMs = Time.DAWN;
+  private boolean greeted;
+
+  /** All that the site had said before report {@code next}, and how much of it has been sent. */
+  private static final class Snapshot {
+    final List<Note> notes = new ArrayList<>();
+    long closedBeat;
+    long oldestMs;
+    int part;
+  }
+
+  Feed(SiteState state, Subscribe subscription, Consumer<Message> send, BooleanSupplier congested) {
+    this.state = state;
+    this.subscription = subscription;
+    this.send = send;
+    this.congested = congested;
+    this.next = subscription.next();
+  }
+
+  boolean isLive() {
+    return subscription.pace() == Subscribe.Pace.LIVE;
+  }
+
+  /** Sends what is due, for as long as the link takes it. */
+  void pump(long nowMs) {
+    if (!isLive() && nowMs < dueMs && dueMs - nowMs <= LAZY_MS) {
+      return;
+    }
+    while (snapshot != null || next != state.backlog().next() || !greeted) {
+      if (congested.getAsBoolean()) {
+        return;
+      }
+      if (snapshot == null && !state.backlog().reaches(next)) {
+        snapshot = takeSnapshot();
+      }
+      send.accept(snapshot != null ? nextPart(snapshot) : nextStretch());
+      greeted = true;
+    }
+    dueMs = nowMs + LAZY_MS;
+  }
+
+  private Reports nextStretch() {
+    long first = next;
+    List<Note> notes = new ArrayList<>();
+    long closedBeat = state.reportedBeat();
+    long oldestMs = Time.FOREVER;
+    boolean answers = !greeted;
+    for (; next < state.backlog().next(); next++) {
+      Backlog.Filed report = state.backlog().get(next);
+      if (next > first && notes.size() + report.notes().size() > Reporter.NOTES_PER_REPORT) {
+        break;
+      }
+      notes.addAll(report.notes());
+      closedBeat = report.closedBeat();
+      oldestMs = Math.min(oldestMs, report.oldestMs());
+      answers |= report.answers();
+    }
+    return new Reports(
+        Reports.Kind.STREAM,
+        first,
+        next,
+        closedBeat,
+        lateMinutes(closedBeat, oldestMs),
+        state.catalogVersion(),
+        answers,
+        spell(notes));
+  }
+
+  private Snapshot takeSnapshot() {
+    Snapshot taken = new Snapshot();
+    for (LaneCache cache : state.lanes()) {
+      int lane = cache.lane().id();
+      for (Trail trail : cache.trails()) {
+        for (int i = 0; i < trail.size(); i++) {
+          if (trail.isPushed(i)) {
+            long seq = trail.seq(i, state.store().nextSeq());
+            taken.notes.add(new Note.Pushed(lane, seq, Exhibits.isChosen(seq, trail.weight(i))));
+          }
+        }
+        if (!trail.terms.equals(Terms.SILENT)) {
+          taken.notes.add(new Note.Said(shortest(lane, trail)));
+        }
+      }
+    }
+    state.allowances().forEach(allowance -> taken.notes.add(new Note.Said(allowance)));
+    taken.closedBeat = state.reportedBeat();
+    taken.oldestMs =
+        state
+            .store()
+            .oldestSavedIn(
+                state.topology().timeOf(subscription.settledBeat()),
+                state.topology().timeOf(taken.closedBeat));
+    next = state.backlog().next();
+    return taken;
+  }
+
+  private static Statement shortest(int lane, Trail trail) {
+    Steps claimed = trail.terms.claimed();
+    int last = claimed.size() - 1;
+    Statement.Claim claim =
+        new Statement.Claim(lane, trail.key, claimed.start(last), claimed.level(last));
+    return Terms.SILENT.after(claim).equals(trail.terms)
+        ? claim
+        : new Statement.Restate(lane, trail.key, trail.terms);
+  }
+
+  private Reports nextPart(Snapshot taken) {
+    int from = taken.part * Reporter.NOTES_PER_REPORT;
+    int until = Math.min(taken.notes.size(), from + Reporter.NOTES_PER_REPORT);
+    boolean last = until == taken.notes.size();
+    snapshot = last ? null : taken;
+    return new Reports(
+        last ? Reports.Kind.SNAPSHOT_END : Reports.Kind.SNAPSHOT_PART,
+        taken.part++,
+        next,
+        taken.closedBeat,
+        lateMinutes(taken.closedBeat, taken.oldestMs),
+        state.catalogVersion(),
+        true,
+        spell(taken.notes.subList(from, until)));
+  }
+
+  private int lateMinutes(long closedBeat, long oldestMs) {
+    return (int)
+        Math.min(
+            MOST_LATE_MINUTES,
+            Math.max(0, state.topology().timeOf(closedBeat) - oldestMs) / 60_000);
+  }
+
+  /** Turns notes into statements. An event that has expired meanwhile is in no judged window. */
+  private List<Statement> spell(List<Note> notes) {
+    List<Statement> statements = new ArrayList<>(notes.size());
+    for (Note note : notes) {
+      if (note instanceof Note.Pushed pushed) {
+        LaneCache cache = state.lane(pushed.lane());
+        SavedEvent saved = state.store().get(pushed.seq());
+        if (cache != null && saved != null) {
+          Event event = saved.event();
+          statements.add(
+              new Statement.Push(
+                  pushed.lane(),
+                  cache.lane().keyOf(event),
+                  event.time(),
+                  state.topology().beatOf(saved.savedAtMs()),
+                  pushed.exhibit() ? saved.seq() : Statement.Push.NO_SEQ,
+                  cache.lane().strip(event, pushed.exhibit())));
+        }
+      } else {
+        statements.add(((Note.Said) note).statement());
+      }
+    }
+    return statements;
+  }
+}

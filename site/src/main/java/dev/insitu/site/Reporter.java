@@ -1,0 +1,169 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Terms;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of a site: it closes each beat, runs the filters and proposes the reports. It
+ * has one move in flight at a time, and is thrown away if one fails.
+ */
+final class Reporter {
+  /** A larger report is split, so that each part crosses a slow link in a fraction of a beat. */
+  static final int NOTES_PER_REPORT = 4096;
+
+  private static final long CHECKPOINT_EVERY_MS = 600_000;
+
+  /** After a checkpoint, all terms are carried forward within about so many reports. */
+  private static final int CARRY_REPORTS = 512;
+
+  private static final int MOST_REQUESTS = 1 << 17;
+
+  /** A standby is fed only while both copies together cost less than pushing everything once. */
+  private static final double COPY_BELOW = 0.4;
+
+  private static final double COPY_UNTIL = 0.5;
+
+  private final SiteState state;
+  private final Map<LaneCache, LaneFilter> filters = new HashMap<>();
+  private final Map<LaneCache, ArrayDeque<Trail>> uncarried = new HashMap<>();
+  private final ArrayDeque<Entry.Move> planned = new ArrayDeque<>();
+  private final List<Request> requests = new ArrayList<>();
+  private Message.@Nullable Catalog offered;
+  private long carryingEpoch = -1;
+  private long lastBeat = Long.MIN_VALUE;
+  private boolean urgent;
+  private boolean reportDue;
+  private boolean copying;
+
+  Reporter(SiteState state) {
+    this.state = state;
+  }
+
+  /** Whether the site says so little that a standby is worth a copy. */
+  boolean isWorthCopying() {
+    return copying;
+  }
+
+  void receive(Message.Requests received) {
+    if (requests.size() < MOST_REQUESTS) {
+      requests.addAll(received.requests());
+      urgent |= received.urgent();
+    }
+  }
+
+  void receive(Message.Catalog catalog) {
+    offered = catalog;
+  }
+
+  /** The next move, now that the last has been applied. */
+  Entry.@Nullable Move next(long nowMs) {
+    if (!planned.isEmpty()) {
+      return planned.remove();
+    }
+    if (state.isSealed()) {
+      return state.checkpoint();
+    }
+    long beat = state.topology().beatOf(nowMs) - 1;
+    if (reportDue || (urgent && beat == lastBeat)) {
+      reportDue = false;
+      planReport();
+      return planned.remove();
+    }
+    if (beat != lastBeat) {
+      lastBeat = beat;
+      reportDue = true;
+      return new Entry.Close(state.step(), beat);
+    }
+    if (offered != null && offered.version() > state.catalogVersion()) {
+      reportDue = true;
+      return new Entry.Adopt(state.step(), offered);
+    }
+    if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {
+      return new Entry.Seal(state.step());
+    }
+    return null;
+  }
+
+  private void planReport() {
+    filters.keySet().retainAll(state.lanes());
+    uncarried.keySet().retainAll(state.lanes());
+    if (carryingEpoch != state.epoch()) {
+      carryingEpoch = state.epoch();
+      state.lanes().forEach(cache -> uncarried.put(cache, new ArrayDeque<>(cache.trails())));
+    }
+    List<Note> notes = new ArrayList<>();
+    List<Statement> carried = new ArrayList<>();
+    double said = 0;
+    double ifPushed = 0;
+    for (LaneCache cache : state.lanes()) {
+      LaneFilter filter = filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache));
+      List<Request> own = new ArrayList<>(requests);
+      own.removeIf(request -> request.lane() != cache.lane().id());
+      notes.addAll(filter.report(own, urgent, carry(cache, carried), copying));
+      said += filter.tactics().recentSaid();
+      ifPushed += filter.tactics().recentIfPushed();
+    }
+    copying = said <= ifPushed * (copying ? COPY_UNTIL : COPY_BELOW);
+    split(notes, carried);
+    requests.clear();
+    urgent = false;
+  }
+
+  /** Carries the terms of the lane's next few trails forward, and returns those trails. */
+  private List<Trail> carry(LaneCache cache, List<Statement> carried) {
+    ArrayDeque<Trail> left = uncarried.get(cache);
+    if (left == null) {
+      return List.of();
+    }
+    List<Trail> visited = new ArrayList<>();
+    for (int count = 16 + cache.trails().size() / CARRY_REPORTS;
+        count > 0 && !left.isEmpty();
+        count--) {
+      Trail trail = left.remove();
+      if (!trail.terms.equals(Terms.SILENT)) {
+        carried.add(new Statement.Restate(cache.lane().id(), trail.key, trail.terms));
+        visited.add(trail);
+      }
+    }
+    if (left.isEmpty()) {
+      uncarried.remove(cache);
+    }
+    return visited;
+  }
+
+  /** Never splits the statements on one key: only together do they keep the invariant. */
+  private void split(List<Note> notes, List<Statement> carried) {
+    int from = 0;
+    do {
+      int until = Math.min(notes.size(), from + NOTES_PER_REPORT);
+      while (until < notes.size() && onSameKey(notes.get(until - 1), notes.get(until))) {
+        until++;
+      }
+      planned.add(
+          new Entry.Report(
+              state.step() + planned.size(),
+              until == notes.size(),
+              urgent,
+              notes.subList(from, until),
+              from == 0 ? carried : List.of(),
+              uncarried.isEmpty()));
+      from = until;
+    } while (from < notes.size());
+  }
+
+  private static boolean onSameKey(Note one, Note other) {
+    return one instanceof Note.Said first
+        && first.statement() instanceof Statement.OfKey before
+        && other instanceof Note.Said second
+        && second.statement() instanceof Statement.OfKey after
+        && before.key().equals(after.key());
+  }
+}

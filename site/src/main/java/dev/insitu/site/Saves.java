@@ -1,0 +1,100 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of batches on their way into the site's log, and of receipts on their way back. */
+public final class Saves {
+  private static final int SAVED = 0;
+  private static final int KEY_REUSED = 1;
+  private static final int TOO_OLD = 2;
+  private static final int TRY_AGAIN = 3;
+
+  private Saves() {}
+
+  /** The start of an encoded batch. Its events follow, with times counted from the oldest. */
+  record Header(
+      String stream, Batch.@Nullable Identity identity, long shiftMs, long oldestMs, int count) {
+    static Header read(ByteReader in) {
+      String stream = in.readString();
+      Batch.Identity identity =
+          in.readBoolean() ? new Batch.Identity(in.readLong(), in.readLong(), in.readLong()) : null;
+      return new Header(
+          stream, identity, in.readSignedLong(), in.readSignedLong(), (int) in.readVarLong());
+    }
+  }
+
+  /** Encodes a batch once and for all: the log and the cache both keep these bytes. */
+  public static byte[] encode(Batch batch) {
+    ByteWriter out = new ByteWriter();
+    out.writeString(batch.stream());
+    Batch.Identity identity = batch.identity();
+    out.writeBoolean(identity != null);
+    if (identity != null) {
+      out.writeLong(identity.keyHigh());
+      out.writeLong(identity.keyLow());
+      out.writeLong(identity.body());
+    }
+    long oldestMs = batch.events().stream().mapToLong(Event::time).min().orElse(Time.FOREVER);
+    out.writeSignedLong(batch.shiftMs());
+    out.writeSignedLong(oldestMs);
+    out.writeVarLong(batch.events().size());
+    for (Event event : batch.events()) {
+      out.writeVarLong(event.time() - oldestMs);
+      event.values().forEach(out::writeValue);
+    }
+    return out.toByteArray();
+  }
+
+  static Event readEvent(ByteReader in, long oldestMs, String site, Schema stream) {
+    long timeMs = oldestMs + in.readVarLong();
+    Value[] values = new Value[stream.columns().size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = in.readValue();
+    }
+    return new Event(timeMs, site, Arrays.asList(values));
+  }
+
+  /** The receipts in the result of an entry, in the order of its batches. */
+  public static List<Receipt> receipts(byte[] result) {
+    ByteReader in = new ByteReader(result);
+    List<Receipt> receipts = new ArrayList<>();
+    while (in.hasMore()) {
+      receipts.add(readReceipt(in));
+    }
+    return receipts;
+  }
+
+  static void writeReceipt(ByteWriter out, Receipt receipt) {
+    if (receipt instanceof Receipt.Saved saved) {
+      out.writeVarLong(SAVED);
+      out.writeVarLong(saved.firstSeq());
+      out.writeVarLong(saved.count());
+      out.writeSignedLong(saved.savedAtMs());
+      out.writeSignedLong(saved.shiftMs());
+    } else if (receipt instanceof Receipt.KeyReused) {
+      out.writeVarLong(KEY_REUSED);
+    } else {
+      out.writeVarLong(receipt instanceof Receipt.TooOld ? TOO_OLD : TRY_AGAIN);
+    }
+  }
+
+  static Receipt readReceipt(ByteReader in) {
+    return switch ((int) in.readVarLong()) {
+      case SAVED ->
+          new Receipt.Saved(
+              in.readVarLong(), (int) in.readVarLong(), in.readSignedLong(), in.readSignedLong());
+      case KEY_REUSED -> new Receipt.KeyReused();
+      case TOO_OLD -> new Receipt.TooOld();
+      default -> new Receipt.TryAgain();
+    };
+  }
+}

@@ -1,0 +1,304 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a site. Every member follows the site's log into a {@link SiteState}; the leader
+ * also runs a {@link Reporter}, and a {@link Feed} for each team that subscribes.
+ *
+ * <p>All calls must come from one thread.
+ */
+public final class Site {
+  private static final byte[] NO_RESULT = {};
+
+  /** What an event costs in memory beyond its own bytes, for each lane that indexes it. */
+  private static final int INDEX_BYTES = 48;
+
+  private final String node;
+  private final int position;
+  private final Topology topology;
+  private final List<Schema> streams;
+  private final Network network;
+  private final Function<byte[], CompletableFuture<?>> log;
+  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final TrimPoints trimPoints = new TrimPoints();
+
+  /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
+  private @Nullable SiteState state;
+
+  private @Nullable Reporter reporter;
+  private @Nullable CompletableFuture<?> inFlight;
+  private byte @Nullable [] proposed;
+  private boolean leading;
+  private boolean announced;
+  private long nowMs = Time.DAWN;
+
+  /** The log is given as a way to append to it that fails unless this member leads. */
+  public Site(
+      String node,
+      Topology topology,
+      List<Schema> streams,
+      Network network,
+      Function<byte[], CompletableFuture<?>> log) {
+    this.node = node;
+    this.position = Topology.indexOf(topology.sites(), node);
+    this.topology = topology;
+    this.streams = streams;
+    this.network = network;
+    this.log = log;
+  }
+
+  // Clients.
+
+  /** Whether the log has begun. A member that has also caught up with it may serve clients. */
+  public boolean isReady() {
+    return state != null;
+  }
+
+  /** A log entry for batches from {@link Saves#encode}. Its result holds their receipts. */
+  public byte[] entryFor(List<byte[]> batches, long nowMs) {
+    List<Entry.Offer> offers = new ArrayList<>();
+    for (byte[] batch : batches) {
+      Optional<Receipt> earlier =
+          Optional.ofNullable(Saves.Header.read(new ByteReader(batch)).identity())
+              .flatMap(this::receiptFor);
+      offers.add(earlier.isPresent() ? new Entry.Answered(earlier.get()) : new Entry.Fresh(batch));
+    }
+    return EntryCodec.encode(new Entry.Save(nowMs, state == null ? -1 : state.epoch(), offers));
+  }
+
+  /**
+   * The answer that an earlier batch with this idempotency key settles, if one has been applied.
+   */
+  public Optional<Receipt> receiptFor(Batch.Identity identity) {
+    return state == null ? Optional.empty() : state.store().receiptFor(identity);
+  }
+
+  /** The first events of a stream from this number on. */
+  public List<SavedEvent> read(String stream, long fromSeq, int limit) {
+    List<SavedEvent> events = new ArrayList<>();
+    for (Schema schema : streams) {
+      if (state != null && limit > 0 && schema.name().equals(stream)) {
+        state
+            .store()
+            .scan(
+                schema,
+                fromSeq,
+                Long.MAX_VALUE,
+                saved -> events.add(saved) && events.size() < limit);
+      }
+    }
+    return events;
+  }
+
+  /** The columns of a stream that some rule sums, and that must therefore not be negative. */
+  public BitSet summedColumns(String stream) {
+    BitSet columns = new BitSet();
+    for (LaneCache cache : state == null ? List.<LaneCache>of() : state.lanes()) {
+      for (Lane.Member member : cache.lane().members()) {
+        if (member.untilMs() > nowMs
+            && member.rule().stream().name().equals(stream)
+            && member.rule().body() instanceof Rule.Having having) {
+          having.demands().stream()
+              .filter(demand -> demand.aggregate() == Rule.Aggregate.SUM)
+              .forEach(demand -> columns.set(demand.column()));
+        }
+      }
+    }
+    return columns;
+  }
+
+  public long heldEvents() {
+    return state == null ? 0 : state.store().nextSeq() - state.store().firstSeq();
+  }
+
+  /**
+   * Whether the cache has taken so much of the heap that clients must wait for events to expire.
+   */
+  public boolean isFull() {
+    return state != null
+        && state.store().heldBytes()
+                + heldEvents() * INDEX_BYTES * Math.max(1, state.lanes().size())
+            > Runtime.getRuntime().maxMemory() * 0.7;
+  }
+
+  // The log.
+
+  /** Takes the next committed entry. For an entry of batches, returns their receipts. */
+  public byte[] apply(long index, byte[] bytes) {
+    Entry entry = EntryCodec.decode(bytes);
+    if (entry instanceof Entry.Save save) {
+      return save(save);
+    }
+    Entry.Move move = (Entry.Move) entry;
+    boolean inTurn;
+    if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
+      reset();
+      state = new SiteState(topology.sites().get(position).name(), topology, streams, start);
+      inTurn = true;
+    } else {
+      inTurn = state != null && state.apply(move);
+    }
+    if (inTurn) {
+      trimPoints.note(index, move);
+      reporter = Arrays.equals(bytes, proposed) ? reporter : null;
+      inFlight = null;
+      advance();
+    }
+    return NO_RESULT;
+  }
+
+  private byte[] save(Entry.Save save) {
+    ByteWriter receipts = new ByteWriter();
+    for (Entry.Offer offer : save.offers()) {
+      Saves.writeReceipt(
+          receipts,
+          offer instanceof Entry.Answered answered
+              ? answered.receipt()
+              : state == null
+                  ? new Receipt.TryAgain()
+                  : state.save(((Entry.Fresh) offer).batch(), save.stampMs(), save.epoch()));
+    }
+    return receipts.toByteArray();
+  }
+
+  /** Forgets everything, because the log will be replayed from a later place. */
+  public void reset() {
+    state = null;
+    trimPoints.clear();
+    standDown();
+  }
+
+  /** Told true only once every entry of earlier leaders has been applied. */
+  public void onLeadership(boolean leads) {
+    leading = leads;
+    standDown();
+  }
+
+  /** The entries before this index are no longer needed. */
+  public long trimIndex() {
+    return state == null ? 0 : trimPoints.latest(state.store().firstSeq());
+  }
+
+  // Coordinators.
+
+  public void receive(String from, Message message) {
+    if (!leading || state == null || Topology.indexOf(topology.teams(), from) < 0) {
+      return;
+    }
+    Message content = message instanceof Message.Relay relay ? relay.message() : message;
+    if (content instanceof Message.Subscribe subscription) {
+      subscribe(
+          state, message instanceof Message.Relay relay ? relay.from() : from, from, subscription);
+    } else if (content instanceof Message.Requests requests) {
+      reporter(state).receive(requests);
+    } else if (content instanceof Message.Catalog catalog) {
+      reporter(state).receive(catalog);
+    }
+    advance();
+  }
+
+  private void subscribe(
+      SiteState state, String gateway, String via, Message.Subscribe subscription) {
+    int team = Topology.indexOf(topology.teams(), gateway);
+    feeds.remove(team);
+    if (subscription.pace() == Message.Subscribe.Pace.LIVE) {
+      feeds.values().removeIf(Feed::isLive);
+    }
+    if (subscription.pace() != Message.Subscribe.Pace.OFF) {
+      Consumer<Message> send =
+          message ->
+              network.send(
+                  via, via.equals(gateway) ? message : new Message.Relay(node, gateway, message));
+      feeds.put(team, new Feed(state, subscription, send, () -> network.isCongested(via)));
+    }
+  }
+
+  /** Lets cluster time pass. Call it at least once just after each beat. */
+  public void poll(long nowMs) {
+    this.nowMs = nowMs;
+    if (inFlight != null && inFlight.isCompletedExceptionally()) {
+      inFlight = null;
+      reporter = null;
+    }
+    advance();
+  }
+
+  private void advance() {
+    if (!leading || nowMs == Time.DAWN) {
+      return;
+    }
+    if (state == null) {
+      if (inFlight == null) {
+        propose(beginning());
+      }
+      return;
+    }
+    if (!announced) {
+      announced = true;
+      topology
+          .teams()
+          .forEach(team -> network.send(Topology.gateway(team, position), new Message.Hello()));
+    }
+    Reporter current = reporter(state);
+    for (Feed feed : feeds.values()) {
+      if (feed.isLive() || current.isWorthCopying()) {
+        feed.pump(nowMs);
+      }
+    }
+    Entry.Move move = inFlight == null ? current.next(nowMs) : null;
+    if (move != null) {
+      propose(move);
+    }
+  }
+
+  /** Reports are numbered from the time of day, so that a site founded anew repeats no number. */
+  private Entry.Checkpoint beginning() {
+    return new Entry.Checkpoint(
+        0,
+        0,
+        Time.DAWN,
+        topology.beatOf(nowMs) - 1,
+        Math.max(0, nowMs),
+        new Message.Catalog(0, List.of()),
+        List.of());
+  }
+
+  private void propose(Entry.Move move) {
+    proposed = EntryCodec.encode(move);
+    inFlight = log.apply(proposed);
+  }
+
+  private Reporter reporter(SiteState state) {
+    if (reporter == null) {
+      reporter = new Reporter(state);
+    }
+    return reporter;
+  }
+
+  private void standDown() {
+    reporter = null;
+    inFlight = null;
+    announced = false;
+    feeds.clear();
+  }
+}

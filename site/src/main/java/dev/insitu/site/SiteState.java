@@ -1,0 +1,256 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.rules.Schema;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a site's members agree on, as of some entry of their log. It only ever follows the log:
+ * the leader reads it to work out its next move, and sees the move take effect like everyone else.
+ */
+final class SiteState {
+  /** A batch is checked for age before it is proposed; this much may pass until it is applied. */
+  private static final long IN_FLIGHT_MS = 30_000;
+
+  private static final int EXPIRE_EVERY_BEATS = 64;
+
+  private final String site;
+  private final Topology topology;
+  private final List<Schema> streams;
+  private final EventStore store;
+  private final Backlog backlog;
+  private final Map<Integer, LaneCache> lanes = new TreeMap<>();
+  private Message.Catalog catalog;
+  private long step;
+  private long epoch;
+  private boolean sealed;
+  private long savedAtMs;
+  private long closedBeat;
+  private long closedSeq;
+  private long reportedBeat;
+  private long checkpointBeat;
+  private int closes;
+
+  SiteState(String site, Topology topology, List<Schema> streams, Entry.Checkpoint start) {
+    this.site = site;
+    this.topology = topology;
+    this.streams = streams;
+    this.store = new EventStore(site, streams, start.nextSeq(), start.savedAtMs());
+    this.backlog = new Backlog(start.nextReport());
+    this.catalog = start.catalog();
+    this.step = start.step();
+    this.savedAtMs = start.savedAtMs();
+    this.closedBeat = start.closedBeat();
+    this.closedSeq = start.nextSeq();
+    this.reportedBeat = start.closedBeat();
+    adopt(start.catalog());
+    start.allowances().forEach(this::apply);
+    apply(start);
+  }
+
+  Topology topology() {
+    return topology;
+  }
+
+  EventStore store() {
+    return store;
+  }
+
+  Backlog backlog() {
+    return backlog;
+  }
+
+  Collection<LaneCache> lanes() {
+    return lanes.values();
+  }
+
+  @Nullable LaneCache lane(int id) {
+    return lanes.get(id);
+  }
+
+  int catalogVersion() {
+    return catalog.version();
+  }
+
+  /** The number of the next move. */
+  long step() {
+    return step;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  boolean isSealed() {
+    return sealed;
+  }
+
+  long closedBeat() {
+    return closedBeat;
+  }
+
+  long closedMs() {
+    return topology.timeOf(closedBeat);
+  }
+
+  /** The number of the first event that is not closed, and so not indexed. */
+  long closedSeq() {
+    return closedSeq;
+  }
+
+  long reportedBeat() {
+    return reportedBeat;
+  }
+
+  long checkpointMs() {
+    return topology.timeOf(checkpointBeat);
+  }
+
+  Entry.Checkpoint checkpoint() {
+    return new Entry.Checkpoint(
+        step, store.nextSeq(), savedAtMs, closedBeat, backlog.next(), catalog, allowances());
+  }
+
+  List<Statement> allowances() {
+    return lanes().stream()
+        .filter(LaneCache::isOpen)
+        .<Statement>map(cache -> new Statement.Allowance(cache.lane().id(), cache.allowance()))
+        .toList();
+  }
+
+  /**
+   * Saves a batch unless it was saved before. Its proposer has looked among the batches before the
+   * last checkpoint, so a member that replays from there reaches the same answer without them.
+   */
+  Receipt save(byte[] batch, long stampMs, long proposerEpoch) {
+    if (sealed || proposerEpoch != epoch) {
+      return new Receipt.TryAgain();
+    }
+    Saves.Header header = Saves.Header.read(new ByteReader(batch));
+    Optional<Receipt> earlier = Optional.ofNullable(header.identity()).flatMap(store::receiptFor);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    long nowMs = Math.max(Math.max(stampMs, savedAtMs), closedMs() + 1);
+    if (header.oldestMs() < nowMs - Time.LATEST_MS - IN_FLIGHT_MS) {
+      return new Receipt.TooOld();
+    }
+    savedAtMs = nowMs;
+    return store.add(batch, nowMs);
+  }
+
+  /** Returns whether the move was in turn, and so took effect. */
+  boolean apply(Entry.Move move) {
+    if (move.step() != step) {
+      return false;
+    }
+    step++;
+    if (move instanceof Entry.Close close) {
+      close(close.beat());
+    } else if (move instanceof Entry.Report report) {
+      file(report);
+    } else if (move instanceof Entry.Adopt adopt) {
+      adopt(adopt.catalog());
+    } else if (move instanceof Entry.Seal) {
+      sealed = true;
+    } else {
+      sealed = false;
+      epoch = move.step();
+      checkpointBeat = closedBeat;
+    }
+    return true;
+  }
+
+  private void close(long beat) {
+    closedBeat = Math.max(closedBeat, beat);
+    long fromSeq = closedSeq;
+    closedSeq = store.firstSavedAfter(closedMs());
+    if (closedSeq > fromSeq) {
+      streams.forEach(stream -> index(stream, lanes(), fromSeq));
+    }
+    long floorMs = closedMs() - Time.KEPT_MS;
+    for (LaneCache cache : lanes()) {
+      cache.sweep(closedMs());
+      floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
+    }
+    if (++closes % EXPIRE_EVERY_BEATS == 0) {
+      store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
+    }
+  }
+
+  private void index(Schema stream, Collection<LaneCache> caches, long fromSeq) {
+    List<LaneCache> readers = new ArrayList<>(caches);
+    readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
+    if (readers.isEmpty()) {
+      return;
+    }
+    store.scan(
+        stream,
+        fromSeq,
+        closedSeq,
+        saved -> {
+          for (LaneCache cache : readers) {
+            cache.index(saved);
+          }
+          return true;
+        });
+  }
+
+  private void file(Entry.Report report) {
+    report.carried().forEach(this::apply);
+    for (Note note : report.notes()) {
+      if (note instanceof Note.Pushed pushed) {
+        SavedEvent saved = store.get(pushed.seq());
+        if (saved != null) {
+          Objects.requireNonNull(lanes.get(pushed.lane())).markPushed(saved);
+        }
+      } else {
+        apply(((Note.Said) note).statement());
+      }
+    }
+    long oldestMs = Time.FOREVER;
+    if (report.complete()) {
+      oldestMs = store.oldestSavedIn(topology.timeOf(reportedBeat), closedMs());
+      reportedBeat = closedBeat;
+      lanes().forEach(LaneCache::markChecked);
+    }
+    backlog.add(
+        new Backlog.Filed(reportedBeat, oldestMs, report.answers(), List.copyOf(report.notes())));
+  }
+
+  private void apply(Statement statement) {
+    Objects.requireNonNull(lanes.get(statement.lane())).apply(statement, closedMs());
+  }
+
+  private void adopt(Message.Catalog later) {
+    catalog = later;
+    lanes.keySet().retainAll(later.lanes().stream().map(LaneSpec::id).toList());
+    for (LaneSpec spec : later.lanes()) {
+      Lane lane = new Lane(spec, streams);
+      LaneCache known = lanes.get(spec.id());
+      if (known != null) {
+        known.update(lane);
+      } else if (lane.covers(site)) {
+        LaneCache cache = new LaneCache(lane);
+        lanes.put(spec.id(), cache);
+        index(
+            lane.stream(),
+            List.of(cache),
+            store.firstSavedAfter(spec.fromMs() - lane.withinMs() - 2 * Time.EARLIEST_MS));
+      }
+    }
+  }
+}

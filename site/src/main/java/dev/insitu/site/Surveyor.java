@@ -1,0 +1,57 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Weighs a sample of the traffic under every filter, so that coordinators can pick the best. */
+final class Surveyor {
+  private static final int SAMPLE = 4096;
+  private static final long FIRST_MS = 30_000;
+  private static final long LONGEST_MS = 1_800_000;
+
+  private long periodMs = FIRST_MS;
+  private long dueMs;
+  private long surveyedSeq;
+
+  Surveyor(long nowMs) {
+    this.dueMs = nowMs + periodMs;
+  }
+
+  Optional<Statement> poll(Lane lane, SiteState state) {
+    if (state.closedMs() < dueMs) {
+      return Optional.empty();
+    }
+    periodMs = Math.min(4 * periodMs, LONGEST_MS);
+    dueMs = state.closedMs() + periodMs;
+    int filters = lane.members().stream().mapToInt(member -> member.filters().size()).sum();
+    List<Event> sample = new ArrayList<>();
+    if (filters > lane.members().size()) {
+      state
+          .store()
+          .scan(
+              lane.stream(),
+              Math.max(surveyedSeq, state.closedSeq() - SAMPLE),
+              state.closedSeq(),
+              saved -> sample.add(saved.event()));
+    }
+    surveyedSeq = state.closedSeq();
+    if (sample.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Integer> levels = new ArrayList<>();
+    for (Lane.Member member : lane.members()) {
+      List<Event> relevant = sample.stream().filter(member.evaluator()::isRelevant).toList();
+      for (Filter filter : member.filters()) {
+        double weight = relevant.stream().mapToDouble(filter::weight).sum() / sample.size();
+        levels.add(Math.min(Level.atLeast(Statement.Survey.EVENTS * weight), Level.UNLIMITED - 1));
+      }
+    }
+    return Optional.of(new Statement.Survey(lane.id(), levels));
+  }
+}

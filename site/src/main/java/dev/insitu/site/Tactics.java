@@ -1,0 +1,154 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Statement;
+import java.util.List;
+
+/**
+ * Chooses, for one lane at this site, how to keep the filter's invariant at the least measured
+ * cost. No choice can lose a match: coordinators go by what the site says, not by how it decides.
+ *
+ * <p>Each change is made as in renting skis: only once the other way would have saved what the
+ * change costs. That bounds the regret, and keeps the choice from flapping.
+ */
+final class Tactics {
+  enum Mode {
+    /** Light keys stay under the allowance, and every pull reaches this site. */
+    SILENT,
+    /** Every key is claimed, and only pulls for those reach this site. */
+    CLAIMING,
+    /** Filtering does not pay on this traffic, so every event is pushed. */
+    PUSHING
+  }
+
+  // Typical sizes in bytes. Only their ratios matter.
+  private static final double EVENT = 7;
+  private static final double CLAIM = 4;
+  private static final double REQUEST = 5;
+  private static final double REPLY = 5;
+
+  /** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
+  private static final double EXCHANGE = 210;
+
+  /** A standby gets a copy of what is said. */
+  private static final double COPIES = 2;
+
+  /** Costs are averaged over about this long. */
+  private static final long HORIZON_MS = 600_000;
+
+  /** Filtering is given up once it has overspent this share of what pushing costs in a horizon. */
+  private static final double OVERDRAFT = 0.04;
+
+  private static final long SHORTEST_PUSHING_MS = 3 * HORIZON_MS;
+  private static final long LONGEST_PUSHING_MS = 24 * HORIZON_MS;
+
+  private final long startedMs;
+  private Mode mode;
+  private long changedMs;
+  private long updatedMs;
+  private long pushingForMs = SHORTEST_PUSHING_MS / 2;
+
+  /** What the other of SILENT and CLAIMING would have saved. */
+  private double regret;
+
+  /** What filtering has saved against pushing everything, less what its claims may yet cost. */
+  private double credit;
+
+  private double recentIfPushed;
+  private double recentSaid;
+
+  Tactics(Mode mode, long nowMs) {
+    this.mode = mode;
+    this.startedMs = nowMs;
+    this.changedMs = nowMs;
+    this.updatedMs = nowMs;
+  }
+
+  Mode mode() {
+    return mode;
+  }
+
+  /** What pushing everything would have cost lately. */
+  double recentIfPushed() {
+    return recentIfPushed;
+  }
+
+  /** What one copy of the site's statements has cost lately. */
+  double recentSaid() {
+    return recentSaid;
+  }
+
+  /** Accounts for one report, which covered so many new events and served so many requests. */
+  void record(long events, int requests, List<Note> notes, boolean copied, long nowMs) {
+    double said = 0;
+    double owed = 0;
+    for (Note note : notes) {
+      boolean claim =
+          note instanceof Note.Said spoken && spoken.statement() instanceof Statement.Claim;
+      said += note instanceof Note.Pushed ? EVENT : claim ? CLAIM : REPLY;
+      owed += claim ? REQUEST + REPLY : 0;
+    }
+    double fade = Math.max(0, 1 - Math.max(0, nowMs - updatedMs) / (double) HORIZON_MS);
+    updatedMs = nowMs;
+    recentIfPushed = recentIfPushed * fade + events * EVENT;
+    recentSaid = recentSaid * fade + said;
+    credit =
+        Math.min(
+            credit + events * EVENT - said * (copied ? COPIES : 1) - owed - requests * REQUEST,
+            recentIfPushed / 4);
+
+    if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {
+      change(Mode.CLAIMING, nowMs);
+    } else if (mode != Mode.PUSHING && -credit > OVERDRAFT * horizonIfPushed(nowMs) + 16 * EVENT) {
+      boolean relapse = nowMs - changedMs < pushingForMs;
+      pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
+      change(Mode.PUSHING, nowMs);
+    }
+  }
+
+  /**
+   * Accounts for one report under the allowance.
+   *
+   * @param strayPulls pulls for keys that the site has no claim on
+   * @param strayExchange whether only those made the report urgent
+   * @param unclaimed how many keys would need a claim if the allowance went
+   */
+  void recordSilent(
+      int strayPulls, boolean strayExchange, double unclaimed, long elapsedMs, long nowMs) {
+    double claims = unclaimed * CLAIM * COPIES;
+    regret += strayPulls * (REQUEST + REPLY * COPIES) + (strayExchange ? EXCHANGE : 0);
+    regret = Math.max(0, regret - claims * elapsedMs / (6.0 * HORIZON_MS));
+    if (mode == Mode.SILENT && regret > claims + EXCHANGE) {
+      change(Mode.CLAIMING, nowMs);
+    }
+  }
+
+  /** Accounts for a claim that the allowance would have spared. */
+  void recordLightClaim() {
+    regret += mode == Mode.CLAIMING ? CLAIM * COPIES : 0;
+  }
+
+  /** Accounts for the pulls that the site was spared, and weighs a return to the allowance. */
+  void recordTally(int pulls, long beats, int keys, long nowMs) {
+    if (mode == Mode.CLAIMING) {
+      regret =
+          Math.max(
+              0, regret - pulls * (REQUEST + REPLY * COPIES) - Math.min(pulls, beats) * EXCHANGE);
+      if (regret > keys * CLAIM + 4 * EXCHANGE) {
+        change(Mode.SILENT, nowMs);
+      }
+    }
+  }
+
+  /** What pushing everything costs in a horizon, extrapolated while the lane is younger. */
+  private double horizonIfPushed(long nowMs) {
+    double ageMs = Math.max(nowMs - startedMs, 1_000);
+    return recentIfPushed / -StrictMath.expm1(-ageMs / HORIZON_MS);
+  }
+
+  private void change(Mode next, long nowMs) {
+    mode = next;
+    changedMs = nowMs;
+    regret = 0;
+    credit = 0;
+  }
+}
