@@ -2,9 +2,10 @@ package dev.insitu.protocol.wire;
 
 import static dev.insitu.protocol.wire.WireException.require;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +16,28 @@ abstract class BatchModel<T> {
   /** Lanes whose ids differ by a multiple of this share their odds. */
   static final int LANE_CONTEXTS = 4;
 
-  /** Sorts numbers of one shape by value, and what has no key first. */
-  private static final Comparator<@Nullable String> KEY_ORDER =
-      Comparator.nullsFirst(
-          (a, b) -> a.length() != b.length() ? a.length() - b.length() : a.compareTo(b));
-
   private static final int SIZE_CONTEXTS = 4;
+  private static final Comparator<@Nullable String> KEY_ORDER =
+      Comparator.nullsFirst(Comparator.naturalOrder());
+
+  /** An item with its place in the order. Comparing numbers is much faster than comparing keys. */
+  private record Entry<T>(int lane, long number, @Nullable String key, T item)
+      implements Comparable<Entry<T>> {
+    @Override
+    public int compareTo(Entry<T> other) {
+      if (lane != other.lane) {
+        return Integer.compare(lane, other.lane);
+      }
+      return number != other.number
+          ? Long.compare(number, other.number)
+          : KEY_ORDER.compare(key, other.key);
+    }
+  }
 
   private final Coder coder;
   private final RecordMeter meter;
-  private final List<T> blanks;
+  private final Entry<T> blank;
+  private final int keyedKinds;
   private final NumberModel sizes;
   private final FlagModel sameKey;
   private final NumberModel lanes;
@@ -33,13 +46,18 @@ abstract class BatchModel<T> {
 
   // Of the batch being coded.
   private @Nullable T previous;
+  private int lane;
+  private @Nullable String key;
   private int keyless;
   private double keylessBits;
 
-  BatchModel(Coder coder, RecordMeter meter, List<T> blanks) {
+  /** Takes a blank of each kind that has a key, and of each that has none. */
+  BatchModel(Coder coder, RecordMeter meter, List<T> keyed, List<T> unkeyed) {
+    List<T> blanks = Stream.concat(keyed.stream(), unkeyed.stream()).toList();
     this.coder = coder;
     this.meter = meter;
-    this.blanks = blanks;
+    this.blank = new Entry<>(0, 0, null, blanks.get(0));
+    this.keyedKinds = keyed.size();
     this.sizes = new NumberModel(coder, 2);
     this.sameKey = new FlagModel(coder, blanks.size() * SIZE_CONTEXTS);
     this.lanes = new NumberModel(coder, 2);
@@ -66,47 +84,44 @@ abstract class BatchModel<T> {
     int urgency = urgent ? 1 : 0;
     long size = sizes.code(urgency, given.size());
     require(size <= LinkDecoder.MAX_BATCH, "too many statements or requests in one message");
-    List<T> sorted = new ArrayList<>(given);
-    sorted.sort(this::compare);
+    List<Entry<T>> sorted = given.stream().map(this::entryOf).sorted().toList();
     keyless = 0;
     keylessBits = 0;
-    List<T> coded =
-        coder.items(size, sorted, blanks.get(0), item -> item(urgency, (int) size, item));
+    List<T> coded = coder.items(size, sorted, blank, entry -> item(urgency, (int) size, entry));
     previous = null;
     // The size and the lanes are charged to the records, but for a batch that has none.
     meter.add(coded.size() - keyless, coder.positionBits() - startBits - keylessBits);
     return coded;
   }
 
-  private T item(int urgency, int size, T given) {
-    T before = previous;
-    String keyBefore = before == null ? null : keyOf(before);
-    if (before != null && keyBefore != null) {
-      int kindBefore = kinds.kindOf(before);
+  private T item(int urgency, int size, Entry<T> given) {
+    if (previous != null && key != null) {
+      int kindBefore = kinds.kindOf(previous);
       int sizeContext = Math.min(NumberModel.width(size) / 3, SIZE_CONTEXTS - 1);
-      if (sameKey.code(kindBefore * SIZE_CONTEXTS + sizeContext, compare(before, given) == 0)) {
-        previous = codeFields(laneOf(before), keyBefore, before, kinds.code(2 + kindBefore, given));
+      boolean same = lane == given.lane() && key.equals(given.key());
+      if (sameKey.code(kindBefore * SIZE_CONTEXTS + sizeContext, same)) {
+        previous = codeFields(lane, key, previous, kinds.code(2 + kindBefore, given.item()));
         return previous;
       }
     }
-    int lane =
-        (int)
-            (before == null
-                ? lanes.code(0, laneOf(given))
-                : lanes.near(1, laneOf(before), laneOf(given)));
-    if (before == null || lane != laneOf(before)) {
+    int laneBefore = lane;
+    lane =
+        (int) (previous == null ? lanes.code(0, given.lane()) : lanes.near(1, lane, given.lane()));
+    if (previous == null || lane != laneBefore) {
       keys.beginRun();
     }
-    previous = firstOfKey(lane, size, kinds.code(urgency, given));
+    previous = firstOfKey(size, kinds.code(urgency, given.item()), given.key());
     return previous;
   }
 
-  private T firstOfKey(int lane, int size, T given) {
-    String key = keyOf(given);
-    if (key != null) {
-      int context = kinds.kindOf(given) * LANE_CONTEXTS + contextOf(lane);
-      return codeFields(lane, keys.codeInRun(context, size, key), null, given);
+  private T firstOfKey(int size, T given, @Nullable String givenKey) {
+    int kind = kinds.kindOf(given);
+    if (kind < keyedKinds) {
+      int context = kind * LANE_CONTEXTS + contextOf(lane);
+      key = keys.codeInRun(context, size, Objects.requireNonNullElse(givenKey, ""));
+      return codeFields(lane, key, null, given);
     }
+    key = null;
     double startBits = coder.positionBits();
     T coded = codeFields(lane, "", null, given);
     keyless++;
@@ -114,8 +129,9 @@ abstract class BatchModel<T> {
     return coded;
   }
 
-  private int compare(T a, T b) {
-    int byLane = Integer.compare(laneOf(a), laneOf(b));
-    return byLane != 0 ? byLane : KEY_ORDER.compare(keyOf(a), keyOf(b));
+  private Entry<T> entryOf(T item) {
+    String itsKey = keyOf(item);
+    Numeral numeral = itsKey == null ? null : Numeral.parse(itsKey);
+    return new Entry<>(laneOf(item), numeral == null ? -1 : numeral.number(), itsKey, item);
   }
 }

@@ -5,7 +5,7 @@ import static dev.insitu.protocol.wire.WireException.require;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /**
  * One end of an adaptive binary range coder. A message is a number; each bit narrows the range that
@@ -82,7 +82,7 @@ abstract sealed class Coder permits RangeEncoder, RangeDecoder {
   }
 
   /** Codes the items of a list whose size is already coded. */
-  final <T> List<T> items(long size, List<T> given, T blank, UnaryOperator<T> codeItem) {
+  final <G, T> List<T> items(long size, List<G> given, G blank, Function<G, T> codeItem) {
     List<T> coded = new ArrayList<>(allocate(size, ITEM_BYTES));
     for (int i = 0; i < size; i++) {
       coded.add(codeItem.apply(i < given.size() ? given.get(i) : blank));
@@ -104,7 +104,7 @@ abstract sealed class Coder permits RangeEncoder, RangeDecoder {
 
   /** How much of the message is coded so far. */
   final double positionBits() {
-    return (bytesShifted() + RANGE_BYTES) * 8.0 - StrictMath.log(range) / StrictMath.log(2);
+    return (bytesShifted() + RANGE_BYTES) * 8.0 - Math.log(range) / Math.log(2);
   }
 
   /** Narrows the range to its part below the bound for a one, and to the rest for a zero. */

@@ -10,12 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Codes what a coordinator asks. Requests carry no clock, so a span starts near the last one. */
 final class RequestModel extends BatchModel<Request> {
-  private static final List<Request> BLANKS =
-      List.of(
-          new Pull(0, "", 0, 0, 0, 0),
-          new Shrink(0, "", 0),
-          new Rest(0, "", 0, 0),
-          new Tally(0, 0));
+  private static final List<Request> KEYED =
+      List.of(new Pull(0, "", 0, 0, 0, 0), new Shrink(0, "", 0), new Rest(0, "", 0, 0));
+  private static final List<Request> UNKEYED = List.of(new Tally(0, 0));
 
   private static final int PULL = 0;
   private static final int SHRINK = 1;
@@ -30,7 +27,7 @@ final class RequestModel extends BatchModel<Request> {
   private long lastStartMs;
 
   RequestModel(Coder coder, RecordMeter meter) {
-    super(coder, meter, BLANKS);
+    super(coder, meter, KEYED, UNKEYED);
     this.starts = new TimeModel(coder, CONTEXTS);
     this.ends = new TimeModel(coder, CONTEXTS * LANE_CONTEXTS);
     this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, CONTEXTS);

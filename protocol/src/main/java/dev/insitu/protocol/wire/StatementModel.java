@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Codes what a site reports. Times are relative to the report's beat. */
 final class StatementModel extends BatchModel<Statement> {
-  private static final List<Statement> BLANKS =
+  private static final List<Statement> KEYED =
       List.of(
           new Claim(0, "", 0, 0),
           new Push(0, "", 0, 0, 0, List.of()),
           new Limit(0, "", 0, 0, 0),
           new Release(0, "", 0, 0),
           new Lift(0, "", 0, 0),
-          new Restate(0, "", Terms.SILENT),
-          new Allowance(0, Steps.NONE),
-          new Survey(0, List.of()));
+          new Restate(0, "", Terms.SILENT));
+  private static final List<Statement> UNKEYED =
+      List.of(new Allowance(0, Steps.NONE), new Survey(0, List.of()));
 
   /** The fields that have odds of their own. */
   private enum Field {
@@ -56,7 +56,7 @@ final class StatementModel extends BatchModel<Statement> {
   private long closedBeat;
 
   StatementModel(Coder coder, RecordMeter meter, int beatMs) {
-    super(coder, meter, BLANKS);
+    super(coder, meter, KEYED, UNKEYED);
     this.beatMs = beatMs;
     this.pushes = new Lazy<>(() -> new PushModel(coder, beatMs));
     this.starts = new TimeModel(coder, FIELDS);
