@@ -41,9 +41,9 @@ class TermsTest {
   }
 
   @Test
-  void aLiftRestoresTheAllowanceButNotTheClaim() {
-    assertThat(LIMITED.after(new Lift(1, "k", 250, 300)).ceiling(ALLOWANCE))
-        .hasToString("10 |100| 40 |200| 5 |250| 10");
+  void aLiftVoidsTheLimitOnlyInItsSpan() {
+    assertThat(LIMITED.after(new Lift(1, "k", 250, 300)).limit())
+        .hasToString("63 |200| 5 |250| 63");
   }
 
   @Test

@@ -15,7 +15,7 @@ final class DoubleModel {
   private final SymbolModel forms;
   private final NumberModel numbers;
 
-  // Only the encoder's choice of form depends on these.
+  // The two ends may differ in these: they only guide the choice of a form, which is then coded.
   private int usualPlaces;
   private int paddedInARow;
 

@@ -30,6 +30,7 @@ final class RangeDecoder extends Coder {
 
   @Override
   int split(long bound, int ignored) {
+    // A mask of all ones if the offset is at or above the bound, and else of none.
     long ifZero = bound - 1 - offset >> Long.SIZE - 1;
     offset -= bound & ifZero;
     range = bound + (range - 2 * bound & ifZero);

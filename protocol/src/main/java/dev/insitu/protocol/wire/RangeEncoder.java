@@ -35,6 +35,7 @@ final class RangeEncoder extends Coder {
 
   @Override
   int split(long bound, int bit) {
+    // A mask of all ones, or none: these bits are too random for a branch to be predicted.
     long ifZero = bit - 1L;
     low += bound & ifZero;
     range = bound + (range - 2 * bound & ifZero);

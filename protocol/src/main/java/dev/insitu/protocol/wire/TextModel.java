@@ -59,6 +59,7 @@ final class TextModel {
     }
     int density = Math.min(NumberModel.width(runLength - 1), NumeralModel.DENSITIES - 1);
     before = numerals.code(context, before, density, Objects.requireNonNullElse(numeral, BLANK));
+    // Only the decoder has no numeral here, and must spell the one that it read.
     return numeral == null ? before.text() : given;
   }
 
