@@ -108,9 +108,12 @@ final class EventRoutes {
             json.writeNumberField("shift", saved.shiftMs());
           });
     }
-    throw receipt instanceof Receipt.KeyReused
-        ? new Problem(422, "another body was saved under this Idempotency-Key")
-        : Problem.badRequest("an event is too old: it passed an hour while it waited to be saved");
+    if (receipt instanceof Receipt.KeyReused) {
+      throw new Problem(422, "another body was saved under this Idempotency-Key");
+    }
+    throw receipt instanceof Receipt.TooOld
+        ? Problem.badRequest("an event is too old: it passed an hour while it waited to be saved")
+        : Problem.unavailable("the batch was not saved");
   }
 
   private CompletableFuture<Reply> read(Request request) {

@@ -26,6 +26,10 @@ public final class Problem extends RuntimeException {
     return new Problem(404, detail);
   }
 
+  public static Problem tooLarge(String detail) {
+    return new Problem(413, detail);
+  }
+
   public static Problem overloaded(String detail) {
     return new Problem(429, detail).withHeader("Retry-After", RETRY_AFTER_SECONDS);
   }

@@ -60,7 +60,7 @@ final class RuleRoutes {
 
   private Rule parse(byte[] text) {
     if (text.length > MAX_RULE_BYTES) {
-      throw new Problem(413, "a rule may have at most " + MAX_RULE_BYTES + " bytes");
+      throw Problem.tooLarge("a rule may have at most " + MAX_RULE_BYTES + " bytes");
     }
     try {
       return Script.parseRule(new String(text, UTF_8), coordinator.streams());

@@ -23,8 +23,8 @@ final class Upload {
 
     private void checkSize(long bytes) {
       if (bytes > limits.bodyBytes()) {
-        throw new Problem(
-            413, "the body is too large: send at most " + limits.bodyBytes() + " bytes");
+        throw Problem.tooLarge(
+            "the body is too large: send at most " + limits.bodyBytes() + " bytes");
       }
     }
   }

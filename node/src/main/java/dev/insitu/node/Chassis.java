@@ -1,0 +1,182 @@
+package dev.insitu.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.http.HttpLimits;
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Problem;
+import dev.insitu.node.link.Links;
+import dev.insitu.node.replication.LogSettings;
+import dev.insitu.node.replication.RatisLog;
+import dev.insitu.protocol.ClusterClock;
+import dev.insitu.protocol.Message;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every node has around its core: a thread, a clock, links, a log and an HTTP server. */
+final class Chassis implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Chassis.class);
+  private static final long POLL_MS = 10;
+  private static final long METRICS_MS = 500;
+
+  /** How long a client's call may wait for the core, the log or other nodes. */
+  private static final long PATIENCE_MS = 5000;
+
+  private final NodeConfig config;
+  private final Script script;
+  private final long originNanos = System.nanoTime();
+  private final CoreThread core = new CoreThread();
+  private final Links links;
+  private final ClusterClock clock;
+  private final NodeMetrics metrics = new NodeMetrics();
+  private volatile Role role;
+  private volatile RatisLog log;
+  private volatile HttpServer http;
+
+  Chassis(NodeConfig config) throws IOException {
+    this.config = config;
+    this.script = Script.parse(Files.readString(config.rules()));
+    this.links = new Links(config, core, this::receive);
+    this.clock =
+        new ClusterClock(
+            config.name(), config.topology(), links, System.currentTimeMillis(), steadyMs());
+  }
+
+  void start(Role role) throws IOException {
+    this.role = role;
+    // The log may call its replica before it is returned, and the replica may call the log.
+    CompletableFuture<Void> opened = new CompletableFuture<>();
+    core.execute(opened::join);
+    try {
+      log = RatisLog.open(logSettings(), new GuardedReplica(role, core), core);
+    } finally {
+      opened.complete(null);
+    }
+    metrics.describe(links, log);
+    InetSocketAddress address = config.listen().http().resolve();
+    http = role.serve(new HttpServer.Settings(address, config.token(), HttpLimits.DEFAULT));
+    links.open();
+    core.repeat(POLL_MS, this::poll);
+    core.repeat(METRICS_MS, metrics::copyFromCore);
+    LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
+  }
+
+  private LogSettings logSettings() {
+    boolean wide = config.isCoordinator();
+    List<String> members = wide ? config.topology().coordinators() : config.group().members();
+    return new LogSettings(
+        wide ? "coordinators" : config.group().name(),
+        config.name(),
+        config.data().resolve("log"),
+        config.listen().replication().resolve(),
+        members.stream()
+            .collect(toMap(name -> name, name -> config.peers().of(name).replication().resolve())),
+        Optional.of(
+            new LogSettings.Tls(
+                config.tls().certificate(), config.tls().key(), config.tls().authority())),
+        wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL);
+  }
+
+  private void receive(String from, Message message) {
+    if (!clock.receive(from, message, steadyMs())) {
+      role.receive(from, message);
+    }
+  }
+
+  private void poll() {
+    clock.poll(steadyMs());
+    role.poll();
+  }
+
+  /** Why the log can't serve now, if it can't. */
+  Optional<String> logHindrance() {
+    return log.failure()
+        .or(
+            () ->
+                log.isCaughtUp()
+                    ? Optional.empty()
+                    : Optional.of("this node is catching up with the others of its group"));
+  }
+
+  /** Asks the core once it has applied all that was committed before this call. */
+  <T> CompletableFuture<T> askUpToDate(Supplier<T> question) {
+    return forClient(
+        log.barrier().thenCompose(passed -> core.ask(question)),
+        "this node can't reach a majority of its group");
+  }
+
+  /** The outcome as a client should hear it: in bounded time, and any failure as a problem. */
+  <T> CompletableFuture<T> forClient(CompletableFuture<T> outcome, String excuse) {
+    return outcome
+        .copy()
+        .orTimeout(PATIENCE_MS, MILLISECONDS)
+        .exceptionally(
+            failure -> {
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
+              throw cause instanceof Problem problem
+                  ? problem
+                  : Problem.unavailable(log.failure().orElse(excuse));
+            });
+  }
+
+  /** The wall clock is read only once, at the start; this one never steps. */
+  long steadyMs() {
+    return (System.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  long nowMs() {
+    return clock.now(steadyMs());
+  }
+
+  NodeConfig config() {
+    return config;
+  }
+
+  Script script() {
+    return script;
+  }
+
+  CoreThread core() {
+    return core;
+  }
+
+  Links links() {
+    return links;
+  }
+
+  ClusterClock clock() {
+    return clock;
+  }
+
+  RatisLog log() {
+    return log;
+  }
+
+  NodeMetrics metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void close() {
+    if (http != null) {
+      http.close();
+    }
+    if (log != null) {
+      log.close();
+    }
+    core.close();
+    links.close();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.insitu.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.Ledger;
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.http.CoordinatorApi;
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Problem;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a {@link Coordinator} to the alert log, its links and its clients. */
+final class CoordinatorNode implements Role, CoordinatorApi {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+  private static final byte[] NO_RESULT = {};
+  private static final String NO_ACTIVE_TEAM = "no team of coordinators is known to be judging";
+
+  private final Chassis chassis;
+  private final LongPolls longPolls = new LongPolls();
+  private final RuleChanges ruleChanges;
+  private Coordinator coordinator;
+  private boolean active;
+
+  /** Whether it has ever been ready, and so knows the cluster's rules and time. */
+  private boolean begun;
+
+  private volatile boolean ready;
+
+  CoordinatorNode(Chassis chassis) {
+    this.chassis = chassis;
+    coordinator = newCoordinator();
+    ruleChanges = new RuleChanges(chassis, this::ledger);
+    NodeMetrics metrics = chassis.metrics();
+    metrics.coreGauge("insitu_coordinator_active", "1 if its team judges", () -> active ? 1 : 0);
+    metrics.coreCounter(
+        "insitu_alert_records_total", "Records in the log", () -> coordinator.ledger().size());
+    metrics.coreGauge("insitu_coordinator_keys", "Keys known", () -> coordinator.stats().keys());
+    metrics.coreGauge(
+        "insitu_coordinator_open_keys", "Keys being judged", () -> coordinator.stats().openKeys());
+    metrics.coreGauge(
+        "insitu_unreachable_sites",
+        "Sites not heard",
+        () -> coordinator.stats().unreachableSites());
+  }
+
+  private Coordinator newCoordinator() {
+    NodeConfig config = chassis.config();
+    return new Coordinator(
+        config.name(),
+        config.topology(),
+        chassis.script(),
+        config.plan(),
+        chassis.links(),
+        entry -> chassis.log().append(entry));
+  }
+
+  /** The ledger, for a question about rules. */
+  private Ledger ledger() {
+    if (!begun) {
+      throw Problem.unavailable(hindrance().orElse(NO_ACTIVE_TEAM));
+    }
+    return coordinator.ledger();
+  }
+
+  @Override
+  public HttpServer serve(HttpServer.Settings settings) throws IOException {
+    return HttpServer.forCoordinator(settings, this);
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    coordinator.apply(entry);
+    longPolls.wake(coordinator.ledger().size(), steadyMs());
+    return NO_RESULT;
+  }
+
+  @Override
+  public void reset() {
+    begun = false;
+    ready = false;
+    coordinator = newCoordinator();
+  }
+
+  /** Which team judges has nothing to do with who leads the log. */
+  @Override
+  public void onLeadership(boolean leading) {}
+
+  @Override
+  public void receive(String from, Message message) {
+    coordinator.receive(from, message, chassis.nowMs());
+  }
+
+  @Override
+  public void poll() {
+    boolean caughtUp = chassis.log().isCaughtUp();
+    if (caughtUp) {
+      coordinator.poll(chassis.nowMs());
+    }
+    if (active != (caughtUp && coordinator.isActive())) {
+      active = !active;
+      LOG.info(active ? "This coordinator now judges" : "This coordinator no longer judges");
+    }
+    chassis.clock().lead(active, steadyMs());
+    ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
+    begun |= ready;
+    longPolls.wake(coordinator.ledger().size(), steadyMs());
+  }
+
+  @Override
+  public Optional<String> hindrance() {
+    return chassis.logHindrance().or(() -> ready ? Optional.empty() : Optional.of(NO_ACTIVE_TEAM));
+  }
+
+  /** Needs only the log, so that past alerts can be read even while no team judges. */
+  @Override
+  public CompletableFuture<List<Command.Published>> records(long offset, int limit, long waitMs) {
+    return askAndWait(
+        () -> {
+          boolean waits = waitMs > 0 && offset >= coordinator.ledger().size();
+          return (waits ? longPolls.await(offset, steadyMs() + waitMs) : completedFuture(null))
+              .thenApply(due -> coordinator.ledger().read(offset, limit));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<RuleState>> rules() {
+    return askAndWait(() -> completedFuture(ruleStates()));
+  }
+
+  private List<RuleState> ruleStates() {
+    Ledger ledger = ledger();
+    return coordinator.ruleStatuses().stream()
+        .map(
+            status -> {
+              Ledger.Versioned known = RuleChanges.find(ledger, status.name());
+              return new RuleState(
+                  status.name(), known.version(), known.rule().text(), status.unreachable());
+            })
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<RuleChange> putRule(Rule rule) {
+    return ruleChanges.put(rule);
+  }
+
+  @Override
+  public CompletableFuture<RuleChange> deleteRule(String name) {
+    return ruleChanges.delete(name);
+  }
+
+  @Override
+  public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
+    return askActiveTeam(
+        () -> {
+          RuleChanges.find(ledger(), rule);
+          return coordinator.keyStatus(rule, key, chassis.nowMs());
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit) {
+    return askActiveTeam(() -> coordinator.pending(key, after, limit, chassis.nowMs()));
+  }
+
+  private <T> CompletableFuture<T> askActiveTeam(Supplier<CompletableFuture<T>> question) {
+    return chassis.forClient(askAndWait(question), "the coordinators that judge did not answer");
+  }
+
+  private <T> CompletableFuture<T> askAndWait(Supplier<CompletableFuture<T>> question) {
+    return chassis
+        .logHindrance()
+        .map(reason -> CompletableFuture.<T>failedFuture(Problem.unavailable(reason)))
+        .orElseGet(() -> chassis.core().ask(question).thenCompose(Function.identity()));
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return chassis.script().streams();
+  }
+
+  @Override
+  public long steadyMs() {
+    return chassis.steadyMs();
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return chassis.metrics().registry();
+  }
+}
