@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       DemoCommand.class,
+      NodeCommand.class,
       ClusterCommand.class,
       DeployCommand.class,
       ReplaceCommand.class,

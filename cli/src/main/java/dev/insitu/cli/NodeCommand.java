@@ -1,0 +1,36 @@
+package dev.insitu.cli;
+
+import dev.insitu.node.Node;
+import dev.insitu.node.config.ConfigException;
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.rules.RuleException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one member of a site, or one coordinator.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's own file, as 'deploy' writes it.")
+  private Path file;
+
+  /** A node survives being killed at any moment, so a signal needs no orderly way out. */
+  @Override
+  public Integer call() throws IOException {
+    start(NodeConfig.read(file)).end().join();
+    return 0;
+  }
+
+  private static Node start(NodeConfig config) throws IOException {
+    try {
+      return Node.start(config);
+    } catch (RuleException mistake) {
+      throw new ConfigException(config.rules(), mistake);
+    }
+  }
+}
