@@ -88,3 +88,6 @@ one instant, and a column tested twice taken as two independent ones.
 
 The table of error messages found one bug. After `WITH PROBABILITY >`, the hint was "expected AND or WITH", because
 the set of tokens in ANTLR's exception can date from an earlier choice. The hint now comes from the parser's own state.
+
+Jazzer ran on the parser for 10 minutes, 3.1 million inputs from two seed scripts, and found nothing, so only the seeds
+are kept. To run it again: `JAZZER_FUZZ=1 mvn -pl rules test -Dtest=ScriptFuzzTest`.
