@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
       DeployCommand.class,
       ReplaceCommand.class,
       ReferenceCommand.class,
+      SimulateCommand.class,
       TrafficCommand.class,
       BenchCommand.class,
       CommandLine.HelpCommand.class,

@@ -6,8 +6,6 @@ import dev.insitu.lab.reference.Reference;
 import dev.insitu.lab.traffic.Trace;
 import dev.insitu.node.http.RecordJson;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +46,7 @@ final class ReferenceCommand implements Callable<Integer> {
         script.rules().stream().map(rule -> new Matcher(new Reference(rule), print)).toList();
     Map<String, Long> savedBySite = new HashMap<>();
     long events = 0;
-    try (Trace trace = Trace.open(traceFile, onlyStream(script));
+    try (Trace trace = Trace.open(traceFile, RulesFile.onlyStream(script));
         Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
       while (trace.hasNext()) {
         Event event = trace.next();
@@ -61,14 +59,5 @@ final class ReferenceCommand implements Callable<Integer> {
     }
     command.commandLine().getErr().printf("%,d events, %,d alerts%n", events, alerts);
     return 0;
-  }
-
-  private static Schema onlyStream(Script script) {
-    List<Schema> streams = script.rules().stream().map(Rule::stream).distinct().toList();
-    if (streams.size() != 1) {
-      throw new IllegalArgumentException(
-          "a trace holds one stream, but the rules are on " + streams.size());
-    }
-    return streams.get(0);
   }
 }

@@ -1,11 +1,14 @@
 package dev.insitu.cli;
 
 import dev.insitu.node.config.ConfigException;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The {@code --rules} option, for any command to mix in. */
@@ -29,5 +32,14 @@ final class RulesFile {
   Path checked() throws IOException {
     parse();
     return file;
+  }
+
+  static Schema onlyStream(Script script) {
+    List<Schema> streams = script.rules().stream().map(Rule::stream).distinct().toList();
+    if (streams.size() != 1) {
+      throw new IllegalArgumentException(
+          "a trace holds one stream, but the rules are on " + streams.size());
+    }
+    return streams.get(0);
   }
 }

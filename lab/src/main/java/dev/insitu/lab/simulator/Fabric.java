@@ -1,0 +1,144 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.LinkDecoder;
+import dev.insitu.protocol.wire.LinkEncoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * The simulated network. Messages really go through the link codec, over connections that keep
+ * their order, take time by distance and size, and lose what is in flight when they break.
+ */
+final class Fabric {
+  private static final int LEAST_ROUND_TRIP_MS = 20;
+  private static final int MOST_ROUND_TRIP_MS = 150;
+
+  /** A site's link carries 1 Mbit/s each way. */
+  private static final double SITE_BYTES_PER_MS = 125;
+
+  private static final long CONGESTED_MS = 150;
+
+  /** TCP's and TLS's handshakes, with their headers; half of it for each direction. */
+  private static final int HANDSHAKE_BYTES = 1_000;
+
+  private record Way(String from, String to) {}
+
+  final class Connection {
+    private final LinkEncoder encoder = new LinkEncoder(beatMs);
+    private final LinkDecoder decoder = new LinkDecoder(beatMs);
+    private final int life;
+    private final int delayMs;
+    private long lastArrivalMs;
+    private boolean broken;
+
+    private Connection(Machine from, Machine to) {
+      life = to.life();
+      delayMs = delayMs(from, to);
+      lastArrivalMs = timeline.nowMs();
+    }
+  }
+
+  private final Timeline timeline;
+  private final Meter meter;
+  private final int beatMs;
+  private final long seed;
+  private final Map<Way, Integer> cuts = new HashMap<>();
+  private final Map<String, double[]> busyUntilMs = new HashMap<>();
+  private Tap tap = (atMs, from, to, message) -> {};
+
+  Fabric(Timeline timeline, Meter meter, int beatMs, long seed) {
+    this.timeline = timeline;
+    this.meter = meter;
+    this.beatMs = beatMs;
+    this.seed = seed;
+  }
+
+  void tap(Tap tap) {
+    this.tap = tap;
+  }
+
+  /** Loses all that one location sends to another, until healed as often as cut. */
+  void cut(String from, String to) {
+    cuts.merge(new Way(from, to), 1, Integer::sum);
+  }
+
+  void heal(String from, String to) {
+    cuts.compute(new Way(from, to), (way, count) -> count == 1 ? null : count - 1);
+  }
+
+  boolean carries(Machine from, Machine to) {
+    return cuts.isEmpty() || !cuts.containsKey(new Way(from.location, to.location));
+  }
+
+  int delayMs(Machine from, Machine to) {
+    if (from.location.equals(to.location)) {
+      return 1;
+    }
+    long pair =
+        (long) from.location.hashCode() * to.location.hashCode()
+            + from.location.hashCode()
+            + to.location.hashCode();
+    return new SplittableRandom(seed ^ pair).nextInt(LEAST_ROUND_TRIP_MS, MOST_ROUND_TRIP_MS + 1)
+        / 2;
+  }
+
+  boolean isCongested(Machine from, Machine to) {
+    return line(from, to)[0] > timeline.nowMs() + CONGESTED_MS;
+  }
+
+  void send(Machine from, Machine to, Message message) {
+    Connection last = from.connections.get(to);
+    if (!to.isUp() || !carries(from, to)) {
+      from.connections.remove(to);
+      return;
+    }
+    boolean far = !from.location.equals(to.location);
+    boolean amongCoordinators =
+        from instanceof CoordinatorMachine && to instanceof CoordinatorMachine;
+    Connection connection =
+        last != null && !last.broken && last.life == to.life() ? last : new Connection(from, to);
+    if (connection != last) {
+      from.connections.put(to, connection);
+      connection.lastArrivalMs += last != null && last.broken ? 6L * connection.delayMs : 0;
+      if (far) {
+        meter.count(3, HANDSHAKE_BYTES, 0, 0, amongCoordinators);
+      }
+    }
+    byte[] bytes = connection.encoder.encode(message);
+    long leavesMs = timeline.nowMs();
+    if (far) {
+      int wireBytes = Meter.wireBytes(bytes.length + (bytes.length < 128 ? 1 : 3));
+      meter.count(
+          1,
+          wireBytes,
+          connection.encoder.lastRecords(),
+          connection.encoder.lastRecordBytes(),
+          amongCoordinators);
+      tap.sent(leavesMs, from.name, to.name, message);
+      if (!amongCoordinators) {
+        double[] line = line(from, to);
+        line[0] = Math.max(line[0], leavesMs) + wireBytes / SITE_BYTES_PER_MS;
+        leavesMs = (long) line[0];
+      }
+    }
+    connection.lastArrivalMs = Math.max(connection.lastArrivalMs, leavesMs + connection.delayMs);
+    timeline.at(
+        connection.lastArrivalMs,
+        () -> {
+          connection.broken |= !carries(from, to);
+          if (!connection.broken && connection.life == to.life()) {
+            Message received = connection.decoder.decode(bytes);
+            to.run(() -> to.receive(from.name, received));
+          }
+        });
+  }
+
+  /** When the site's line, in the direction of this message, is next free. */
+  private double[] line(Machine from, Machine to) {
+    return busyUntilMs.computeIfAbsent(
+        from instanceof SiteMachine ? from.location : to.inbound,
+        unused -> new double[] {Long.MIN_VALUE});
+  }
+}

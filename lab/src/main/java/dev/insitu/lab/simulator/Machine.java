@@ -1,0 +1,146 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.protocol.ClusterClock;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.Map;
+
+/** A simulated process, which can be killed, started again and paused. It has clocks of its own. */
+abstract sealed class Machine implements Network permits SiteMachine, CoordinatorMachine {
+  final String name;
+  final String location;
+
+  /** Names the inbound side of its location's line. */
+  final String inbound;
+
+  final Map<Machine, Fabric.Connection> connections = new IdentityHashMap<>();
+  final World world;
+  final ModelLog log;
+  private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+  private ClusterClock clock;
+  private long wallSkewMs;
+  private int life;
+  private boolean up;
+  private boolean paused;
+
+  Machine(String name, String location, World world, ModelLog log) {
+    this.name = name;
+    this.location = location;
+    this.inbound = "to " + location;
+    this.world = world;
+    this.log = log;
+    this.clock = newClock();
+  }
+
+  /** Makes a fresh core, and schedules its polls. */
+  abstract void boot();
+
+  abstract void handle(String from, Message message);
+
+  abstract byte[] apply(long index, byte[] entry);
+
+  /** Counts the starts of this machine. */
+  int life() {
+    return life;
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  boolean isRunning() {
+    return up && !paused;
+  }
+
+  ClusterClock clock() {
+    return clock;
+  }
+
+  long steadyMs() {
+    return world.timeline.nowMs();
+  }
+
+  long nowMs() {
+    return clock.now(steadyMs());
+  }
+
+  /** Sets the wall clock off by so much. A process reads it only when it starts. */
+  void skew(long skewMs) {
+    wallSkewMs = skewMs;
+  }
+
+  void start() {
+    up = true;
+    life++;
+    clock = newClock();
+    boot();
+    tendClock();
+    log.join(this);
+  }
+
+  void kill() {
+    up = false;
+    paused = false;
+    life++;
+    deferred.clear();
+    connections.clear();
+    log.leave(this);
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    while (!paused && !deferred.isEmpty()) {
+      deferred.remove().run();
+    }
+  }
+
+  /** Runs a task in this process: later if it is paused, and never if it is dead. */
+  void run(Runnable task) {
+    if (paused) {
+      deferred.add(task);
+    } else if (up) {
+      task.run();
+    }
+  }
+
+  void after(long delayMs, Runnable task) {
+    int scheduledIn = life;
+    world.timeline.after(
+        delayMs,
+        () -> {
+          if (life == scheduledIn) {
+            run(task);
+          }
+        });
+  }
+
+  void receive(String from, Message message) {
+    if (!clock.receive(from, message, steadyMs())) {
+      handle(from, message);
+    }
+  }
+
+  @Override
+  public void send(String node, Message message) {
+    world.fabric.send(this, world.machine(node), message);
+  }
+
+  @Override
+  public boolean isCongested(String node) {
+    return world.fabric.isCongested(this, world.machine(node));
+  }
+
+  private void tendClock() {
+    after(Math.min(1_000, Math.max(1, clock.poll(steadyMs()) - steadyMs())), this::tendClock);
+  }
+
+  private ClusterClock newClock() {
+    return new ClusterClock(name, world.topology, this, steadyMs() + wallSkewMs, steadyMs());
+  }
+}

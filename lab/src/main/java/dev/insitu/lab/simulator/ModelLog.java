@@ -1,0 +1,254 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands in for a Raft group. It takes consensus as given, and models what the cores can feel of
+ * it: delays, elections, leaders that don't know they are deposed, appends whose outcome is
+ * unknown, members that may not vote before they have caught up, and replay from a trimmed log.
+ */
+final class ModelLog {
+  // The coordinators' log on the wire, for each follower, as measured on Ratis.
+  private static final int IDLE_BYTES_PER_SECOND = 1_700;
+  private static final int IDLE_FRAMES_PER_SECOND = 10;
+  private static final int ENTRY_OVERHEAD_BYTES = 700;
+
+  private static final long LEAST_ELECTION_MS = 250;
+  private static final long MOST_ELECTION_MS = 500;
+
+  private static final class Member {
+    long applied;
+    boolean caughtUp;
+    boolean toldLeading;
+  }
+
+  private final World world;
+  private final SplittableRandom random;
+  private final boolean wide;
+  private final Map<Machine, Member> members = new LinkedHashMap<>();
+  private final List<byte[]> entries = new ArrayList<>();
+  private int size;
+  private long firstIndex;
+  private @Nullable Machine leader;
+  private long term;
+  private long electionMs = Time.FOREVER;
+
+  /** A wide log spans locations, and its bytes are counted. */
+  ModelLog(World world, SplittableRandom random, boolean wide) {
+    this.world = world;
+    this.random = random;
+    this.wide = wide;
+  }
+
+  /** Makes a machine a voter. One that is not stays out of the log altogether. */
+  void enrol(Machine machine) {
+    members.put(machine, new Member());
+    size++;
+  }
+
+  @Nullable Machine leader() {
+    return leader;
+  }
+
+  void join(Machine machine) {
+    members.computeIfPresent(machine, (unused, old) -> new Member());
+  }
+
+  void leave(Machine machine) {
+    join(machine);
+    leader = leader == machine ? null : leader;
+  }
+
+  boolean isCaughtUp(Machine machine) {
+    Member member = members.get(machine);
+    return member != null && member.caughtUp;
+  }
+
+  CompletableFuture<byte[]> appendAsLeader(Machine from, byte[] entry) {
+    return from == leader
+        ? append(from, entry)
+        : CompletableFuture.failedFuture(new IllegalStateException("not the leader"));
+  }
+
+  CompletableFuture<byte[]> append(Machine from, byte[] entry) {
+    CompletableFuture<byte[]> outcome = new CompletableFuture<>();
+    Machine to = leader;
+    if (to == null || !linked(from, to) || !hasQuorum(to)) {
+      from.after(50, () -> outcome.completeExceptionally(new IllegalStateException("no leader")));
+      return outcome;
+    }
+    long proposedIn = term;
+    long delayMs = (from == to ? 0 : world.fabric.delayMs(from, to)) + quorumRoundTripMs(to);
+    world.timeline.after(
+        delayMs,
+        () -> {
+          boolean clean = term == proposedIn && leader == to && hasQuorum(to);
+          byte[] result =
+              clean || (term == proposedIn && random.nextBoolean())
+                  ? commit(from, to, entry)
+                  : null;
+          if (clean && result != null) {
+            outcome.complete(result);
+          } else {
+            outcome.completeExceptionally(new IllegalStateException("the leader was lost"));
+          }
+        });
+    return outcome;
+  }
+
+  /** Notices lost leaders, elects new ones, and brings members up to date. */
+  void tend() {
+    long nowMs = world.timeline.nowMs();
+    if (leader != null && hasQuorum(leader)) {
+      electionMs = Time.FOREVER;
+    } else if (electionMs == Time.FOREVER) {
+      electionMs =
+          nowMs
+              + random.nextLong(LEAST_ELECTION_MS, MOST_ELECTION_MS)
+              + (wide ? 2 * quorumRoundTripMs(members.keySet().iterator().next()) : 0);
+    } else if (nowMs >= electionMs) {
+      elect();
+    }
+    members.forEach(
+        (machine, member) -> {
+          if (member.toldLeading && machine != leader && machine.isRunning()) {
+            tell(machine, member, false);
+          }
+          catchUp(machine);
+        });
+    trim();
+  }
+
+  void meterIdleSecond() {
+    long far =
+        members.keySet().stream()
+            .filter(machine -> leader != null && !machine.location.equals(leader.location))
+            .count();
+    world.meter.count((int) far * IDLE_FRAMES_PER_SECOND, far * IDLE_BYTES_PER_SECOND, 0, 0, true);
+  }
+
+  private void elect() {
+    leader = null;
+    term++;
+    boolean allPresent = members.keySet().stream().allMatch(Machine::isRunning);
+    List<Machine> voters =
+        members.keySet().stream()
+            .filter(machine -> machine.isRunning() && (allPresent || isCaughtUp(machine)))
+            .toList();
+    List<Machine> able =
+        voters.stream()
+            .filter(one -> 2 * voters.stream().filter(other -> linked(one, other)).count() > size)
+            .toList();
+    if (!able.isEmpty()) {
+      Machine elected = able.get(random.nextInt(able.size()));
+      Member member = Objects.requireNonNull(members.get(elected));
+      if (member.toldLeading) {
+        tell(elected, member, false);
+      }
+      leader = elected;
+      electionMs = Time.FOREVER;
+      catchUp(elected);
+      tell(elected, member, true);
+    }
+  }
+
+  private byte @Nullable [] commit(Machine proposer, Machine to, byte[] entry) {
+    entries.add(entry);
+    for (Machine follower : members.keySet()) {
+      if (follower != to) {
+        world.timeline.after(world.fabric.delayMs(to, follower), () -> catchUp(follower));
+      }
+      if (wide && !follower.location.equals(to.location)) {
+        meter(entry);
+      }
+    }
+    if (wide && !proposer.location.equals(to.location)) {
+      meter(entry);
+    }
+    return catchUp(to);
+  }
+
+  private void meter(byte[] entry) {
+    List<Command> records =
+        CommandCodec.decode(entry).stream().filter(Command.Published.class::isInstance).toList();
+    world.meter.count(
+        4,
+        ENTRY_OVERHEAD_BYTES + Meter.wireBytes(entry.length),
+        records.size(),
+        records.isEmpty() ? 0 : CommandCodec.encode(records).length,
+        true);
+  }
+
+  /** Applies what a member lacks, if it hears the leader, and returns the last result. */
+  private byte @Nullable [] catchUp(Machine machine) {
+    Member member = Objects.requireNonNull(members.get(machine));
+    if (leader == null || !linked(leader, machine) || !hasQuorum(leader)) {
+      return null;
+    }
+    if (member.applied < firstIndex) {
+      ((SiteMachine) machine).site().reset();
+      member.applied = firstIndex;
+    }
+    byte[] result = null;
+    while (member.applied < firstIndex + entries.size()) {
+      long index = member.applied++;
+      result = machine.apply(index, entries.get((int) (index - firstIndex)));
+    }
+    member.caughtUp = true;
+    return result;
+  }
+
+  private void trim() {
+    if (leader instanceof SiteMachine site && site.isRunning()) {
+      long index = world.replays ? site.site().trimIndex() : firstIndex + entries.size();
+      entries.subList(0, (int) Math.max(0, index - firstIndex)).clear();
+      firstIndex = Math.max(firstIndex, index);
+    }
+  }
+
+  private static void tell(Machine machine, Member member, boolean leading) {
+    member.toldLeading = leading;
+    if (machine instanceof SiteMachine site) {
+      site.onLeadership(leading);
+    }
+  }
+
+  private boolean hasQuorum(Machine candidate) {
+    int reached = 0;
+    for (Machine other : members.keySet()) {
+      reached += linked(candidate, other) ? 1 : 0;
+    }
+    return 2 * reached > size;
+  }
+
+  private long quorumRoundTripMs(Machine from) {
+    return wide
+        ? 2
+            + 2L
+                * members.keySet().stream()
+                    .filter(other -> other != from)
+                    .mapToInt(other -> world.fabric.delayMs(from, other))
+                    .sorted()
+                    .skip(Math.max(0, size / 2 - 1))
+                    .findFirst()
+                    .orElse(0)
+        : 2;
+  }
+
+  private boolean linked(Machine one, Machine other) {
+    return one.isRunning()
+        && other.isRunning()
+        && world.fabric.carries(one, other)
+        && world.fabric.carries(other, one);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.Saves;
+import dev.insitu.site.Site;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A simulated member of a site. */
+final class SiteMachine extends Machine {
+  private static final long RETRY_MS = 20;
+
+  private Site site;
+  private boolean retrying;
+
+  SiteMachine(String name, String location, World world, ModelLog log) {
+    super(name, location, world, log);
+    this.site = newSite();
+  }
+
+  Site site() {
+    return site;
+  }
+
+  boolean isReady() {
+    return isRunning() && clock().isSet() && log.isCaughtUp(this) && site.isReady();
+  }
+
+  /** Saves an encoded batch. If this fails, the batch may have been saved all the same. */
+  CompletableFuture<Receipt> save(byte[] batch) {
+    return log.append(this, site.entryFor(List.of(batch), nowMs()))
+        .thenCompose(
+            result -> {
+              Receipt receipt = Saves.receipts(result).get(0);
+              if (!(receipt instanceof Receipt.TryAgain)) {
+                return CompletableFuture.completedFuture(receipt);
+              }
+              CompletableFuture<Void> pause = new CompletableFuture<>();
+              after(2, () -> pause.complete(null));
+              return pause.thenCompose(unused -> save(batch));
+            });
+  }
+
+  void onLeadership(boolean leading) {
+    site.onLeadership(leading);
+    poll();
+  }
+
+  @Override
+  void boot() {
+    site = newSite();
+    retrying = false;
+    beat();
+  }
+
+  @Override
+  void handle(String from, Message message) {
+    poll();
+    site.receive(from, message);
+  }
+
+  @Override
+  byte[] apply(long index, byte[] entry) {
+    return site.apply(index, entry);
+  }
+
+  @Override
+  public boolean isCongested(String node) {
+    boolean congested = super.isCongested(node);
+    if (congested) {
+      pollSoon();
+    }
+    return congested;
+  }
+
+  private void beat() {
+    poll();
+    after(
+        world.topology.beatMs() - Math.floorMod(nowMs() - 1, world.topology.beatMs()), this::beat);
+  }
+
+  private void poll() {
+    if (clock().isSet() && log.isCaughtUp(this)) {
+      site.poll(nowMs());
+    }
+  }
+
+  /** A real node polls every few milliseconds. This one does so only when there may be a reason. */
+  private void pollSoon() {
+    if (!retrying) {
+      retrying = true;
+      after(
+          RETRY_MS,
+          () -> {
+            retrying = false;
+            poll();
+          });
+    }
+  }
+
+  private Site newSite() {
+    return new Site(
+        name,
+        world.topology,
+        world.script.streams(),
+        this,
+        entry ->
+            log.appendAsLeader(this, entry)
+                .whenComplete(
+                    (result, failure) -> {
+                      if (failure != null) {
+                        pollSoon();
+                      }
+                    }));
+  }
+}

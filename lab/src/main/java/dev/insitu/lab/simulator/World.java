@@ -1,0 +1,107 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A simulated cluster: the real site and coordinator code on a simulated clock and network. */
+final class World {
+  /** The cluster starts this long before time 0, to be ready for the first event. */
+  static final long WARM_UP_MS = 10_000;
+
+  /** Reads the alert log of every coordinator, as it grows. */
+  interface Reader {
+    void read(String coordinator, long offset, Command.Published record);
+  }
+
+  final Topology topology;
+  final Script script;
+  final Plan plan;
+  final Timeline timeline = new Timeline(-WARM_UP_MS);
+  final Meter meter = new Meter(timeline);
+  final Fabric fabric;
+  final Map<String, List<SiteMachine>> sites = new LinkedHashMap<>();
+  final List<CoordinatorMachine> coordinators = new ArrayList<>();
+  final ModelLog alertLog;
+
+  /** Whether all members of a site follow its log. If none will fail, one is enough, and faster. */
+  final boolean replays;
+
+  Reader reader = (coordinator, offset, record) -> {};
+  private final Map<String, Machine> machines = new LinkedHashMap<>();
+
+  World(Topology topology, Script script, Plan plan, boolean replays, long seed) {
+    this.topology = topology;
+    this.script = script;
+    this.plan = plan;
+    this.replays = replays;
+    SplittableRandom random = new SplittableRandom(seed);
+    this.fabric = new Fabric(timeline, meter, topology.beatMs(), random.nextLong());
+    for (Topology.Group site : topology.sites()) {
+      ModelLog log = new ModelLog(this, random.split(), false);
+      List<SiteMachine> members =
+          site.members().stream()
+              .map(name -> new SiteMachine(name, site.name(), this, log))
+              .toList();
+      members.subList(0, replays ? members.size() : 1).forEach(log::enrol);
+      members.forEach(member -> machines.put(member.name, member));
+      sites.put(site.name(), members);
+      timeline.every(replays ? 20 : 1_000, log::tend);
+    }
+    alertLog = new ModelLog(this, random.split(), true);
+    for (Topology.Group team : topology.teams()) {
+      team.members()
+          .forEach(
+              name -> coordinators.add(new CoordinatorMachine(name, team.name(), this, alertLog)));
+    }
+    coordinators.forEach(
+        coordinator -> {
+          alertLog.enrol(coordinator);
+          machines.put(coordinator.name, coordinator);
+        });
+    timeline.every(20, alertLog::tend);
+    timeline.every(1_000, alertLog::meterIdleSecond);
+  }
+
+  /** Sites of three members, and coordinators dealt out among three locations. */
+  static Topology topology(List<String> sites, int coordinators, int beatMs) {
+    List<Topology.Group> teams =
+        IntStream.range(0, Math.min(3, coordinators))
+            .mapToObj(
+                team ->
+                    new Topology.Group(
+                        "location " + team,
+                        IntStream.range(0, coordinators)
+                            .filter(i -> i % 3 == team)
+                            .mapToObj(i -> "coordinator " + i)
+                            .toList()))
+            .toList();
+    return new Topology(
+        sites.stream()
+            .map(site -> new Topology.Group(site, List.of(site + "/a", site + "/b", site + "/c")))
+            .toList(),
+        teams,
+        beatMs);
+  }
+
+  Machine machine(String name) {
+    return Objects.requireNonNull(machines.get(name), name);
+  }
+
+  Collection<Machine> machines() {
+    return machines.values();
+  }
+
+  void start() {
+    machines().forEach(Machine::start);
+  }
+}
