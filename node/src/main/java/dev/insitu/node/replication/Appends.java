@@ -182,7 +182,9 @@ final class Appends {
               } else {
                 append
                     .answer()
-                    .completeExceptionally(new IOException(leader + " gave no answer", failure));
+                    .completeExceptionally(
+                        new IOException(
+                            leader + " gave no answer: " + failure.getMessage(), failure));
               }
             });
   }

@@ -58,8 +58,8 @@ final class MemberResolver extends NameResolverProvider {
     @Override
     public void start(Listener2 listener) {
       String host = URLDecoder.decode(target.getRawPath().substring(1), StandardCharsets.UTF_8);
-      // Left unresolved, a host name is looked up anew for each connection.
-      var address = InetSocketAddress.createUnresolved(host, target.getPort());
+      // Every redial makes a new resolver, so a host name is looked up again then.
+      var address = new InetSocketAddress(host, target.getPort());
       listener.onResult(
           ResolutionResult.newBuilder()
               .setAddresses(List.of(new EquivalentAddressGroup(address)))

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -112,8 +113,12 @@ final class Group implements AutoCloseable {
     logs.remove(name).close();
   }
 
+  /** All at once, or the last to go would elect a leader meanwhile. */
   void stopAll() {
-    logs.keySet().forEach(this::stop);
+    List.copyOf(logs.keySet()).stream()
+        .map(name -> CompletableFuture.runAsync(() -> stop(name), replicas))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   RatisLog log(String name) {

@@ -1,0 +1,185 @@
+package dev.insitu.node.replication;
+
+import static dev.insitu.node.replication.Group.await;
+import static dev.insitu.node.replication.Group.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A member comes back with less on its disk than it had acknowledged. */
+class ForgetfulMemberTest {
+  /** Longer than it takes both our watchdog and Ratis's own timer to call an election. */
+  private static final long TIME_TO_GO_WRONG_MS = 3000;
+
+  enum Disk {
+    OLD,
+    EMPTY
+  }
+
+  /** Acknowledged entries that only the stopped leader still has. */
+  private record Trap(String leader, String laggard, List<String> acknowledged) {}
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @EnumSource
+  void itElectsNoLaggingSurvivor(Disk disk) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      Trap trap = springTrap(group, disk);
+      Thread.sleep(TIME_TO_GO_WRONG_MS);
+      assertThat(group.except(trap.leader())).noneMatch(name -> group.tape(name).leading);
+
+      group.start(trap.leader());
+      group.assertAllHold(trap.acknowledged());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withoutTheGateThatLosesAcknowledgedEntries(Disk disk) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.gates = NoGate::new;
+      Trap trap = springTrap(group, disk);
+      group.write(trap.laggard(), "overwrites");
+
+      group.start(trap.leader());
+      await("the old leader", () -> group.tape(trap.leader()).texts().contains("overwrites"));
+      assertThat(group.tape(trap.leader()).texts())
+          .doesNotContainAnyElementsOf(trap.acknowledged());
+    }
+  }
+
+  private static Trap springTrap(Group group, Disk disk) throws Exception {
+    group.startAll();
+    String leader = group.leader();
+    String laggard = group.except(leader).get(0);
+    String forgetful = group.except(leader).get(1);
+    group.assertAllHold(group.writeSeries(leader, "early", 5, 100));
+    group.copyDisk(forgetful, "old copy");
+
+    group.setLinks(laggard, Relay.State.CUT);
+    List<String> acknowledged = group.writeSeries(leader, "late", 20, 100);
+    group.stop(leader);
+    group.stop(forgetful);
+    restore(group, forgetful, disk);
+    group.setLinks(laggard, Relay.State.OPEN);
+    group.start(forgetful);
+    return new Trap(leader, laggard, acknowledged);
+  }
+
+  private static void restore(Group group, String name, Disk disk) throws IOException {
+    switch (disk) {
+      case OLD -> group.copyDisk("old copy", name);
+      case EMPTY -> group.wipeDisk(name);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLeaderThatRemembersItsConfirmationsRefillsIt(Disk disk) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String leader = group.leader();
+      String forgetful = group.except(leader).get(0);
+      group.copyDisk(forgetful, "old copy");
+      List<String> acknowledged = group.writeSeries(leader, "e", 20, 100);
+      group.assertAllHold(acknowledged);
+      long term = group.log(leader).term();
+
+      group.stop(forgetful);
+      restore(group, forgetful, disk);
+      group.start(forgetful);
+      group.awaitCaughtUp(List.of(forgetful));
+      assertThat(group.tape(forgetful).texts()).containsSubsequence(acknowledged);
+      assertThat(group.log(forgetful).term()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void itGivesADeposedLeaderNoMajority() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String deposed = group.leader();
+      group.setLinks(deposed, Relay.State.CUT);
+      String successor = group.leaderAmong(group.except(deposed));
+      String forgetful = group.except(deposed, successor).get(0);
+      group.write(successor, "acknowledged");
+
+      group.stop(forgetful);
+      group.wipeDisk(forgetful);
+      group.setLinks(successor, Relay.State.CUT);
+      group.setLink(deposed, forgetful, Relay.State.OPEN);
+      group.start(forgetful);
+      assertThatThrownBy(group.log(deposed).append(bytes("conflicts"))::join)
+          .hasCauseInstanceOf(IOException.class);
+      Thread.sleep(TIME_TO_GO_WRONG_MS);
+      assertThat(group.tape(forgetful).texts()).isEmpty();
+      assertThat(group.log(forgetful).isCaughtUp()).isFalse();
+
+      group.setLinks(successor, Relay.State.OPEN);
+      group.assertAllHold(List.of("acknowledged"));
+    }
+  }
+
+  @Test
+  void twoComeBackEmptyWhileTheThirdStaysUp() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String survivor = group.except(group.leader()).get(1);
+      List<String> acknowledged = group.writeSeries(survivor, "e", 10, 100);
+      group.log(survivor).barrier().join();
+      for (String name : group.except(survivor)) {
+        group.stop(name);
+        group.wipeDisk(name);
+      }
+      for (String name : group.except(survivor)) {
+        group.start(name);
+      }
+      group.assertAllHold(acknowledged);
+    }
+  }
+
+  @Test
+  void oneOfFiveRejoinsWhileAnotherIsDown() throws Exception {
+    try (Group group = new Group(root, 5)) {
+      group.startAll();
+      group.write("m0", "acknowledged");
+      group.stop("m3");
+      group.stop("m4");
+      group.wipeDisk("m4");
+      group.start("m4");
+      group.awaitCaughtUp(List.of("m4"));
+      assertThat(group.tape("m4").texts()).contains("acknowledged");
+    }
+  }
+
+  /** Trusts the disk, as Raft does. */
+  private static final class NoGate extends VoteGate {
+    NoGate(int members) {
+      super(members);
+    }
+
+    @Override
+    boolean knowsTermFloor() {
+      return true;
+    }
+
+    @Override
+    boolean admitsSomeCandidate() {
+      return true;
+    }
+
+    @Override
+    boolean admitsCandidate(long term, TermIndex lastEntry) {
+      return true;
+    }
+  }
+}
