@@ -88,3 +88,6 @@ with a small frame; the caps bound it for each message, not for each second.
 
 One of our tests expected a truncated frame to be refused, and failed. The expectation was wrong: a
 code with no redundancy reads most bytes as some message. Integrity is left to TLS.
+
+Jazzer ran for 10 minutes on each decoder, with 2.5 million inputs for links and 29 million for
+commands, and found nothing. Its seeds, and those seeds with a bit flipped, run in every build.
