@@ -59,6 +59,7 @@ public final class Bench {
 
   public static BenchReport run(LocalCluster cluster, Spec spec, Consumer<String> progress)
       throws IOException, InterruptedException {
+    cluster.traffic(); // Fails at once if the cluster is down, where a client would keep trying.
     try (Crew crew = new Crew()) {
       return new Bench(cluster, spec, progress).run(crew);
     }

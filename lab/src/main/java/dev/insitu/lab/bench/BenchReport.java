@@ -30,7 +30,7 @@ public record BenchReport(
     int checkedAlerts,
     List<Violation> violations) {
 
-  private static final int MOST_VIOLATIONS_SHOWN = 20;
+  private static final int MOST_SHOWN_OF_A_KIND = 6;
 
   /** Bytes are counted outside the nodes, TLS and TCP/IP headers included. */
   public record PerThousand(
@@ -62,7 +62,12 @@ public record BenchReport(
 
   public String toText() {
     StringBuilder text = new StringBuilder();
-    violations.stream().limit(MOST_VIOLATIONS_SHOWN).forEach(it -> text.append(it).append('\n'));
+    for (Violation.Kind kind : Violation.Kind.values()) {
+      violations.stream()
+          .filter(violation -> violation.kind() == kind)
+          .limit(MOST_SHOWN_OF_A_KIND)
+          .forEach(violation -> text.append(violation).append('\n'));
+    }
     return text
         + """
         load              %,d events in %.0f s at %d sites, %,.0f a second a site; %d faults

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Plays calls with planted frauds into a cluster, for an audience. */
 public final class Demo {
-  private static final double FRAUDS_PER_MINUTE = 8;
+  private static final double FRAUDS_PER_MINUTE = 15;
   private static final long FRAUD_PACE_MS = 1_500;
   private static final long TALLY_GAP_MS = 500;
 

@@ -3,6 +3,7 @@ package dev.insitu.lab.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.traffic.Cells;
 import dev.insitu.lab.traffic.Traffic;
+import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.site.SavedEvent;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
@@ -24,6 +27,7 @@ final class Sender {
   private static final String HEADER = "time,caller,callee,duration,premium,abroad\n";
   private static final long BATCH_MS = 50;
   private static final int MOST_BATCH_EVENTS = 2_000;
+  private static final int BATCHES_AHEAD = 250;
   private static final int LIVE_IN_FLIGHT = 64;
   private static final int BACKFILL_IN_FLIGHT = 3;
 
@@ -61,14 +65,10 @@ final class Sender {
   /** Sends the calls before {@code untilMs} as fast as they are taken. Time 0 is the origin. */
   void backfill(Iterator<Event> calls, long originMs, long untilMs) throws InterruptedException {
     Semaphore slots = new Semaphore(BACKFILL_IN_FLIGHT);
-    List<Event> batch = new ArrayList<>();
-    for (Event call; calls.hasNext() && (call = calls.next()).time() < untilMs; ) {
-      batch.add(call);
-      if (batch.size() == MOST_BATCH_EVENTS) {
-        launch(batch, originMs, Clock.nowMs(), BACKFILL_PATIENCE_MS, slots);
-      }
+    BlockingQueue<List<Event>> batches = prepare(calls, untilMs, Time.FOREVER);
+    for (List<Event> batch; !(batch = batches.take()).isEmpty(); ) {
+      launch(batch, originMs, Clock.nowMs(), BACKFILL_PATIENCE_MS, slots);
     }
-    launch(batch, originMs, Clock.nowMs(), BACKFILL_PATIENCE_MS, slots);
     slots.acquire(BACKFILL_IN_FLIGHT);
   }
 
@@ -76,28 +76,37 @@ final class Sender {
   void play(Iterator<Event> calls, long originMs, BooleanSupplier stop)
       throws InterruptedException {
     Semaphore slots = new Semaphore(LIVE_IN_FLIGHT);
-    List<Event> batch = new ArrayList<>();
-    while (calls.hasNext() && !stop.getAsBoolean()) {
-      Event call = calls.next();
-      if (batch.size() == MOST_BATCH_EVENTS
-          || (!batch.isEmpty() && call.time() >= batch.get(0).time() + BATCH_MS)) {
-        long dueMs = originMs + batch.get(batch.size() - 1).time();
-        Clock.sleepUntil(dueMs);
-        launch(batch, originMs, dueMs, LIVE_PATIENCE_MS, slots);
-      }
-      batch.add(call);
+    BlockingQueue<List<Event>> batches = prepare(calls, Time.FOREVER, BATCH_MS);
+    for (List<Event> batch; !stop.getAsBoolean() && !(batch = batches.take()).isEmpty(); ) {
+      long dueMs = originMs + batch.get(batch.size() - 1).time();
+      Clock.sleepUntil(dueMs);
+      launch(batch, originMs, dueMs, LIVE_PATIENCE_MS, slots);
     }
     slots.acquire(LIVE_IN_FLIGHT);
   }
 
-  /** Empties the list. */
-  private void launch(List<Event> batch, long originMs, long dueMs, long limitMs, Semaphore slots)
+  /** Calls are generated in bursts, so another thread works ahead. An empty batch is the last. */
+  private BlockingQueue<List<Event>> prepare(Iterator<Event> calls, long untilMs, long spanMs) {
+    BlockingQueue<List<Event>> batches = new ArrayBlockingQueue<>(BATCHES_AHEAD);
+    crew.start(
+        () -> {
+          List<Event> batch = new ArrayList<>();
+          for (Event call; calls.hasNext() && (call = calls.next()).time() < untilMs; ) {
+            if (batch.size() == MOST_BATCH_EVENTS
+                || (!batch.isEmpty() && call.time() >= batch.get(0).time() + spanMs)) {
+              batches.put(batch);
+              batch = new ArrayList<>();
+            }
+            batch.add(call);
+          }
+          batches.put(batch);
+          batches.put(List.of());
+        });
+    return batches;
+  }
+
+  private void launch(List<Event> calls, long originMs, long dueMs, long limitMs, Semaphore slots)
       throws InterruptedException {
-    if (batch.isEmpty()) {
-      return;
-    }
-    List<Event> calls = List.copyOf(batch);
-    batch.clear();
     slots.acquire();
     asked();
     crew.start(
