@@ -63,7 +63,7 @@ final class Chassis implements AutoCloseable {
     } finally {
       opened.complete(null);
     }
-    metrics.describe(links, log);
+    metrics.describe(config.name(), links, log);
     InetSocketAddress address = config.listen().http().resolve();
     http = role.serve(new HttpServer.Settings(address, config.token(), HttpLimits.DEFAULT));
     links.open();

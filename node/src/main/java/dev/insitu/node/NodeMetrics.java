@@ -25,7 +25,7 @@ final class NodeMetrics {
     return registry;
   }
 
-  void describe(Links links, RatisLog log) {
+  void describe(String self, Links links, RatisLog log) {
     for (LinkCounters.Count count : LinkCounters.Count.values()) {
       String name = count.name().toLowerCase(Locale.ROOT);
       CounterWithCallback.builder()
@@ -39,6 +39,10 @@ final class NodeMetrics {
               })
           .register(registry);
     }
+    gauge(
+        "insitu_log_leading",
+        "1 while this node leads its group's log",
+        () -> log.leader().filter(self::equals).isPresent() ? 1 : 0);
     gauge("insitu_log_term", "Rises with every election in this node's group", log::term);
     gauge("insitu_log_caught_up", "1 once the log has caught up", () -> log.isCaughtUp() ? 1 : 0);
     gauge(

@@ -12,7 +12,7 @@ record Metrics(List<String> lines) {
 
   /** Whether the node leads its replicated log: its site's, or the coordinators'. */
   boolean leads() {
-    return sum("insitu_site_leading") + sum("insitu_coordinator_leading") > 0;
+    return sum("insitu_log_leading") > 0;
   }
 
   boolean isActiveCoordinator() {
