@@ -47,9 +47,10 @@ final class Exchange {
     return arrival.steadyMs();
   }
 
+  /** A body sent without a token is dropped, or strangers could use up the room for all. */
   void add(ByteBuf part) {
     try {
-      if (refusal == null) {
+      if (refusal == null && match.route().access() != Route.Access.ANYONE) {
         upload.add(part);
       }
     } catch (Problem problem) {

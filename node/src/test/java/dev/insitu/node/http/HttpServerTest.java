@@ -101,6 +101,17 @@ class HttpServerTest {
   }
 
   @Test
+  void strangersTakeNoRoom() throws IOException {
+    TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000));
+    String unfinished = "GET /ready HTTP/1.1\r\nContent-Length: 1000\r\n\r\n" + BATCH;
+    try (Socket stranger = client.open(READY + unfinished)) {
+      TestClient.readThrough(stranger, "}");
+      assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status())
+          .isEqualTo(200);
+    }
+  }
+
+  @Test
   void connectionsAreBounded() throws IOException {
     TestClient client = serve(new HttpLimits(1, 1000, 1000, 60_000));
     try (Socket first = client.open(READY)) {

@@ -1,0 +1,158 @@
+package dev.insitu.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.node.config.Address;
+import dev.insitu.node.config.Deployment;
+import dev.insitu.node.config.DeploymentFolder;
+import dev.insitu.node.config.Endpoints;
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.Topology.Group;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One site and three coordinators, with real logs, links and certificates, in one process. */
+@Timeout(180)
+class NodeTest {
+  private static final String EVENTS = "/v1/streams/calls/events";
+  private static final List<String> NAMES = List.of("a", "b", "c", "x", "y", "z");
+  private static final String RULES =
+      """
+      CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE long_talk ON calls PARTITION BY caller WITHIN 10 MINUTES
+      WHERE premium HAVING SUM(duration) > 1000 WITH PROBABILITY >= 0.5 QUIET 10 MINUTES;
+      """;
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Map<String, Node> nodes = new HashMap<>();
+  private DeploymentFolder folder;
+  private Deployment deployment;
+
+  @BeforeEach
+  void startCluster(@TempDir Path root) throws Exception {
+    List<Group> teams =
+        NAMES.subList(3, 6).stream().map(name -> new Group(name, List.of(name))).toList();
+    Topology topology =
+        new Topology(
+            List.of(new Group("s0", NAMES.subList(0, 3))), teams, Topology.DEFAULT_BEAT_MS);
+    Path rules = Files.writeString(root.resolve("given.sql"), RULES);
+    folder = new DeploymentFolder(root);
+    deployment = folder.create(rules, Plan.ADAPTIVE, topology, freeAddresses());
+    for (String name : NAMES) {
+      start(name);
+    }
+    for (String name : NAMES) {
+      call(name, "GET", "/ready", "");
+    }
+  }
+
+  @AfterEach
+  void stopCluster() {
+    nodes.values().forEach(Node::close);
+    assertThat(nodes.values()).allSatisfy(node -> assertThat(node.end()).isCompleted());
+  }
+
+  @Test
+  void eventsBecomeAlertsAndOutliveARestart() throws Exception {
+    JsonNode receipt = save("a", "+1,600,0.5");
+    assertThat(save("b", "+1,600,0.5")).isEqualTo(receipt);
+    nodes.remove("a").close();
+    nodes.remove("x").close();
+    assertThat(save("c", "+1,700,1").get("first").asInt()).isEqualTo(1);
+
+    JsonNode alerts = call("y", "GET", "/v1/alerts?wait=60000", "");
+    assertThat(alerts.at("/records/0/probability").asDouble()).isEqualTo(0.5);
+    assertThat(call("z", "GET", "/v1/rules/long_talk/keys/+1", "").get("status").asText())
+        .isEqualTo("match");
+    assertThat(save("b", "+1,-1,1").get("reason").asText()).contains("negative");
+
+    start("a");
+    start("x");
+    assertThat(call("a", "GET", EVENTS, "").get("events")).hasSize(2);
+    assertThat(call("x", "GET", "/v1/alerts", "").at("/records/0"))
+        .isEqualTo(alerts.at("/records/0"));
+  }
+
+  @Test
+  void rulesChangeThroughAnyCoordinator() throws Exception {
+    String rule =
+        "CREATE RULE busy ON calls %s PARTITION BY caller WITHIN 1 MINUTES"
+            + " HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.5;";
+    String path = "/v1/rules/busy";
+    assertThat(call("x", "PUT", path, rule.formatted("AT SITES (s9)")).get("detail").asText())
+        .contains("s9");
+    JsonNode created = call("x", "PUT", path, rule.formatted(""));
+    assertThat(call("y", "PUT", path, rule.formatted(""))).isEqualTo(created);
+    assertThat(call("z", "PUT", path, rule.formatted("AT SITES (s0)")).get("version").asInt())
+        .isEqualTo(2);
+    call("y", "DELETE", path, "");
+    assertThat(call("y", "GET", "/v1/rules", "").findValuesAsText("name"))
+        .containsExactly("long_talk");
+    assertThat(call("x", "DELETE", path, "").get("status").asInt()).isEqualTo(404);
+  }
+
+  private void start(String name) throws IOException {
+    nodes.put(name, Node.start(NodeConfig.read(folder.nodeFile(name))));
+  }
+
+  private JsonNode save(String node, String row) throws Exception {
+    return call(node, "POST", EVENTS, "caller,duration,premium\n" + row);
+  }
+
+  /** Repeats the call for as long as the node answers 503. The body is its own idempotency key. */
+  private JsonNode call(String node, String method, String path, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://" + deployment.addresses().get(node).http() + path))
+            .header("Authorization", "Bearer " + deployment.token())
+            .header("Content-Type", "text/csv")
+            .header("Idempotency-Key", Integer.toString(body.hashCode()))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    while (true) {
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() != 503) {
+        return new ObjectMapper().readTree(response.body());
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  /** Ports from below the range of outgoing connections, which might take one in the meantime. */
+  private static Map<String, Endpoints> freeAddresses() {
+    List<Address> free = new ArrayList<>();
+    int port = 10_000 + (int) (ProcessHandle.current().pid() % 200) * 30;
+    for (; free.size() < 3 * NAMES.size(); port++) {
+      try (ServerSocket probe = new ServerSocket(port)) {
+        free.add(Address.loopback(probe.getLocalPort()));
+      } catch (IOException taken) {
+        // The next one may be free.
+      }
+    }
+    Map<String, Endpoints> addresses = new HashMap<>();
+    for (String name : NAMES) {
+      addresses.put(name, new Endpoints(free.remove(0), free.remove(0), free.remove(0)));
+    }
+    return addresses;
+  }
+}
