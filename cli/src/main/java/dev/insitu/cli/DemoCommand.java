@@ -67,7 +67,8 @@ final class DemoCommand implements Callable<Integer> {
       LocalCluster cluster = LocalCluster.up(folder, spec, screen::note);
       List<LocalNode> nodes = cluster.nodes();
       screen.begin(nodes.get(nodes.size() - 1).url(), cluster.token());
-      Demo.play(cluster, rate, seconds == null ? Long.MAX_VALUE : seconds * 1000, screen);
+      screen.note("warming up; alerts and bytes are shown once the sites keep pace");
+      new Demo(cluster, screen).play(rate, seconds == null ? Long.MAX_VALUE : seconds * 1000);
     } catch (InterruptedException | InterruptedIOException controlC) {
       // That is how the demo usually ends.
     } finally {

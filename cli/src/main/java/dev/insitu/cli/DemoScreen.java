@@ -62,7 +62,7 @@ final class DemoScreen implements Demo.Audience {
         To read the alert log yourself:
           curl -H 'Authorization: Bearer %s' %s/v1/alerts
 
-        @|bold Insitu|@ is every byte between the sites and coordinators, counted outside them.
+        The bar for @|bold Insitu|@ is every byte between sites and coordinators, counted outside them.
         @|bold Centralizing|@ is the same calls run through the same compression, with only the
         columns that the rules read, and with no charge for headers, TLS or heartbeats.
         Every phone is new to its site at first, so Insitu gets cheaper as it runs. Ctrl-C stops.

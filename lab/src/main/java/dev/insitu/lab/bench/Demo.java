@@ -10,12 +10,15 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Plays calls with planted frauds into a cluster, for an audience. */
 public final class Demo {
-  private static final double FRAUDS_PER_MINUTE = 15;
+  private static final double FRAUDS_PER_MINUTE = 10;
   private static final long FRAUD_PACE_MS = 1_500;
   private static final long TALLY_GAP_MS = 500;
+  private static final long PROMPT_MS = 400;
+  private static final long WARM_AFTER_MS = 3_000;
+  private static final long LONGEST_WARM_UP_MS = 30_000;
 
   /**
-   * The totals so far.
+   * The totals since the warm-up.
    *
    * @param wireBytes all that crossed between places, counted outside the nodes
    * @param centralBytes the least that sending every relevant event would have taken
@@ -29,40 +32,65 @@ public final class Demo {
     void tally(Tally tally);
   }
 
-  private Demo() {}
+  private final LocalCluster cluster;
+  private final Client client;
+  private final Audience audience;
+  private final CentralCost central;
+  private final LongAdder events = new LongAdder();
+  private volatile long promptSinceMs = Time.FOREVER;
+  private volatile boolean showing;
+
+  public Demo(LocalCluster cluster, Audience audience) throws IOException, InterruptedException {
+    this.cluster = cluster;
+    this.client = new Client(cluster);
+    this.audience = audience;
+    this.central = new CentralCost(Answers.rules(client.coordinators().get("/v1/rules")));
+  }
 
   /** Plays at this mean rate a site, until the time is up or the thread is interrupted. */
-  public static void play(LocalCluster cluster, int eventsPerSecond, long spanMs, Audience audience)
-      throws IOException, InterruptedException {
-    Client client = new Client(cluster);
-    CentralCost central = new CentralCost(Answers.rules(client.coordinators().get("/v1/rules")));
-    LongAdder events = new LongAdder();
+  public void play(int eventsPerSecond, long spanMs) throws IOException, InterruptedException {
     int sites = client.sites().size();
     int phones = TrafficSpec.phonesFor((double) sites * eventsPerSecond);
     TrafficSpec traffic =
         TrafficSpec.of(Scenario.ORDINARY, 1, sites, phones, Time.FOREVER)
             .withFraudsPerMinute(FRAUDS_PER_MINUTE, FRAUD_PACE_MS);
     try (Crew crew = new Crew()) {
-      LogReader.Listener show =
-          (coordinator, offset, record, atMs) -> {
-            if (record instanceof Command.Alert alert) {
-              audience.alert(alert, atMs);
-            }
-          };
-      crew.start(new LogReader(client, client.coordinators().members.get(0), show));
-      Sender.Listener count =
-          ack -> {
-            events.add(ack.events().size());
-            central.add(ack.events());
-          };
-      new Load(client, crew, traffic, count).play(0);
+      crew.start(new LogReader(client, client.coordinators().members.get(0), this::seen));
+      new Load(client, crew, traffic, this::acknowledged).play(0);
+      warmUp(crew);
       cluster.resetTraffic();
-      for (long startMs = Clock.nowMs(); Clock.nowMs() - startMs < spanMs; ) {
-        crew.sleep(TALLY_GAP_MS);
+      long startMs = Clock.nowMs();
+      long centralBefore = central.bytes();
+      showing = true;
+      for (long elapsedMs = 0; elapsedMs < spanMs; elapsedMs = Clock.nowMs() - startMs) {
         long wireBytes = cluster.traffic().wireBytes();
         audience.tally(
-            new Tally(Clock.nowMs() - startMs, events.sum(), wireBytes, central.bytes()));
+            new Tally(elapsedMs, events.sum(), wireBytes, central.bytes() - centralBefore));
+        crew.sleep(TALLY_GAP_MS);
       }
+    }
+  }
+
+  /** A dozen cold Java processes on a small machine fall seconds behind before they keep pace. */
+  private void warmUp(Crew crew) throws IOException, InterruptedException {
+    long limitMs = Clock.nowMs() + LONGEST_WARM_UP_MS;
+    while (Clock.nowMs() < Math.min(limitMs, promptSinceMs + WARM_AFTER_MS)) {
+      crew.sleep(TALLY_GAP_MS);
+    }
+  }
+
+  private void acknowledged(Sender.Ack ack) {
+    boolean prompt = ack.atMs() - ack.dueMs() <= PROMPT_MS;
+    promptSinceMs = prompt ? Math.min(promptSinceMs, ack.atMs()) : Time.FOREVER;
+    central.add(ack.events());
+    if (showing) {
+      events.add(ack.events().size());
+    }
+  }
+
+  private void seen(String coordinator, long offset, Command.Published record, long atMs) {
+    if (showing && record instanceof Command.Alert alert) {
+      audience.alert(alert, atMs);
     }
   }
 }
