@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,
+      OrdealCommand.class,
       TrafficCommand.class,
       BenchCommand.class,
       CommandLine.HelpCommand.class,

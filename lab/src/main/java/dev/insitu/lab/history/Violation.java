@@ -18,7 +18,9 @@ public record Violation(Kind kind, String detail) {
     DIVERGED,
     REVISION,
     GAP,
-    STATUS
+    STATUS,
+    /** A simulated node threw an exception. */
+    CRASH
   }
 
   @Override

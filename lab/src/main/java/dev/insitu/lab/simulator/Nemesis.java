@@ -1,0 +1,188 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.lab.history.Fault;
+import dev.insitu.lab.history.History;
+import dev.insitu.protocol.Topology;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Breaks a simulated cluster at random, and notes in the history what each fault may be forgiven.
+ * Each site suffers one fault at a time, and so do the coordinators, all independently.
+ */
+final class Nemesis {
+  /** Time for a returning machine to catch up, before its group is harmed again. */
+  private static final long RECOVERY_MS = 4_000;
+
+  private static final long MOST_SKEW_MS = 5_000;
+
+  private final World world;
+  private final SplittableRandom random;
+  private final History history;
+  private final LongSupplier clock;
+  private final long untilMs;
+  private final Consumer<String> diary;
+
+  /** All faults are over by {@code untilMs} of simulated time. The clock is the history's. */
+  Nemesis(
+      World world,
+      SplittableRandom random,
+      History history,
+      LongSupplier clock,
+      long untilMs,
+      Consumer<String> diary) {
+    this.world = world;
+    this.random = random;
+    this.history = history;
+    this.clock = clock;
+    this.untilMs = untilMs;
+    this.diary = diary;
+  }
+
+  static void skew(Machine machine, SplittableRandom random) {
+    machine.skew(random.nextLong(-MOST_SKEW_MS, MOST_SKEW_MS));
+  }
+
+  void start() {
+    long calmMs = untilMs / random.nextInt(2, 12);
+    world.sites.forEach(
+        (site, members) ->
+            repeat(calmMs * world.sites.size() / 2, spanMs -> harmSite(site, members, spanMs)));
+    repeat(calmMs, this::harmCoordinators);
+  }
+
+  private void repeat(long calmMs, LongConsumer harm) {
+    long startsInMs = RECOVERY_MS + random.nextLong(calmMs);
+    long spanMs =
+        switch (random.nextInt(6)) {
+          case 0 -> random.nextLong(100, 1_500);
+          case 1 -> random.nextLong(untilMs * 3 / 4);
+          default -> random.nextLong(1_500, 12_000);
+        };
+    spanMs = Math.min(spanMs, untilMs - world.timeline.nowMs() - startsInMs);
+    long lastsMs = spanMs;
+    if (lastsMs > 0) {
+      world.timeline.after(
+          startsInMs,
+          () -> {
+            harm.accept(lastsMs);
+            world.timeline.after(lastsMs, () -> repeat(calmMs, harm));
+          });
+    }
+  }
+
+  private void harmSite(String site, List<SiteMachine> members, long spanMs) {
+    Machine leader = members.get(0).log.leader();
+    Machine victim = leader != null && random.nextInt(3) > 0 ? leader : pick(members);
+    List<String> teams = world.topology.teams().stream().map(Topology.Group::name).toList();
+    switch (random.nextInt(8)) {
+      case 0, 1 ->
+          crash(note(Fault.Kind.SITE_MACHINE, site, "kill " + victim.name, spanMs), victim);
+      case 2 -> pause(note(Fault.Kind.SITE_MACHINE, site, "pause " + victim.name, spanMs), victim);
+      case 3 -> {
+        note(Fault.Kind.SITE_DOWN, site, "power loss", spanMs);
+        members.forEach(member -> crash(spanMs, member));
+      }
+      case 4 -> {
+        boolean outward = random.nextBoolean();
+        note(
+            outward ? Fault.Kind.SITE_CUT : Fault.Kind.SITE_DOWN,
+            site,
+            outward ? "cut outward" : "cut inward",
+            spanMs);
+        teams.forEach(team -> cut(0, spanMs, outward ? site : team, outward ? team : site));
+      }
+      case 5 -> {
+        note(Fault.Kind.SITE_DOWN, site, "flap", spanMs);
+        for (long atMs = 0, lastsMs; atMs < spanMs; atMs += lastsMs + random.nextLong(50, 2_000)) {
+          lastsMs = Math.min(spanMs - atMs, random.nextLong(50, 2_500));
+          sever(atMs, lastsMs, site, teams);
+        }
+      }
+      default -> sever(0, note(Fault.Kind.SITE_CUT, site, "cut", spanMs), site, teams);
+    }
+  }
+
+  private void harmCoordinators(long spanMs) {
+    List<CoordinatorMachine> active =
+        world.coordinators.stream().filter(machine -> machine.coordinator().isActive()).toList();
+    Machine leader = world.alertLog.leader();
+    Machine victim =
+        !active.isEmpty() && random.nextBoolean()
+            ? pick(active)
+            : leader != null && random.nextBoolean() ? leader : pick(world.coordinators);
+    switch (random.nextInt(8)) {
+      case 0, 1 -> crash(note(Fault.Kind.COORDINATOR, "", "kill " + victim.name, spanMs), victim);
+      case 2, 3 -> pause(note(Fault.Kind.COORDINATOR, "", "pause " + victim.name, spanMs), victim);
+      case 4 -> {
+        note(Fault.Kind.COORDINATORS_DOWN, "", "power loss", spanMs);
+        world.coordinators.forEach(coordinator -> crash(spanMs, coordinator));
+      }
+      case 5 ->
+          sever(
+              0,
+              note(Fault.Kind.COORDINATOR, "", "cut " + victim.location, spanMs),
+              victim.location,
+              world.machines().stream()
+                  .map(machine -> machine.location)
+                  .distinct()
+                  .filter(other -> !other.equals(victim.location))
+                  .toList());
+      default -> {
+        String site = pick(List.copyOf(world.sites.keySet()));
+        int ways = random.nextInt(1, 4);
+        note(
+            Fault.Kind.COORDINATOR,
+            "",
+            "cut %s from %s, ways %d".formatted(site, victim.location, ways),
+            spanMs);
+        if ((ways & 1) != 0) {
+          cut(0, spanMs, site, victim.location);
+        }
+        if ((ways & 2) != 0) {
+          cut(0, spanMs, victim.location, site);
+        }
+      }
+    }
+  }
+
+  private long note(Fault.Kind kind, String site, String what, long spanMs) {
+    history.fault(new Fault(kind, site, clock.getAsLong(), clock.getAsLong() + spanMs));
+    diary.accept("%s %s: %s for %d ms".formatted(kind, site, what, spanMs));
+    return spanMs;
+  }
+
+  private void crash(long spanMs, Machine machine) {
+    machine.kill();
+    skew(machine, random);
+    world.timeline.after(spanMs, machine::start);
+  }
+
+  private void pause(long spanMs, Machine machine) {
+    machine.pause();
+    world.timeline.after(spanMs, machine::resume);
+  }
+
+  private void sever(long inMs, long spanMs, String location, List<String> others) {
+    for (String other : others) {
+      cut(inMs, spanMs, location, other);
+      cut(inMs, spanMs, other, location);
+    }
+  }
+
+  private void cut(long inMs, long spanMs, String from, String to) {
+    world.timeline.after(
+        inMs,
+        () -> {
+          world.fabric.cut(from, to);
+          world.timeline.after(spanMs, () -> world.fabric.heal(from, to));
+        });
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

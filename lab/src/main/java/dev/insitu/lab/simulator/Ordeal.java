@@ -1,0 +1,212 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.Ledger;
+import dev.insitu.lab.history.Checker;
+import dev.insitu.lab.history.History;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import dev.insitu.site.Batch;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.SavedEvent;
+import dev.insitu.site.Saves;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a small simulated cluster through random rules, traffic and faults, held against every
+ * promise. The seed decides everything, so a failure replays exactly.
+ */
+public final class Ordeal {
+  /** The calm at the end, in which all must recover. */
+  private static final long CALM_MS = 75_000;
+
+  private static final long CLIENT_PATIENCE_MS = 700;
+
+  /** The fingerprint covers every record of the alert log and every byte count. */
+  public record Result(Checker.Verdict verdict, long fingerprint) {}
+
+  private final SplittableRandom random;
+  private final Consumer<String> diary;
+  private final long spanMs;
+  private final Workload workload;
+  private final World world;
+  private final History history;
+
+  private long offsetMs;
+  private long batches;
+  private long fingerprint;
+
+  /** The diary, if there is one, is told of every fault, message and record. */
+  public Ordeal(long seed, @Nullable Consumer<String> diary) {
+    this.random = new SplittableRandom(seed);
+    this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
+    this.spanMs =
+        random.nextInt(25) == 0
+            ? random.nextLong(5_000_000, 9_000_000)
+            : random.nextLong(40_000, 240_000);
+    List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
+    this.workload = new Workload(random.split(), sites, spanMs);
+    Plan plan =
+        random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
+    Topology topology =
+        World.topology(
+            sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
+    this.world = new World(topology, workload.script(), plan, true, random.nextLong());
+    this.history = new History(world.script.rules());
+    if (diary != null) {
+      world.script.rules().forEach(rule -> diary.accept(plan + " " + rule.text()));
+      world.fabric.tap(
+          (atMs, from, to, message) -> this.diary.accept(from + " -> " + to + " " + message));
+    }
+  }
+
+  public Result run() {
+    world.reader =
+        (coordinator, offset, record) -> {
+          history.seen(coordinator, offset, record, nowMs());
+          fingerprint = 31 * fingerprint + record.hashCode();
+          diary.accept(coordinator + " serves " + record);
+        };
+    world.machines().forEach(machine -> Nemesis.skew(machine, random));
+    world.start();
+    world.timeline.runUntil(0);
+    offsetMs = world.coordinators.get(0).nowMs();
+    new Nemesis(world, random.split(), history, this::nowMs, spanMs, diary).start();
+    sendCalls();
+    world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
+    if (workload.allowsNewRules() && random.nextInt(3) == 0) {
+      world.timeline.after(random.nextLong(spanMs), this::addRule);
+    }
+    world.timeline.runUntil(spanMs + CALM_MS);
+    readBack();
+    Usage usage = Usage.sum(world.meter.minutes());
+    return new Result(
+        Checker.check(history, nowMs()), fingerprint + usage.recordBytes + 31 * usage.upkeepBytes);
+  }
+
+  /** Cluster time, as it was set when the cluster was founded. */
+  private long nowMs() {
+    return world.timeline.nowMs() + offsetMs;
+  }
+
+  private void sendCalls() {
+    List<Event> events = workload.batch(nowMs());
+    if (!events.isEmpty()) {
+      Batch batch =
+          new Batch(
+              world.script.streams().get(0).name(), new Batch.Identity(0, ++batches, 0), 0, events);
+      send(batch, nowMs(), new CompletableFuture<>());
+    }
+    if (world.timeline.nowMs() < spanMs) {
+      world.timeline.after(random.nextLong(2 * workload.gapMs + 1), this::sendCalls);
+    }
+  }
+
+  /** Tries the site's members until one answers. Earlier tries may still get through meanwhile. */
+  private void send(Batch batch, long sinceMs, CompletableFuture<Receipt> answered) {
+    List<SiteMachine> members =
+        Objects.requireNonNull(world.sites.get(batch.events().get(0).site()));
+    SiteMachine member = members.get(random.nextInt(members.size()));
+    if (member.isReady()) {
+      member
+          .save(Saves.encode(batch))
+          .thenAccept(
+              receipt -> {
+                answered.complete(receipt);
+                if (receipt instanceof Receipt.Saved saved) {
+                  record(batch, saved);
+                }
+              });
+    }
+    world.timeline.after(
+        member.isReady() ? CLIENT_PATIENCE_MS : 50 + (nowMs() - sinceMs) / 20,
+        () -> {
+          if (!answered.isDone()) {
+            send(batch, sinceMs, answered);
+          }
+        });
+  }
+
+  private void record(Batch batch, Receipt.Saved receipt) {
+    List<SavedEvent> saved =
+        IntStream.range(0, receipt.count())
+            .mapToObj(
+                i ->
+                    new SavedEvent(
+                        receipt.firstSeq() + i, receipt.savedAtMs(), batch.events().get(i)))
+            .toList();
+    history.saved(batch.stream(), saved, nowMs());
+    saved.forEach(event -> diary.accept("saved " + event));
+  }
+
+  private void askStatus() {
+    CoordinatorMachine machine = world.coordinators.get(random.nextInt(world.coordinators.size()));
+    if (!machine.isReady()) {
+      return;
+    }
+    long askedMs = nowMs();
+    for (Coordinator.RuleStatus status : machine.coordinator().ruleStatuses()) {
+      history.ruleStatus(
+          status.name(), !status.unreachable().isEmpty(), status.unreachable(), askedMs, askedMs);
+      if (random.nextInt(8) == 0) {
+        Rule rule =
+            machine.coordinator().ledger().rules().stream()
+                .map(Ledger.Versioned::rule)
+                .filter(one -> one.name().equals(status.name()))
+                .findFirst()
+                .orElseThrow();
+        String key = (rule.keyColumn() == 0 ? "k" : "") + random.nextInt(4);
+        machine
+            .coordinator()
+            .keyStatus(rule.name(), key, machine.nowMs())
+            .thenAccept(answer -> history.keyStatus(rule.name(), key, answer, askedMs, nowMs()));
+        machine.coordinator().pending("", PendingWindow.Cursor.START, 10, machine.nowMs());
+      }
+    }
+  }
+
+  private void addRule() {
+    CoordinatorMachine machine = world.coordinators.get(random.nextInt(world.coordinators.size()));
+    Rule rule = Script.parseRule(workload.ruleText("added"), world.script.streams());
+    if (machine.isReady()) {
+      world.alertLog.append(
+          machine,
+          CommandCodec.encode(List.of(new Command.PutRule(rule.text(), machine.nowMs() + 2_000))));
+    }
+  }
+
+  private void readBack() {
+    for (Ledger.Versioned added : world.coordinators.get(0).coordinator().ledger().rules()) {
+      if (added.fromMs() > Time.DAWN) {
+        history.inForce(added.rule(), added.fromMs(), Time.FOREVER);
+      }
+    }
+    world.coordinators.forEach(
+        machine -> history.logEnded(machine.name, machine.coordinator().ledger().size()));
+    String stream = world.script.streams().get(0).name();
+    if (spanMs < Time.LATEST_MS) {
+      world.sites.forEach(
+          (site, members) ->
+              history.served(
+                  stream,
+                  site,
+                  members
+                      .get(random.nextInt(members.size()))
+                      .site()
+                      .read(stream, 0, Integer.MAX_VALUE)));
+    }
+  }
+}

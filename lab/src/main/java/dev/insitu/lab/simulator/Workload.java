@@ -1,0 +1,109 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The random rules and calls of one {@link Ordeal}. */
+final class Workload {
+  private static final int RISKY = 5;
+  private static final int CROWD_KEY = 0;
+
+  private final SplittableRandom random;
+  private final List<String> sites;
+  private final RandomRules source;
+  private final long withinMs;
+  private final int keys;
+  private final double mobility;
+  private final double lateShare;
+
+  /** The share of calls that are nearly harmless. With many, claims and limits do the work. */
+  private final double harmlessShare;
+
+  private final boolean hasCrowd;
+
+  /** The mean time between batches, over all sites. */
+  final long gapMs;
+
+  Workload(SplittableRandom random, List<String> sites, long spanMs) {
+    this.random = random;
+    this.sites = sites;
+    this.gapMs = Math.max(1, spanMs / random.nextInt(200, 1500));
+    this.withinMs = Math.min(1_200_000, gapMs * random.nextInt(5, 200));
+    this.source = new RandomRules(random, sites, withinMs);
+    this.harmlessShare = List.of(0.0, 0.7, 0.9, 0.97).get(random.nextInt(4));
+    this.keys = 1 + (int) (2 * withinMs / gapMs / random.nextDouble(1, 3 / (1.05 - harmlessShare)));
+    this.mobility = List.of(0.02, 0.3, 1.0).get(random.nextInt(3));
+    this.lateShare = List.of(0.0, 0.02, 0.3).get(random.nextInt(3));
+    this.hasCrowd = random.nextInt(8) == 0;
+  }
+
+  Script script() {
+    StringBuilder text = new StringBuilder(RandomRules.SCHEMA_TEXT);
+    for (int rules = hasCrowd ? 0 : random.nextInt(1, 4); rules > 0; rules--) {
+      text.append(ruleText("rule" + rules));
+    }
+    if (hasCrowd) {
+      text.append(
+          "CREATE RULE crowd ON things PARTITION BY subject WITHIN %d MILLISECONDS WHERE risky HAVING COUNT(*) >= 600 WITH PROBABILITY >= 0.8 QUIET %d MILLISECONDS;"
+              .formatted(8 * withinMs, random.nextLong(4 * withinMs, 16 * withinMs)));
+    }
+    return Script.parse(text.toString());
+  }
+
+  String ruleText(String name) {
+    if (random.nextDouble() >= harmlessShare) {
+      return source.ruleText(name);
+    }
+    String body =
+        List.of(
+                "WHERE risky HAVING COUNT(DISTINCT site) >= 2 AND SUM(seconds) > 900",
+                "WHERE risky HAVING COUNT(*) >= 3",
+                "PATTERN (a b b) DEFINE a AS remote, b AS risky AND seconds > 50",
+                "PATTERN (a a b) DEFINE a AS remote, b AS risky AND amount > 1")
+            .get(random.nextInt(4));
+    return "CREATE RULE %s ON things PARTITION BY subject WITHIN %d MILLISECONDS %s WITH PROBABILITY >= 0.6 %s;"
+        .formatted(
+            name,
+            withinMs,
+            body,
+            random.nextBoolean() ? "QUIET " + withinMs + " MILLISECONDS" : "");
+  }
+
+  boolean allowsNewRules() {
+    return !hasCrowd;
+  }
+
+  /** The events of one batch, all at one site. */
+  List<Event> batch(long nowMs) {
+    int site = random.nextInt(sites.size());
+    boolean rush = hasCrowd && Math.floorDiv(nowMs, 40 * gapMs) % 8 == 1;
+    List<Event> events = new ArrayList<>();
+    for (int count = rush ? random.nextInt(60) : random.nextInt(1, 4); count > 0; count--) {
+      int key = rush ? CROWD_KEY : random.nextInt(keys);
+      key += rush || random.nextDouble() < mobility ? 0 : Math.floorMod(site - key, sites.size());
+      List<Value> values = new ArrayList<>(source.eventValues(key));
+      if (!rush && random.nextDouble() < harmlessShare) {
+        values.set(RISKY, new Value.Chance(random.nextInt(1, 200) / 10_000.0));
+      }
+      events.add(new Event(nowMs - lateness(), sites.get(site), values));
+    }
+    return events;
+  }
+
+  private long lateness() {
+    if (random.nextDouble() >= lateShare) {
+      return random.nextInt(50);
+    }
+    return switch (random.nextInt(4)) {
+      case 0 -> -random.nextLong(Time.EARLIEST_MS - 10_000);
+      case 1 -> random.nextLong(Time.LATEST_MS);
+      default -> random.nextLong(2 * withinMs);
+    };
+  }
+}
