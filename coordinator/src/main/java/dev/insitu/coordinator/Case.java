@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +31,20 @@ final class Case {
 
   Case(Dossier dossier) {
     this.dossier = dossier;
+  }
+
+  /** Whether all that is new lies in an urgent pull that some sites have yet to answer. */
+  boolean awaitsAnswers(long nowMs) {
+    if (inquiry == null
+        || !inquiry.want.urgent()
+        || waiting == null
+        || !raised.isEmpty()
+        || !inquiry.isUnderWay(nowMs)) {
+      return false;
+    }
+    Span pulled = inquiry.want.events();
+    return fresh == null
+        || fresh.firstMs() >= Time.floor(pulled.firstMs()) && fresh.firstMs() <= pulled.lastMs();
   }
 
   void answeredBy(SiteView site) {

@@ -16,11 +16,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * One coordinator. Reports come in through the {@link Intake} and land on each lane's {@link
+ * One coordinator. Reports come in through the {@link Reception} and land on each lane's {@link
  * Board}; its {@link Judge} pulls through the {@link Uplinks} and proposes alerts to the {@link
  * Ledger}. Only the ledger is durable. All else can be had again from the sites.
  *
@@ -37,6 +38,9 @@ public final class Coordinator {
 
   /** A longer time between polls means that this process was paused, or its clock stepped. */
   private static final long PAUSE_MS = 350;
+
+  /** A site that was last heard this long ago may have been cut off for the promised 2 s. */
+  private static final long STATUS_STALE_MS = 1_800;
 
   private static final long FORGET_AS_SPARE_MS = 60_000;
   private static final long TALLY_EVERY_MS = 600_000;
@@ -64,7 +68,7 @@ public final class Coordinator {
   private final Gaps gaps;
   private final Docket docket;
   private final Planner planner;
-  private final Intake intake;
+  private final Reception reception;
   private final Revisions revisions;
   private final Queries queries;
   private Role role = Role.SPARE;
@@ -106,7 +110,8 @@ public final class Coordinator {
             sites,
             (board, earlier) -> new Judge(board, ledger, uplinks, proposals, gaps, earlier));
     planner = new Planner(topology, ledger, proposals);
-    intake = new Intake(node, topology, network, ledger, sites, docket, uplinks, gaps, planner);
+    reception =
+        new Reception(node, topology, network, ledger, sites, docket, uplinks, gaps, planner);
     revisions = new Revisions(ledger, docket, uplinks, proposals);
     queries = new Queries(topology, this::send);
   }
@@ -129,16 +134,19 @@ public final class Coordinator {
             || sites.stream().allMatch(site -> !site.reachable || docket.isOpenAt(site)));
   }
 
-  public List<RuleStatus> ruleStatuses() {
-    List<String> unreachable =
-        roles.knowsActive(polledMs)
-            ? roles.unreachable()
-            : sites.stream().map(site -> site.name).toList();
-    return ledger.rules().stream()
-        .map(Ledger.Versioned::rule)
-        .map(
-            rule -> new RuleStatus(rule.name(), unreachable.stream().filter(rule::covers).toList()))
-        .toList();
+  /** Empty while it is not known which sites can be heard, as for a moment during a takeover. */
+  public Optional<List<RuleStatus>> ruleStatuses(long nowMs) {
+    if (nowMs - roles.heardMs() > STATUS_STALE_MS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ledger.rules().stream()
+            .map(Ledger.Versioned::rule)
+            .map(
+                rule ->
+                    new RuleStatus(
+                        rule.name(), roles.unreachable().stream().filter(rule::covers).toList()))
+            .toList());
   }
 
   /** The verdict on a key's last window. It fails if no active team answers in time. */
@@ -225,7 +233,7 @@ public final class Coordinator {
 
   private void fromSite(SiteView site, String leader, String path, Message message, long nowMs) {
     if (role != Role.SPARE) {
-      intake.receive(site, leader, path, message, nowMs);
+      reception.receive(site, leader, path, message, nowMs);
     } else if (message instanceof Message.Reports && uplinks.isGatewayOf(site)) {
       uplinks.heard(site, leader, path);
       uplinks.resubscribe(site, false, nowMs);
@@ -248,14 +256,14 @@ public final class Coordinator {
     polledMs = nowMs;
     if (elapsedMs < 0 || elapsedMs > PAUSE_MS) {
       roles.restartTimers(nowMs);
-      intake.restartTimers(nowMs);
+      reception.restartTimers(nowMs);
       passedMs = Time.DAWN;
     }
     takeRole(nowMs);
-    sites.forEach(site -> intake.drain(site, nowMs));
+    reception.drain(nowMs);
     if (isActive()
-        ? intake.watch(roles.contactMs(), nowMs)
-        : intake.follow(roles.unreachable(), nowMs)) {
+        ? reception.watch(roles.contactMs(), nowMs)
+        : reception.follow(roles.unreachable(), nowMs)) {
       docket.judges().forEach(Judge::wakeAll);
     }
     uplinks.probe(nowMs);
@@ -276,14 +284,11 @@ public final class Coordinator {
   }
 
   private void takeRole(long nowMs) {
-    roles.poll(
-        nowMs,
-        sites.stream().allMatch(site -> site.hasCursor() || !site.reachable),
-        sites.stream().filter(site -> !site.reachable).map(site -> site.name).toList());
+    roles.poll(nowMs, sites);
     if (roles.role() != role) {
       role = roles.role();
       roleSinceMs = nowMs;
-      intake.restartTimers(nowMs);
+      reception.restartTimers(nowMs);
       uplinks.setPace(isActive() ? Pace.LIVE : role == Role.STANDBY ? Pace.LAZY : Pace.OFF, nowMs);
       docket.judges().forEach(Judge::wakeAll);
     } else if (role == Role.SPARE && nowMs - roleSinceMs > FORGET_AS_SPARE_MS) {
@@ -306,7 +311,7 @@ public final class Coordinator {
       return;
     }
     passedMs = nowMs;
-    boolean news = intake.takeReconnected() || closedBeat != judgedBeat || beat != wokenBeat;
+    boolean news = reception.takeReconnected() || closedBeat != judgedBeat || beat != wokenBeat;
     judgedBeat = closedBeat;
     wokenBeat = beat;
     Map<Board, Standpoint> standpoints = new HashMap<>();

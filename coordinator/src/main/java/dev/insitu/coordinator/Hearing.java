@@ -113,7 +113,7 @@ final class Hearing {
     for (Span next;
         found.size() < limit && (next = nextOpen(all, ends, false)) != null;
         ends = new Span(next.lastMs() + 1, ends.lastMs())) {
-      if (endsWindow(all.window(next.firstMs()), next.firstMs())) {
+      if (Sighting.endsWindow(all.window(next.firstMs()), next.firstMs())) {
         found.add(next.firstMs());
       }
     }
@@ -171,7 +171,8 @@ final class Hearing {
 
   private boolean raise(Proposals proposals, long endMs, boolean complete) {
     List<Sighting> counted = standpoint.counted(all.window(endMs));
-    if (!endsWindow(counted, endMs) || !member.evaluator().isHit(Standpoint.events(counted))) {
+    if (!Sighting.endsWindow(counted, endMs)
+        || !member.evaluator().isHit(Standpoint.events(counted))) {
       return false;
     }
     double probability = member.evaluator().probability(Standpoint.events(counted));
@@ -186,13 +187,9 @@ final class Hearing {
 
   private boolean isCertain(List<Sighting> window, long endMs) {
     List<Event> events = Standpoint.events(window);
-    return endsWindow(window, endMs)
+    return Sighting.endsWindow(window, endMs)
         && member.evaluator().isHit(events)
         && member.evaluator().probability(events) >= CERTAIN;
-  }
-
-  private static boolean endsWindow(List<Sighting> window, long endMs) {
-    return !window.isEmpty() && window.get(window.size() - 1).timeMs() == endMs;
   }
 
   /** Works out the cheapest pull that decides the doubt from here on, and returns its last end. */
@@ -210,6 +207,7 @@ final class Hearing {
     Span sure = reachable.under(Level.NONE).firstOpen(doubted);
     int level =
         sure != null
+                || (want != null && want.level() == Level.NONE)
                 || (urgent && Inquiry.roundAfter(open.inquiry) > 0)
                 || lane.plan() != Plan.ADAPTIVE
             ? Level.NONE

@@ -2,6 +2,7 @@ package dev.insitu.coordinator;
 
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
+import dev.insitu.rules.Rule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,14 @@ final class Inspection {
     long firstMs = endMs - member.rule().withinMs() + 1;
     return board.ceilings(board.peek(key), firstMs, endMs).containsKey(site)
         || windows().known().stream().anyMatch(sighting -> sighting.site() == site);
+  }
+
+  /**
+   * Whether the events that count make a hit. They may not, while a site that took part is away.
+   */
+  boolean isHit(Finding finding) {
+    return Sighting.endsWindow(finding.counted(), endMs)
+        && finding.probability() >= member.rule().threshold() - Rule.TOLERANCE;
   }
 
   /** Whether the window has a known event that is too new to count yet. */

@@ -93,6 +93,9 @@ final class Judge {
   /** Judges the cases that are due, until the effort reaches a limit. Only the active team acts. */
   void work(Standpoint standpoint, boolean active, Windows.Effort effort, long mostEffort) {
     for (Case open; effort.spent < mostEffort && (open = board.nextDue()) != null; effort.spent++) {
+      if (open.awaitsAnswers(standpoint.nowMs())) {
+        continue;
+      }
       judge(open, standpoint, active, effort);
       if (open.waiting == null && open.parked == null) {
         board.close(open);

@@ -74,7 +74,7 @@ final class Revisions {
       return;
     }
     Inspection.Finding finding = task.inspection.advance(standpoint, uplinks);
-    if (finding == null || finding.missesKnownEvent()) {
+    if (finding == null || finding.missesKnownEvent() || !task.inspection.isHit(finding)) {
       return;
     }
     if (finding.counted().stream().anyMatch(sighting -> back.contains(sighting.site().name))) {

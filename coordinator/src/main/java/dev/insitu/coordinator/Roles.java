@@ -5,6 +5,7 @@ import dev.insitu.protocol.Message.Pulse.Role;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Roles {
   private long contactMs = Time.DAWN;
   private long pulsedLeadsMs = Time.DAWN;
   private long pulsedTeamMs = Time.DAWN;
+  private long heardMs = Time.DAWN;
   private List<String> unreachable = List.of();
 
   Roles(String node, Topology topology, Network network) {
@@ -76,6 +78,11 @@ final class Roles {
     return unreachable;
   }
 
+  /** Since when the active team has heard every other site. */
+  long heardMs() {
+    return heardMs;
+  }
+
   /** Silence means nothing across a pause of this process, or a step of its clock. */
   void restartTimers(long nowMs) {
     watchingSinceMs = nowMs;
@@ -94,9 +101,12 @@ final class Roles {
     } else if (leads.contains(from)) {
       contactMs = nowMs;
     }
-    if (isLead() ? leads.contains(from) && pulse.role() == Role.ACTIVE : pulse.fit()) {
+    if (isLead()
+        ? leads.contains(from) && pulse.role() == Role.ACTIVE && role != Role.ACTIVE
+        : pulse.fit()) {
       activeSeenMs = nowMs;
       unreachable = pulse.unreachable();
+      heardMs = pulse.heardMs();
     }
   }
 
@@ -105,11 +115,19 @@ final class Roles {
     pulsedLeadsMs = Math.min(pulsedLeadsMs, nowMs - SLOW_PULSE_MS + FAST_PULSE_MS);
   }
 
-  /**
-   * @param warm whether this coordinator has every reachable site's claims
-   * @param silent the sites that it can't hear, which counts only while it is active
-   */
-  void poll(long nowMs, boolean warm, List<String> silent) {
+  /** Takes the role that is due, and pulses what this coordinator knows of the sites. */
+  void poll(long nowMs, List<SiteView> sites) {
+    boolean warm = true;
+    long allHeardMs = nowMs;
+    List<String> silent = new ArrayList<>();
+    for (SiteView site : sites) {
+      if (site.reachable) {
+        warm &= site.hasCursor();
+        allHeardMs = Math.min(allHeardMs, site.heardMs);
+      } else {
+        silent.add(site.name);
+      }
+    }
     Role before = role;
     boolean fit =
         teammates.stream().allMatch(teammate -> recent(teammate, FAST_SILENCE_MS, nowMs) != null);
@@ -123,20 +141,24 @@ final class Roles {
       epoch += before == Role.ACTIVE ? 0 : 1;
       activeSeenMs = nowMs;
       contactMs = leads.size() == 1 ? nowMs : contactMs;
-      news |= before == Role.ACTIVE && !unreachable.equals(silent);
-      unreachable = before == Role.ACTIVE ? silent : unreachable;
+      news |= !unreachable.equals(silent);
+      unreachable = silent;
+      heardMs = allHeardMs;
     }
     if (isLead()
         && (news
             || nowMs - pulsedLeadsMs >= (role == Role.ACTIVE ? FAST_PULSE_MS : SLOW_PULSE_MS))) {
       pulsedLeadsMs = nowMs;
       Pulse pulse =
-          new Pulse(role, epoch, fit, warm, 0, role == Role.ACTIVE ? unreachable : List.of());
+          role == Role.ACTIVE
+              ? new Pulse(role, epoch, fit, warm, 0, heardMs, unreachable)
+              : new Pulse(role, epoch, fit, warm, 0, 0, List.of());
       otherLeads().forEach(other -> network.send(other, pulse));
     }
     if (news || nowMs - pulsedTeamMs >= FAST_PULSE_MS) {
       pulsedTeamMs = nowMs;
-      Pulse pulse = new Pulse(role, epoch, knowsActive(nowMs), warm, contactMs, unreachable);
+      Pulse pulse =
+          new Pulse(role, epoch, knowsActive(nowMs), warm, contactMs, heardMs, unreachable);
       teammates.forEach(teammate -> network.send(teammate, pulse));
     }
   }

@@ -30,6 +30,11 @@ record Sighting(
     return low;
   }
 
+  /** Whether the last of these sightings is at this instant. */
+  static boolean endsWindow(List<Sighting> window, long endMs) {
+    return !window.isEmpty() && window.get(window.size() - 1).timeMs() == endMs;
+  }
+
   /** The sightings from one instant to another, both included. */
   static List<Sighting> between(List<Sighting> sightings, long firstMs, long lastMs) {
     return firstMs > lastMs

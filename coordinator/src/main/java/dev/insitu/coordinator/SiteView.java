@@ -33,6 +33,9 @@ final class SiteView {
   boolean reachable = true;
   long progressMs;
 
+  /** Unlike {@link #progressMs}, this is never moved forward to give the site a fresh start. */
+  long heardMs = Time.DAWN;
+
   /** When it last became reachable or unreachable. */
   long returnedMs = Time.DAWN;
 
@@ -73,8 +76,10 @@ final class SiteView {
   }
 
   void advance(Reports reports, long nowMs) {
-    progressMs =
-        reports.kind() == Reports.Kind.STREAM && reports.next() == cursor ? progressMs : nowMs;
+    if (reports.kind() != Reports.Kind.STREAM || reports.next() != cursor) {
+      progressMs = nowMs;
+      heardMs = nowMs;
+    }
     catalog = reports.catalog();
     if (reports.kind() == Reports.Kind.SNAPSHOT_PART) {
       forget();

@@ -26,6 +26,7 @@ final class Windows {
   private final List<Sighting> known;
   private final List<Event> events;
   private final Map<SiteView, Steps> ceilings;
+  private final int cap;
   private final Effort effort;
 
   /** Counts the events looked at, so that a coordinator can pause between keys. */
@@ -33,11 +34,18 @@ final class Windows {
     long spent;
   }
 
-  Windows(Lane.Member member, List<Sighting> known, Map<SiteView, Steps> ceilings, Effort effort) {
+  private Windows(
+      Lane.Member member,
+      List<Sighting> known,
+      List<Event> events,
+      Map<SiteView, Steps> ceilings,
+      int cap,
+      Effort effort) {
     this.member = member;
     this.withinMs = member.rule().withinMs();
     this.known = known;
-    this.events = known.stream().map(Sighting::event).toList();
+    this.events = events;
+    this.cap = cap;
     this.ceilings = ceilings;
     this.effort = effort;
   }
@@ -49,7 +57,13 @@ final class Windows {
     List<Sighting> known =
         new ArrayList<>(Sighting.between(dossier.sightings(), firstMs, ends.lastMs()));
     known.removeIf(sighting -> (sighting.relevance() >> position & 1) == 0);
-    return new Windows(member, known, board.ceilings(dossier, firstMs, ends.lastMs()), effort);
+    return new Windows(
+        member,
+        known,
+        Standpoint.events(known),
+        board.ceilings(dossier, firstMs, ends.lastMs()),
+        Level.UNLIMITED,
+        effort);
   }
 
   List<Sighting> known() {
@@ -68,17 +82,13 @@ final class Windows {
     }
     Map<SiteView, Steps> reachable = new LinkedHashMap<>(ceilings);
     reachable.keySet().removeIf(site -> !site.reachable);
-    return new Windows(member, known, reachable, effort);
+    return new Windows(member, known, events, reachable, cap, effort);
   }
 
   /** The same, as if every site kept under this level. */
   Windows under(int level) {
-    Map<SiteView, Steps> lower = new LinkedHashMap<>();
-    if (level > Level.NONE) {
-      ceilings.forEach(
-          (site, ceiling) -> lower.put(site, ceiling.lower(Time.DAWN, Time.FOREVER, level)));
-    }
-    return new Windows(member, known, lower, effort);
+    return new Windows(
+        member, known, events, level == Level.NONE ? Map.of() : ceilings, level, effort);
   }
 
   /** Whether every event of the window that ends at this instant is known. */
@@ -132,10 +142,10 @@ final class Windows {
 
   private boolean mayHit(Span ends) {
     long firstMs = ends.firstMs() - withinMs + 1;
-    Map<String, Double> unseen = new LinkedHashMap<>();
+    Map<String, Double> unseen = new LinkedHashMap<>(2 * ceilings.size());
     ceilings.forEach(
         (site, ceiling) -> {
-          int level = ceiling.highest(firstMs, ends.lastMs());
+          int level = Math.min(cap, ceiling.highest(firstMs, ends.lastMs()));
           if (level > Level.NONE) {
             unseen.put(site.name, Level.weight(level));
           }

@@ -144,7 +144,10 @@ final class CoordinatorNode implements Role, CoordinatorApi {
 
   private List<RuleState> ruleStates() {
     Ledger ledger = ledger();
-    return coordinator.ruleStatuses().stream()
+    return coordinator
+        .ruleStatuses(chassis.nowMs())
+        .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_TEAM))
+        .stream()
         .map(
             status -> {
               Ledger.Versioned known = RuleChanges.find(ledger, status.name());

@@ -21,8 +21,8 @@ public final class ClusterClock {
   private static final long RETRY_MS = 250;
   private static final long GUESS_AFTER_MS = 3_000;
 
-  /** Steady clocks drift apart by some 15 ms in this time. */
-  private static final long REFRESH_MS = 300_000;
+  /** Steady clocks drift apart by some 30 ms in this time. */
+  private static final long REFRESH_MS = 600_000;
 
   /** A reading errs by at most half its round trip. */
   private static final long SLOWEST_ROUND_TRIP_MS = 400;
@@ -35,6 +35,7 @@ public final class ClusterClock {
   private final Map<String, Long> wallOffsetsMs = new TreeMap<>();
   private volatile long offsetMs;
   private volatile int trust = UNSET;
+  private String lastSource = "";
   private long nextPingMs;
   private long retryMs = RETRY_MS;
 
@@ -81,8 +82,11 @@ public final class ClusterClock {
       if (trust < LEARNED) {
         sources.forEach(source -> network.send(source, new Message.Ping(steadyMs)));
       } else if (trust == LEARNED) {
+        // The last source is asked alone, and the other coordinators only if it is silent.
         sources.stream()
-            .filter(coordinators::contains)
+            .filter(
+                source ->
+                    retryMs == RETRY_MS ? source.equals(lastSource) : coordinators.contains(source))
             .forEach(source -> network.send(source, new Message.Ping(steadyMs)));
       }
       nextPingMs = steadyMs + retryMs;
@@ -118,10 +122,8 @@ public final class ClusterClock {
       offsetMs = theirOffsetMs;
       trust = gained;
     }
-    if (trust == LEARNED
-        && theirTrust >= LEARNED
-        && fromCoordinator
-        && Math.abs(theirOffsetMs - offsetMs) < SLOWEST_ROUND_TRIP_MS) {
+    if (trust == LEARNED && authority) {
+      lastSource = from;
       nextPingMs = steadyMs + REFRESH_MS;
       retryMs = RETRY_MS;
     }

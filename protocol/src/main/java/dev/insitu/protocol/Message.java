@@ -74,10 +74,17 @@ public sealed interface Message {
    * @param fit whether the sender, and for a lead its whole team, is able to serve
    * @param warm whether it has every reachable site's claims
    * @param contactMs when the sender's team last heard from another, in cluster time
-   * @param unreachable the sites that an active sender can't hear
+   * @param heardMs since when the active team has heard every site that it does not list
+   * @param unreachable the sites that the active team can't hear
    */
   record Pulse(
-      Role role, long epoch, boolean fit, boolean warm, long contactMs, List<String> unreachable)
+      Role role,
+      long epoch,
+      boolean fit,
+      boolean warm,
+      long contactMs,
+      long heardMs,
+      List<String> unreachable)
       implements Message {
     public enum Role {
       ACTIVE,

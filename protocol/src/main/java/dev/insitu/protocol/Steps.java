@@ -47,11 +47,16 @@ public final class Steps {
 
   /** The step that holds this instant. */
   public int stepAt(long timeMs) {
-    int step = steps.length - 1;
-    while (step > 0 && start(step) > timeMs) {
-      step--;
+    int low = 0;
+    for (int high = steps.length - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (start(middle) <= timeMs) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
     }
-    return step;
+    return low;
   }
 
   public int at(long timeMs) {

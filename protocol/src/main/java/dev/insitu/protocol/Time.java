@@ -14,8 +14,8 @@ public final class Time {
   /** How far ahead of cluster time an event may be. */
   public static final long EARLIEST_MS = 60_000;
 
-  /** Coordinators judge the windows that ended up to this long ago. */
-  public static final long JUDGED_MS = LATEST_MS + 60_000;
+  /** Coordinators judge the windows that ended up to this long ago: the hour, and some slack. */
+  public static final long JUDGED_MS = LATEST_MS + 300_000;
 
   /** Sites keep the events of the windows that ended up to this long ago. */
   public static final long KEPT_MS = JUDGED_MS + 120_000;

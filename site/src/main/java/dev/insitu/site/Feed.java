@@ -21,6 +21,9 @@ final class Feed {
   /** A standby that takes over has at most this much to catch up on. */
   private static final long LAZY_MS = 20_000;
 
+  /** Merged reports share one time, so that time is only so rough. */
+  private static final int MOST_MERGED = 64;
+
   private static final int MOST_LATE_MINUTES = 1 << 24;
 
   private final SiteState state;
@@ -78,7 +81,8 @@ final class Feed {
     boolean answers = !greeted;
     for (; next < state.backlog().next(); next++) {
       Backlog.Filed report = state.backlog().get(next);
-      if (next > first && notes.size() + report.notes().size() > Reporter.NOTES_PER_REPORT) {
+      if (next - first == MOST_MERGED
+          || (next > first && notes.size() + report.notes().size() > Reporter.NOTES_PER_REPORT)) {
         break;
       }
       notes.addAll(report.notes());

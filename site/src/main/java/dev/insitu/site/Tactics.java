@@ -146,9 +146,9 @@ final class Tactics {
   }
 
   private void change(Mode next, long nowMs) {
+    credit = mode == Mode.PUSHING ? 0 : credit;
     mode = next;
     changedMs = nowMs;
     regret = 0;
-    credit = 0;
   }
 }

@@ -158,7 +158,8 @@ public final class Ordeal {
       return;
     }
     long askedMs = nowMs();
-    for (Coordinator.RuleStatus status : machine.coordinator().ruleStatuses()) {
+    for (Coordinator.RuleStatus status :
+        machine.coordinator().ruleStatuses(machine.nowMs()).orElse(List.of())) {
       history.ruleStatus(
           status.name(), !status.unreachable().isEmpty(), status.unreachable(), askedMs, askedMs);
       if (random.nextInt(8) == 0) {

@@ -19,6 +19,7 @@ final class ControlModel {
     SETTLED_BEAT,
     EPOCH,
     CONTACT_TIME,
+    HEARD_TIME,
     PING_TIME,
     ECHOED_TIME,
     CLUSTER_TIME,
@@ -65,6 +66,7 @@ final class ControlModel {
         flags.code(0, given.fit()),
         flags.code(1, given.warm()),
         number(Field.CONTACT_TIME, given.contactMs()),
+        number(Field.HEARD_TIME, given.heardMs()),
         counts.list(0, given.unreachable(), "", this::text));
   }
 

@@ -40,7 +40,13 @@ final class Samples {
       case 2 -> catalog();
       case 3 ->
           new Message.Pulse(
-              oneOf(Message.Pulse.Role.values()), number(), flag(), flag(), time(), texts());
+              oneOf(Message.Pulse.Role.values()),
+              number(),
+              flag(),
+              flag(),
+              time(),
+              time(),
+              texts());
       case 4 -> new Message.KeyQuery(number(), text(), text());
       case 5 ->
           new Message.KeyAnswer(

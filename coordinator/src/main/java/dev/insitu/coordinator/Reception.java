@@ -8,12 +8,13 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Takes in the sites' reports, in order and once each, and decides which sites can be heard. A
  * gateway passes each teammate the statements on that teammate's keys.
  */
-final class Intake {
+final class Reception {
   /** Long enough for a site to elect a leader, and short enough to leave time for an alert. */
   private static final long GRACE_MS = 900;
 
@@ -33,8 +34,9 @@ final class Intake {
   private final Gaps gaps;
   private final Planner planner;
   private boolean reconnected;
+  private int drainedVersion;
 
-  Intake(
+  Reception(
       String node,
       Topology topology,
       Network network,
@@ -74,7 +76,14 @@ final class Intake {
   }
 
   /** Takes in the reports that were waiting for the log to reach their catalog. */
-  void drain(SiteView site, long nowMs) {
+  void drain(long nowMs) {
+    if (drainedVersion != ledger.catalog().version()) {
+      drainedVersion = ledger.catalog().version();
+      sites.forEach(site -> drain(site, nowMs));
+    }
+  }
+
+  private void drain(SiteView site, long nowMs) {
     while (!site.early.isEmpty()
         && ((Reports) site.early.peek().message()).catalog() <= ledger.catalog().version()) {
       Message.Relay next = site.early.remove();
@@ -119,8 +128,9 @@ final class Intake {
   /** While not active, takes the active team's word for it. Returns whether that changed. */
   boolean follow(List<String> unreachable, long nowMs) {
     boolean changed = false;
+    Set<String> names = Set.copyOf(unreachable);
     for (SiteView site : sites) {
-      changed |= set(site, !unreachable.contains(site.name), nowMs);
+      changed |= set(site, names.isEmpty() || !names.contains(site.name), nowMs);
     }
     return changed;
   }
