@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ThreadFactoryBuilder;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -44,6 +45,7 @@ final class Appends {
   private final Set<CompletableFuture<ByteString>> inFlight = ConcurrentHashMap.newKeySet();
   private final Set<Forwarded> forwarded = ConcurrentHashMap.newKeySet();
   private final Queue<Append> waiting = new ArrayDeque<>();
+  private final AtomicBoolean nudged = new AtomicBoolean();
   private long inFlightBytes;
   private boolean closed;
 
@@ -88,8 +90,11 @@ final class Appends {
     return server.isLeaderReady() && server.term() == term;
   }
 
-  void onLeaderChange() {
-    onThread(this::recheck);
+  /** Who leads may have changed. Cheap enough to call for every message from a leader. */
+  void nudge() {
+    if (!inFlight.isEmpty() && nudged.compareAndSet(false, true)) {
+      onThread(this::recheck);
+    }
   }
 
   private CompletableFuture<ByteString> enqueue(ByteString entry, boolean mayForward) {
@@ -126,6 +131,7 @@ final class Appends {
   }
 
   private void recheck() {
+    nudged.set(false);
     long term = server.term();
     Optional<String> leader = server.leader();
     for (Forwarded sent : forwarded) {

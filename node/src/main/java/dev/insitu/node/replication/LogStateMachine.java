@@ -70,7 +70,8 @@ final class LogStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    return feed.apply(entry.getIndex(), entry.getStateMachineLogEntry().getLogData())
+    return feed.apply(
+            entry.getTerm(), entry.getIndex(), entry.getStateMachineLogEntry().getLogData())
         .thenApply(Message::valueOf);
   }
 

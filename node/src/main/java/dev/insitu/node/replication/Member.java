@@ -70,6 +70,7 @@ final class Member {
             .setProperties(RatisOptions.of(settings, files.storage()))
             .setParameters(Transport.Type.using(new Wiring()))
             .setStateMachine(stateMachine)
+            .setThreadGroup(new RatisThreads())
             .build();
     server = new LocalServer(ratis, files.group());
     peers = new Peers(settings, ((Transport) ratis.getServerRpc()).grpc());
@@ -152,12 +153,12 @@ final class Member {
   }
 
   private void onLeaderReady() {
-    appends.onLeaderChange();
+    appends.nudge();
   }
 
   private void onHeard(String leader) {
     watchdog.heard(leader);
-    appends.onLeaderChange();
+    appends.nudge();
   }
 
   private Standing standingFor(String startingCaller) {
@@ -166,6 +167,20 @@ final class Member {
       peers.askStanding(startingCaller, false);
     }
     return watchdog.standing();
+  }
+
+  /** Some of Ratis's threads end by throwing when their role does. Only a leader's are missed. */
+  private final class RatisThreads extends ThreadGroup {
+    RatisThreads() {
+      super(settings.self());
+    }
+
+    @Override
+    public void uncaughtException(Thread thread, Throwable cause) {
+      if (server.isLeader()) {
+        fail(cause);
+      }
+    }
   }
 
   /** Ratis calls on this to build its network side. */

@@ -34,6 +34,7 @@ final class ReplicaFeed {
   private final NavigableMap<Long, CompletableFuture<Void>> waiters = new TreeMap<>();
   private long queuedBytes;
   private boolean started;
+  private long handedTerm;
   private long handedIndex = -1;
   private long appliedIndex = -1;
   private volatile long leadingTerm = NOT_LEADING;
@@ -46,15 +47,19 @@ final class ReplicaFeed {
   }
 
   /** Blocks while the replica is far behind, which is what bounds the queue. */
-  CompletableFuture<ByteString> apply(long index, ByteString entry) {
+  CompletableFuture<ByteString> apply(long term, long index, ByteString entry) {
+    if (rewritesHistory(term, index)) {
+      abandon(new IllegalStateException("every copy of entry " + index + " has been lost"));
+    }
     CompletableFuture<ByteString> answer = new CompletableFuture<>();
     synchronized (this) {
-      if (index <= handedIndex) {
+      if (index <= handedIndex && !closed) {
         return CompletableFuture.completedFuture(ByteString.EMPTY);
       }
       if (!awaitRoom()) {
         return CompletableFuture.failedFuture(new IOException("the log is closed"));
       }
+      handedTerm = term;
       handedIndex = index;
       queued.add(answer);
       queuedBytes += entry.size();
@@ -69,6 +74,10 @@ final class ReplicaFeed {
           answer.complete(result);
         });
     return answer;
+  }
+
+  private synchronized boolean rewritesHistory(long term, long index) {
+    return index <= handedIndex && term > handedTerm;
   }
 
   private boolean awaitRoom() {

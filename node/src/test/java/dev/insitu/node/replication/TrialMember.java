@@ -1,0 +1,80 @@
+package dev.insitu.node.replication;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** One process of a {@link Trials} group. It answers each line of its input with one line. */
+final class TrialMember {
+  private static final int SMALL_ENTRY_BYTES = 100;
+
+  private TrialMember() {}
+
+  /** Takes the folder, the profile, its own name, then NAME=PORT for each member. */
+  public static void main(String[] arguments) throws Exception {
+    Path folder = Path.of(arguments[0]);
+    String self = arguments[2];
+    Map<String, InetSocketAddress> members = new HashMap<>();
+    for (int i = 3; i < arguments.length; i++) {
+      String[] member = arguments[i].split("=");
+      members.put(member[0], new InetSocketAddress("127.0.0.1", Integer.parseInt(member[1])));
+    }
+    var tls =
+        new LogSettings.Tls(
+            folder.resolve(self + ".pem"), folder.resolve(self + ".key"), folder.resolve("ca.pem"));
+    var profile = LogSettings.Profile.valueOf(arguments[1]);
+    var settings =
+        new LogSettings(
+            "group",
+            self,
+            folder.resolve(self),
+            members.get(self),
+            members,
+            Optional.of(tls),
+            profile);
+    RatisLog log = RatisLog.open(settings, new Tape(), Executors.newSingleThreadExecutor());
+
+    var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    for (String line; (line = input.readLine()) != null; ) {
+      System.out.println(answer(log, line.split(" ")));
+    }
+    System.exit(0);
+  }
+
+  private static Object answer(RatisLog log, String[] command) throws InterruptedException {
+    return switch (command[0]) {
+      case "leader" -> log.isCaughtUp() ? log.leader().orElse("") : "";
+      case "term" -> log.term();
+      case "write" -> write(log);
+      case "load" -> load(log, Integer.parseInt(command[1]), Integer.parseInt(command[2]));
+      default -> throw new IllegalArgumentException(command[0]);
+    };
+  }
+
+  /** Tries until acknowledged, and tells when that was on the clock that all processes share. */
+  private static long write(RatisLog log) throws InterruptedException {
+    while (true) {
+      try {
+        log.append(new byte[SMALL_ENTRY_BYTES]).join();
+        return System.nanoTime();
+      } catch (CompletionException refused) {
+        Thread.sleep(1);
+      }
+    }
+  }
+
+  private static String load(RatisLog log, int everyMs, int bytes) {
+    Executors.newSingleThreadScheduledExecutor()
+        .scheduleAtFixedRate(
+            () -> log.appendAsLeader(new byte[bytes]), 0, everyMs, TimeUnit.MILLISECONDS);
+    return "";
+  }
+}
