@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
 
 /** Stands between the network and Ratis, and holds every Raft message to the {@link VoteGate}. */
@@ -59,8 +60,7 @@ final class Gatekeeper {
   }
 
   /** This member's own candidacy counts its own vote, so it must pass the gate too. */
-  RequestVoteReplyProto canvass(RequestVoteRequestProto request, Peers peers, boolean fit)
-      throws IOException {
+  RequestVoteReplyProto canvass(RequestVoteRequestProto request, Peers peers, boolean fit) {
     return fit && admits(request) ? peers.requestVote(request) : refusal(request);
   }
 
@@ -111,7 +111,23 @@ final class Gatekeeper {
     if (current) {
       onHeard.accept(header.getRequestorId().toStringUtf8());
     }
-    return reply.thenApply(Gatekeeper::withoutNames);
+    RaftLog log = server.getDivision(group).getRaftLog();
+    return reply.thenApply(answer -> withoutNames(verified(answer, request, log)));
+  }
+
+  /**
+   * Ratis takes a batch for a repeat of one that it is writing if only their first index agrees.
+   */
+  private static AppendEntriesReplyProto verified(
+      AppendEntriesReplyProto reply, AppendEntriesRequestProto request, RaftLog log) {
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        && request.getEntriesCount() > 0) {
+      TermIndex last = TermIndex.valueOf(request.getEntries(request.getEntriesCount() - 1));
+      if (!log.contains(last) || log.getFlushIndex() < last.getIndex()) {
+        throw new IllegalStateException(last + " is not on this member's disk");
+      }
+    }
+    return reply;
   }
 
   /** The stream that a reply travels on already says whose it is. */

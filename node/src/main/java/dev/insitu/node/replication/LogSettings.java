@@ -35,9 +35,9 @@ public record LogSettings(
   /** How far apart the members are, and the timing that suits it. */
   public enum Profile {
     /** A site: messages are free, but a busy leader must not be taken for a dead one. */
-    LOCAL(100, 250, false),
+    LOCAL(100, 250, false, 1 << 20, 4),
     /** The coordinators: every byte counts, and readers wait on followers. */
-    WIDE(250, 325, true);
+    WIDE(250, 325, true, 128 << 10, 8);
 
     /** The longest that a leader leaves a follower without a message. */
     final long heartbeatMs;
@@ -48,10 +48,22 @@ public record LogSettings(
     /** Whether a commit gets a message of its own, or waits for the next entry or heartbeat. */
     final boolean announcesCommits;
 
-    Profile(long heartbeatMs, long suspectAfterMs, boolean announcesCommits) {
+    /** A message to a follower takes no further entry once it has reached this size. */
+    final int batchBytes;
+
+    final int batchesInFlight;
+
+    Profile(
+        long heartbeatMs,
+        long suspectAfterMs,
+        boolean announcesCommits,
+        int batchBytes,
+        int batchesInFlight) {
       this.heartbeatMs = heartbeatMs;
       this.suspectAfterMs = suspectAfterMs;
       this.announcesCommits = announcesCommits;
+      this.batchBytes = batchBytes;
+      this.batchesInFlight = batchesInFlight;
     }
   }
 

@@ -73,7 +73,7 @@ final class Member {
             .setThreadGroup(new RatisThreads())
             .build();
     server = new LocalServer(ratis, files.group());
-    peers = new Peers(settings, ((Transport) ratis.getServerRpc()).grpc());
+    peers = new Peers(settings, tls);
     watchdog = new Watchdog(settings, server, peers, gate);
     appends = new Appends(settings.self(), server, peers);
     barriers = new Barriers(appends, feed);
@@ -143,7 +143,7 @@ final class Member {
 
   void close() throws IOException {
     appends.close();
-    peers.hangUp();
+    peers.close();
     ratis.close();
     feed.lead(ReplicaFeed.NOT_LEADING);
   }
@@ -193,7 +193,6 @@ final class Member {
               .setServer(gatekeeper.guardedServer())
               .setCustomizer((builder, types) -> addOurService(builder))
               .setServerSslContextForServer(tls.map(MutualTls::server).orElse(null))
-              .setServerSslContextForClient(tls.map(MutualTls::client).orElse(null))
               .build();
       return new Transport(
           grpc, request -> gatekeeper.canvass(request, peers, !watchdog.isDiskStalled()));
@@ -208,7 +207,7 @@ final class Member {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-      return new FollowerSender(division, leader, follower, settings, Member.this::fail);
+      return new FollowerSender(division, leader, follower, settings, peers, Member.this::fail);
     }
 
     @Override

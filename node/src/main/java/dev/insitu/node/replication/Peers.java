@@ -1,17 +1,18 @@
 package dev.insitu.node.replication;
 
-import java.io.IOException;
-import java.lang.reflect.Field;
+import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc.RaftServerProtocolServiceStub;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -20,80 +21,79 @@ import org.apache.ratis.thirdparty.io.grpc.Context;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
-import org.apache.ratis.util.PeerProxyMap;
 
 /** One connection to each other member, kept open so that no election waits for a handshake. */
 final class Peers {
   /** A connection that has been mute this long is given up, as TCP may take minutes to recover. */
   static final long REDIAL_AFTER_MS = 4000;
 
-  private static final long KEEP_CONNECTED_EVERY_MS = 500;
-  private static final long STANDING_TIMEOUT_MS = 2000;
+  private static final long KEEP_CONNECTED_EVERY_MS = 250;
+  private static final long QUESTION_TIMEOUT_MS = 2000;
   private static final long APPEND_TIMEOUT_MS = 10_000;
 
   /** Short of Ratis's timeout, after which a called election would repeat with no pre-vote. */
   private static final long VOTE_TIMEOUT_MS = RatisOptions.BACKSTOP_MIN_MS - 100;
 
-  private final LogSettings settings;
-  private final PeerProxyMap<?> clients;
-  private final Uptime clock = new Uptime();
-  private final Map<String, Long> dialledAtMs = new ConcurrentHashMap<>();
-  private long checkedAtMs;
+  private record Line(ManagedChannel channel, long dialledAtMs) {}
 
-  Peers(LogSettings settings, GrpcServicesImpl grpc) {
+  private final LogSettings settings;
+  private final Optional<MutualTls> tls;
+  private final Uptime clock = new Uptime();
+  private final Map<String, Line> lines = new ConcurrentHashMap<>();
+  private long checkedAtMs;
+  private boolean closed;
+
+  Peers(LogSettings settings, Optional<MutualTls> tls) {
     this.settings = settings;
-    this.clients = grpc.getProxies();
-    for (String name : settings.others()) {
-      String target = MemberResolver.target(name, settings.members().get(name));
-      clients.addRaftPeers(RaftPeer.newBuilder().setId(name).setAddress(target).build());
-    }
+    this.tls = tls;
+    settings.others().forEach(this::dial);
+  }
+
+  private void dial(String name) {
+    InetSocketAddress address = settings.members().get(name);
+    NettyChannelBuilder builder =
+        NettyChannelBuilder.forAddress(address.getHostString(), address.getPort())
+            // The certificate is held against the member's name, wherever the member is found.
+            .overrideAuthority(name)
+            .proxyDetector(target -> null)
+            .disableRetry()
+            // A fixed window also stops the pings by which gRPC would size it.
+            .flowControlWindow(RatisOptions.FLOW_WINDOW.getSizeInt());
+    tls.ifPresentOrElse(secure -> builder.sslContext(secure.client()), builder::usePlaintext);
+    lines.put(name, new Line(builder.build(), clock.nowMs()));
   }
 
   /** Left alone, gRPC connects on first use and waits up to two minutes after a failure. */
-  void keepConnected() throws IOException {
-    if (clock.nowMs() - checkedAtMs < KEEP_CONNECTED_EVERY_MS) {
-      return;
-    }
-    checkedAtMs = clock.nowMs();
-    for (String name : settings.others()) {
-      if (channel(name).getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
-        redial(name, KEEP_CONNECTED_EVERY_MS);
+  void keepConnected() {
+    if (clock.nowMs() - checkedAtMs >= KEEP_CONNECTED_EVERY_MS) {
+      checkedAtMs = clock.nowMs();
+      for (Line line : lines.values()) {
+        if (line.channel().getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
+          line.channel().resetConnectBackoff();
+        }
       }
     }
   }
 
   boolean isConnected(String name) {
-    try {
-      return channel(name).getState(true) == ConnectivityState.READY;
-    } catch (IOException closed) {
-      return false;
-    }
+    return channel(name).getState(true) == ConnectivityState.READY;
   }
 
-  void redial(String name) {
-    redial(name, REDIAL_AFTER_MS);
-  }
-
-  private synchronized void redial(String name, long minimumAgeMs) {
-    if (clock.nowMs() - dialledAtMs.getOrDefault(name, 0L) < minimumAgeMs) {
-      return;
-    }
-    dialledAtMs.put(name, clock.nowMs());
-    try {
-      channel(name).shutdownNow();
-      clients.resetProxy(RaftPeerId.valueOf(name));
-      channel(name).getState(true);
-    } catch (IOException closed) {
-      // This member is stopping, and needs no connection.
+  synchronized void redial(String name) {
+    Line old = lines.get(name);
+    if (!closed && clock.nowMs() - old.dialledAtMs() >= REDIAL_AFTER_MS) {
+      dial(name);
+      old.channel().shutdownNow();
     }
   }
 
   /** A starting member names itself, so that the others can replace dead connections to it. */
   CompletableFuture<Standing> askStanding(String name, boolean starting) {
     ByteString caller = ByteString.copyFromUtf8(starting ? settings.self() : "");
-    return call(name, PeerService.STANDING, caller, STANDING_TIMEOUT_MS)
+    return call(name, PeerService.STANDING, caller, QUESTION_TIMEOUT_MS)
         .whenComplete(
             (answer, failure) -> {
               if (failure != null
@@ -108,59 +108,60 @@ final class Peers {
     return call(leader, PeerService.APPEND, entry, APPEND_TIMEOUT_MS);
   }
 
-  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+  RaftServerProtocolServiceStub stub(String name) {
+    return RaftServerProtocolServiceGrpc.newStub(channel(name));
+  }
+
+  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) {
     return RaftServerProtocolServiceGrpc.newBlockingStub(
             channel(request.getServerRequest().getReplyId().toStringUtf8()))
         .withDeadlineAfter(VOTE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
         .requestVote(request);
   }
 
-  /** Ends all calls at once, where Ratis would wait seconds for each peer that is paused. */
-  void hangUp() {
-    for (String name : settings.others()) {
-      try {
-        channel(name).shutdownNow();
-      } catch (IOException closed) {
-        // Nothing is left to end.
-      }
+  Optional<InstallSnapshotReplyProto> sendMarker(InstallSnapshotRequestProto request)
+      throws InterruptedException {
+    Answer<InstallSnapshotReplyProto> answer = new Answer<>();
+    StreamObserver<InstallSnapshotRequestProto> requests =
+        stub(request.getServerRequest().getReplyId().toStringUtf8())
+            .withDeadlineAfter(QUESTION_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            .installSnapshot(answer);
+    requests.onNext(request);
+    requests.onCompleted();
+    try {
+      return Optional.of(answer.future.get());
+    } catch (ExecutionException unreachable) {
+      return Optional.empty();
     }
+  }
+
+  synchronized void close() {
+    closed = true;
+    lines.values().forEach(line -> line.channel().shutdownNow());
   }
 
   private CompletableFuture<ByteString> call(
       String name, MethodDescriptor<BytesValue, BytesValue> method, ByteString body, long limitMs) {
-    Answer answer = new Answer();
+    Answer<BytesValue> answer = new Answer<>();
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(limitMs, TimeUnit.MILLISECONDS);
     // A call made while serving another must not be cancelled when that one ends.
-    Context served = Context.ROOT.attach();
-    try {
-      CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(limitMs, TimeUnit.MILLISECONDS);
-      ClientCalls.asyncUnaryCall(
-          channel(name).newCall(method, options), BytesValue.of(body), answer);
-    } catch (IOException closed) {
-      answer.onError(closed);
-    } finally {
-      Context.ROOT.detach(served);
-    }
-    return answer.future;
+    Context.ROOT.run(
+        () ->
+            ClientCalls.asyncUnaryCall(
+                channel(name).newCall(method, options), BytesValue.of(body), answer));
+    return answer.future.thenApply(BytesValue::getValue);
   }
 
-  /** Ratis offers no way to its channel, and it is that very connection which must be kept warm. */
-  private ManagedChannel channel(String name) throws IOException {
-    Object client = clients.getProxy(RaftPeerId.valueOf(name));
-    try {
-      Field channel = client.getClass().getDeclaredField("channel");
-      channel.setAccessible(true);
-      return (ManagedChannel) channel.get(client);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("this version of Ratis keeps its channel elsewhere", e);
-    }
+  private ManagedChannel channel(String name) {
+    return lines.get(name).channel();
   }
 
-  private static final class Answer implements StreamObserver<BytesValue> {
-    final CompletableFuture<ByteString> future = new CompletableFuture<>();
+  private static final class Answer<T> implements StreamObserver<T> {
+    final CompletableFuture<T> future = new CompletableFuture<>();
 
     @Override
-    public void onNext(BytesValue value) {
-      future.complete(value.getValue());
+    public void onNext(T value) {
+      future.complete(value);
     }
 
     @Override
@@ -169,6 +170,8 @@ final class Peers {
     }
 
     @Override
-    public void onCompleted() {}
+    public void onCompleted() {
+      onError(Status.UNKNOWN.asException());
+    }
   }
 }

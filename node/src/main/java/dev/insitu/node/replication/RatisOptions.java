@@ -11,16 +11,16 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
-import org.apache.ratis.thirdparty.io.grpc.NameResolverRegistry;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** Every setting in which we depart from Ratis's defaults. */
 final class RatisOptions {
-  /** The largest entry with its envelope, and the most that one message to a follower carries. */
+  /** The largest entry with its envelope. */
   static final SizeInBytes RECORD_LIMIT = SizeInBytes.valueOf(RatisLog.MAX_ENTRY_BYTES + 4096L);
 
+  static final SizeInBytes FLOW_WINDOW = SizeInBytes.valueOf("4MB");
   static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("8MB");
 
   /** Ratis's own election timer is only a backstop: {@link Succession} normally acts first. */
@@ -54,7 +54,6 @@ final class RatisOptions {
     Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
     ExitUtils.disableSystemExit();
     Thread.setDefaultUncaughtExceptionHandler(handler);
-    NameResolverRegistry.getDefaultRegistry().register(new MemberResolver());
   }
 
   static RaftProperties of(LogSettings settings, Path storage) {
@@ -69,11 +68,9 @@ final class RatisOptions {
     properties.set(RaftConfigKeys.Rpc.TYPE_KEY, Transport.Type.class.getName());
     GrpcConfigKeys.Server.setHost(properties, settings.listen().getHostString());
     GrpcConfigKeys.Server.setPort(properties, settings.listen().getPort());
-    GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
     GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("6MB"));
-    GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("4MB"));
+    GrpcConfigKeys.setFlowControlWindow(properties, FLOW_WINDOW);
     Log.Appender.setBufferByteLimit(properties, RECORD_LIMIT);
-    Log.Appender.setRetryPolicy(properties, "10ms,10, 200ms," + Integer.MAX_VALUE);
     // A marker has no content to send, so a follower is only told where it lies.
     Log.Appender.setInstallSnapshotEnabled(properties, false);
     // These would be a second entry, with its messages and fsyncs, after every commit.

@@ -21,7 +21,7 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.util.function.CheckedFunction;
 
-/** Ratis's gRPC transport, but with requests for votes and the choice of addresses in our hands. */
+/** Ratis's gRPC server. What this member sends goes by {@link Peers}, not by Ratis's clients. */
 record Transport(
     GrpcServicesImpl grpc,
     CheckedFunction<RequestVoteRequestProto, RequestVoteReplyProto, IOException> canvass)
@@ -53,30 +53,28 @@ record Transport(
     return canvass.apply(request);
   }
 
-  /** Members are dialled by the local settings alone, which {@link Peers} has already passed on. */
+  /** Members are dialled by the local settings alone. */
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {}
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
-    return grpc.appendEntries(request);
+    throw new UnsupportedOperationException("FollowerSender streams the entries");
   }
 
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
-    return grpc.installSnapshot(request);
+    throw new UnsupportedOperationException("FollowerSender sends the marker");
   }
 
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    return grpc.startLeaderElection(request);
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    throw new UnsupportedOperationException("no leader names its successor");
   }
 
   @Override
-  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {
-    grpc.handleException(peer, failure, reconnect);
-  }
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
 
   @Override
   public InetSocketAddress getInetSocketAddress() {

@@ -53,8 +53,8 @@ class MutualTlsTest {
   private static Standing askM0(Group group, String expectedName, LogSettings.Tls caller)
       throws IOException {
     ManagedChannel channel =
-        NettyChannelBuilder.forTarget(
-                MemberResolver.target(expectedName, group.settings("m0").listen()))
+        NettyChannelBuilder.forAddress(group.settings("m0").listen())
+            .overrideAuthority(expectedName)
             .sslContext(MutualTls.load(caller, Set.of()).client())
             .build();
     try {

@@ -11,6 +11,9 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +83,27 @@ class RatisLogTest {
       group.assertAllHold(List.of("before", "after"));
       assertThat(group.tape(old).texts()).doesNotContain("stranded");
       assertThat(group.log(successor).term()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void aFollowerThatWasCutOffCatchesUpWhileAppendsGoOn() throws Exception {
+    ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      RatisLog leader = group.log(group.leader());
+      String follower = group.except(group.leader()).get(0);
+      writer.scheduleAtFixedRate(
+          () -> leader.append(new byte[20_000]), 0, 7, TimeUnit.MILLISECONDS);
+      for (Relay.State fault : List.of(Relay.State.CUT, Relay.State.FROZEN, Relay.State.CUT)) {
+        group.setLinks(follower, fault);
+        Thread.sleep(1000);
+        long index = group.write(group.except(follower).get(0), "missed");
+        group.setLinks(follower, Relay.State.OPEN);
+        await("the follower", () -> group.tape(follower).entries.containsKey(index));
+      }
+    } finally {
+      writer.shutdownNow();
     }
   }
 
