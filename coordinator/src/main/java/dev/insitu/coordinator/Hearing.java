@@ -95,7 +95,8 @@ final class Hearing {
       if (!complete && !isCertain(all.window(endMs), endMs)) {
         fromMs = doubt(found, ends) + 1;
       }
-      if (rule.quietMs() > 1) {
+      // A pull also cuts the claims beyond its span, so the far future can wait for the answer.
+      if (rule.quietMs() > 1 || fromMs > standpoint.nowMs() + FUTURE_MS) {
         return;
       }
     }

@@ -33,8 +33,9 @@ final class Judge {
   private final Gaps gaps;
   private final List<Judge> earlier;
 
-  /** When each key was last tidied or rested, for as long as those requests may be on their way. */
-  private final Map<String, Long> tendedMs = new LinkedHashMap<>();
+  // When a key was last tidied or rested, for as long as those requests may be on their way.
+  private final Map<String, Long> tidiedMs = new LinkedHashMap<>();
+  private final Map<String, Long> restedMs = new LinkedHashMap<>();
 
   private int pulls;
 
@@ -104,9 +105,13 @@ final class Judge {
         }
       }
     }
-    for (Iterator<Long> oldest = tendedMs.values().iterator();
-        oldest.hasNext()
-            && Math.abs(standpoint.nowMs() - oldest.next()) > 2 * Uplinks.GATHER_MS; ) {
+    expire(tidiedMs, 2 * Uplinks.GATHER_MS, standpoint.nowMs());
+    expire(restedMs, 1_000, standpoint.nowMs());
+  }
+
+  private static void expire(Map<String, Long> timesMs, long afterMs, long nowMs) {
+    Iterator<Long> oldest = timesMs.values().iterator();
+    while (oldest.hasNext() && Math.abs(nowMs - oldest.next()) > afterMs) {
       oldest.remove();
     }
   }
@@ -206,8 +211,8 @@ final class Judge {
         || board.lane().plan() != Plan.ADAPTIVE
         || Sighting.between(dossier.sightings(), nowMs - board.lane().withinMs(), Time.FOREVER)
                 .size()
-            < HOT
-        || tendedMs.containsKey(dossier.key)) {
+            < (board.lane().heaviest() * HOT < 8 ? HOT : 8 * HOT)
+        || restedMs.containsKey(dossier.key)) {
       return;
     }
     for (int party = 0; party < dossier.parties(); party++) {
@@ -215,14 +220,14 @@ final class Judge {
       if (site.reachable && dossier.terms(party).claimed().at(untilMs - 1) < Level.UNLIMITED) {
         uplinks.request(
             site, new Request.Rest(board.lane().id(), dossier.key, fromMs, untilMs), true, nowMs);
-        tendedMs.put(dossier.key, nowMs);
+        restedMs.put(dossier.key, nowMs);
       }
     }
   }
 
   /** Asks all but the newest of a crowd of claimants to make room. */
   private void tidy(Dossier dossier, long nowMs) {
-    if (dossier.parties() < CROWD || tendedMs.containsKey(dossier.key)) {
+    if (dossier.parties() < CROWD || tidiedMs.containsKey(dossier.key)) {
       return;
     }
     IntList claimants = new IntArrayList();
@@ -237,7 +242,7 @@ final class Judge {
     if (claimants.size() < CROWD || claimed < CROWDED) {
       return;
     }
-    tendedMs.put(dossier.key, nowMs);
+    tidiedMs.put(dossier.key, nowMs);
     int level = Math.max(1, Level.atMost(AFTER_TIDYING / claimants.size()));
     for (int party : claimants.subList(0, claimants.size() - 1)) {
       SiteView site = board.site(dossier.site(party));

@@ -94,7 +94,7 @@ final class Tactics {
     credit =
         Math.min(
             credit + events * EVENT - said * (copied ? COPIES : 1) - owed - requests * REQUEST,
-            recentIfPushed / 4);
+            recentIfPushed);
 
     if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {
       change(Mode.CLAIMING, nowMs);
