@@ -17,7 +17,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
 
 /** Stands between the network and Ratis, and holds every Raft message to the {@link VoteGate}. */
@@ -25,6 +24,7 @@ final class Gatekeeper {
   private final RaftServer server;
   private final RaftGroupId group;
   private final VoteGate gate;
+  private final FollowerWrites writes = new FollowerWrites();
   private final Consumer<String> onHeard;
 
   /**
@@ -105,29 +105,13 @@ final class Gatekeeper {
     if (!header.hasRaftGroupId()) {
       whole.getServerRequestBuilder().setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group));
     }
-    boolean current =
-        request.getLeaderTerm() >= server.getDivision(group).getInfo().getCurrentTerm();
-    CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(whole.build());
+    RaftServer.Division division = server.getDivision(group);
+    boolean current = request.getLeaderTerm() >= division.getInfo().getCurrentTerm();
+    CompletableFuture<AppendEntriesReplyProto> reply = writes.write(division, whole.build());
     if (current) {
       onHeard.accept(header.getRequestorId().toStringUtf8());
     }
-    RaftLog log = server.getDivision(group).getRaftLog();
-    return reply.thenApply(answer -> withoutNames(verified(answer, request, log)));
-  }
-
-  /**
-   * Ratis takes a batch for a repeat of one that it is writing if only their first index agrees.
-   */
-  private static AppendEntriesReplyProto verified(
-      AppendEntriesReplyProto reply, AppendEntriesRequestProto request, RaftLog log) {
-    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-        && request.getEntriesCount() > 0) {
-      TermIndex last = TermIndex.valueOf(request.getEntries(request.getEntriesCount() - 1));
-      if (!log.contains(last) || log.getFlushIndex() < last.getIndex()) {
-        throw new IllegalStateException(last + " is not on this member's disk");
-      }
-    }
-    return reply;
+    return reply.thenApply(Gatekeeper::withoutNames);
   }
 
   /** The stream that a reply travels on already says whose it is. */

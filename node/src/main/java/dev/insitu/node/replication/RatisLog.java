@@ -52,14 +52,18 @@ public final class RatisLog implements ReplicatedLog {
    */
   public static RatisLog open(LogSettings settings, Replica replica, Executor replicaExecutor)
       throws IOException {
-    return open(settings, replica, replicaExecutor, VoteGate::new);
+    return open(settings, new LogFiles(settings), replica, replicaExecutor, VoteGate::new);
   }
 
   static RatisLog open(
-      LogSettings settings, Replica replica, Executor executor, IntFunction<VoteGate> gates)
+      LogSettings settings,
+      LogFiles files,
+      Replica replica,
+      Executor executor,
+      IntFunction<VoteGate> gates)
       throws IOException {
     RatisOptions.prepareProcess();
-    RatisLog log = new RatisLog(settings, replica, executor, gates);
+    RatisLog log = new RatisLog(settings, files, replica, executor, gates);
     try {
       log.startMember();
     } catch (IOException e) {
@@ -74,11 +78,15 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private RatisLog(
-      LogSettings settings, Replica replica, Executor executor, IntFunction<VoteGate> gates)
+      LogSettings settings,
+      LogFiles files,
+      Replica replica,
+      Executor executor,
+      IntFunction<VoteGate> gates)
       throws IOException {
     this.settings = settings;
     this.gates = gates;
-    this.files = new LogFiles(settings);
+    this.files = files;
     this.lock = files.lock();
     this.feed = new ReplicaFeed(replica, executor, this::halt);
     this.keeper = new Thread(this::keep, settings.self() + "-log-keeper");

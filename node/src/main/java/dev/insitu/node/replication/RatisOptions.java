@@ -96,6 +96,11 @@ final class RatisOptions {
     Log.setSegmentCacheNumMax(properties, 1);
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("16MB"));
     Log.setQueueByteLimit(properties, SizeInBytes.valueOf("48MB"));
+    // Left on, each batch waits outside the log for the fsync of the last. See FollowerWrites.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+    // The log refuses a second writer, even while the first is only returning.
+    RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
+    RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
     // A member that is down must not keep the others from trimming.
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);

@@ -48,6 +48,7 @@ final class Group implements AutoCloseable {
   private final Map<String, InetSocketAddress> addresses = new HashMap<>();
   private final Map<String, RatisLog> logs = new ConcurrentHashMap<>();
   private final Map<String, Tape> tapes = new ConcurrentHashMap<>();
+  private final Map<String, LogFiles> disks = new ConcurrentHashMap<>();
   private final ExecutorService replicas = Executors.newCachedThreadPool();
 
   Group(Path root, int size) throws IOException {
@@ -99,7 +100,13 @@ final class Group implements AutoCloseable {
 
   void start(String name) throws IOException {
     tapes.put(name, new Tape());
-    logs.put(name, RatisLog.open(settings(name), tape(name), replicas, gates));
+    disks.put(name, new LogFiles(settings(name)));
+    logs.put(name, RatisLog.open(settings(name), disks.get(name), tape(name), replicas, gates));
+  }
+
+  /** While another thread holds this object's monitor, the member's fsyncs do not return. */
+  Object disk(String name) {
+    return disks.get(name);
   }
 
   void startAll() throws Exception {
