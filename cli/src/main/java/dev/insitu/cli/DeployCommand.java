@@ -32,6 +32,11 @@ final class DeployCommand implements Callable<Integer> {
   @Option(names = "--beat", paramLabel = "MS", description = "How often each site reports.")
   private int beatMs = Topology.DEFAULT_BEAT_MS;
 
+  @Option(
+      names = "--insecure",
+      description = "For trials: serve plain HTTP, and put the main token in deployment.json.")
+  private boolean insecure;
+
   @Parameters(
       paramLabel = "HOSTS",
       description = "A file of lines 'site NAME HOST HOST HOST' and 'team LOCATION HOST...'.")
@@ -48,18 +53,28 @@ final class DeployCommand implements Callable<Integer> {
       throw new IllegalArgumentException("a beat lasts from 10 to 10000 ms");
     }
     HostList hosts = new HostList(hostsFile);
-    folder.create(rules.checked(), plan, hosts.topology(beatMs), hosts.addresses());
+    if (insecure) {
+      folder.create(rules.checked(), plan, hosts.topology(beatMs), hosts.addresses());
+    } else {
+      folder.createGuarded(rules.checked(), plan, hosts.topology(beatMs), hosts.addresses());
+    }
     hosts
         .addresses()
         .forEach(
             (node, at) ->
                 System.out.printf(
-                    "%s %s http://%s %s%n",
-                    at.http().host(), node, at.http(), folder.nodeFile(node)));
+                    "%s %s %s %s%n",
+                    at.http().host(), node, folder.url(at), folder.nodeFile(node)));
     System.err.printf(
         "Give each machine the files at the top of %s and the folders of its own nodes,%n"
-            + "and start each node there with 'insitu node --config FILE'.%n",
-        root);
+            + "and start each node there with 'insitu node --config FILE'.%n"
+            + "Keep %s to yourself: it holds the tokens and the authorities' keys.%n",
+        root, folder.vault().folder());
+    if (!insecure) {
+      System.err.printf(
+          "Clients use HTTPS, and should trust %s. (For plain HTTP, deploy with --insecure.)%n",
+          folder.httpsAuthority());
+    }
     return 0;
   }
 }

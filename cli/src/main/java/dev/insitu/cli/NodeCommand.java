@@ -1,6 +1,7 @@
 package dev.insitu.cli;
 
 import dev.insitu.node.Node;
+import dev.insitu.node.Redactor;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.rules.RuleException;
@@ -22,7 +23,9 @@ final class NodeCommand implements Callable<Integer> {
   /** A node survives being killed at any moment, so a signal needs no orderly way out. */
   @Override
   public Integer call() throws IOException {
-    start(NodeConfig.read(file)).end().join();
+    NodeConfig config = NodeConfig.read(file);
+    System.setErr(Redactor.around(System.err, config.tokens().written()));
+    start(config).end().join();
     return 0;
   }
 

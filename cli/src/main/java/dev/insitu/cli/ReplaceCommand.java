@@ -35,13 +35,15 @@ final class ReplaceCommand implements Callable<Integer> {
     DeploymentFolder folder = new DeploymentFolder(root);
     Deployment before = Deployment.read(folder.deploymentFile());
     Deployment after = before.replacing(oldHost, newHost);
-    folder.save(after);
+
     for (String node : after.addresses().keySet()) {
       Endpoints at = after.addresses().get(node);
       if (!at.equals(before.addresses().get(node))) {
-        System.out.printf("%s %s http://%s %s%n", newHost, node, at.http(), folder.nodeFile(node));
+        folder.certifyHost(node, after);
+        System.out.printf("%s %s %s %s%n", newHost, node, folder.url(at), folder.nodeFile(node));
       }
     }
+    folder.save(after);
     System.err.printf(
         "Give every machine the new %s, start these nodes on %s, and keep %s switched off.%n"
             + "Then restart the others that share a log with them, one at a time.%n",

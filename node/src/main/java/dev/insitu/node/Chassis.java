@@ -65,7 +65,12 @@ final class Chassis implements AutoCloseable {
     }
     metrics.describe(config.name(), links, log);
     InetSocketAddress address = config.listen().http().resolve();
-    http = role.serve(new HttpServer.Settings(address, config.token(), HttpLimits.DEFAULT));
+    http =
+        role.serve(
+            new HttpServer.Settings(address, config.tokens(), config.https(), HttpLimits.DEFAULT));
+    if (config.https().isEmpty() && !address.getAddress().isLoopbackAddress()) {
+      LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
+    }
     links.open();
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);

@@ -124,7 +124,7 @@ class NodeTest {
     HttpRequest request =
         HttpRequest.newBuilder(
                 URI.create("http://" + deployment.addresses().get(node).http() + path))
-            .header("Authorization", "Bearer " + deployment.token())
+            .header("Authorization", "Bearer " + deployment.tokens().main())
             .header("Content-Type", "text/csv")
             .header("Idempotency-Key", Integer.toString(body.hashCode()))
             .method(method, HttpRequest.BodyPublishers.ofString(body))

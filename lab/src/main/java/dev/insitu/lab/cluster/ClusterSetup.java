@@ -69,6 +69,6 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
                 Files.createDirectories(folder.data(name)).toString()));
       }
     }
-    return new Manifest(deployment.token(), nodes, network.pid(), wiring.controlUrl());
+    return new Manifest(deployment.tokens().main(), nodes, network.pid(), wiring.controlUrl());
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.node.config;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -8,17 +9,24 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -36,11 +44,13 @@ public final class Authority {
   private static final Duration BACKDATING = Duration.ofDays(30);
 
   private final SecureRandom random = new SecureRandom();
-  private final KeyPair keys = newKeys();
+  private final PrivateKey key;
   private final Path certificate;
 
-  /** Makes a new authority and writes its certificate. Its key never leaves memory. */
+  /** Makes a new authority and writes its certificate. */
   public Authority(Path certificate) throws IOException {
+    KeyPair keys = newKeys();
+    this.key = keys.getPrivate();
     this.certificate = certificate;
     byte[] mayIssue = new BasicConstraints(0).getEncoded();
     Files.createDirectories(certificate.toAbsolutePath().getParent());
@@ -48,32 +58,67 @@ public final class Authority {
         certificate, sign(ISSUER, keys, new Extension(Extension.basicConstraints, true, mayIssue)));
   }
 
+  /** An authority whose key was kept. */
+  Authority(Path certificate, Path keyFile) throws IOException {
+    this.certificate = certificate;
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(keyFile))) {
+      if (!(parser.readObject() instanceof PrivateKeyInfo info)) {
+        throw new IOException(keyFile + " holds no key in PKCS #8 form");
+      }
+      this.key = new JcaPEMKeyConverter().getPrivateKey(info);
+    }
+  }
+
+  void keepKey(Path file) throws IOException {
+    write(file, key);
+  }
+
   /** Writes a key and a certificate for the node into the folder. */
   public TlsFiles issue(String node, Path folder) throws IOException {
     TlsFiles files =
         new TlsFiles(folder.resolve(node + ".pem"), folder.resolve(node + ".key"), certificate);
-    KeyPair nodeKeys = newKeys();
-    byte[] names = new GeneralNames(new GeneralName(GeneralName.dNSName, node)).getEncoded();
-    Extension dnsName = new Extension(Extension.subjectAlternativeName, false, names);
-    Secrets.write(files.key(), pem(new JcaPKCS8Generator(nodeKeys.getPrivate(), null)));
-    Files.writeString(files.certificate(), sign(new X500Name("CN=" + node), nodeKeys, dnsName));
+    KeyPair keys = newKeys();
+    write(files.key(), keys.getPrivate());
+    Files.writeString(files.certificate(), sign(new X500Name("CN=" + node), keys, naming(node)));
     return files;
   }
 
-  private String sign(X500Name subject, KeyPair subjectKeys, Extension extension)
+  /** Writes a key and a certificate for HTTPS at a host name or an IP address. */
+  public void issueForHost(String host, HttpsFiles files) throws IOException {
+    KeyPair keys = newKeys();
+    byte[] serving = new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth).getEncoded();
+    Extension purpose = new Extension(Extension.extendedKeyUsage, false, serving);
+    write(files.key(), keys.getPrivate());
+    Files.writeString(
+        files.certificate(), sign(new X500Name("CN=Insitu node"), keys, naming(host), purpose));
+  }
+
+  private static Extension naming(String name) throws IOException {
+    byte[] address = NetUtil.createByteArrayFromIpAddressString(name);
+    GeneralName typed =
+        address == null
+            ? new GeneralName(GeneralName.dNSName, name)
+            : new GeneralName(GeneralName.iPAddress, NetUtil.bytesToIpAddress(address));
+    return new Extension(
+        Extension.subjectAlternativeName, false, new GeneralNames(typed).getEncoded());
+  }
+
+  private String sign(X500Name subject, KeyPair subjectKeys, Extension... extensions)
       throws IOException {
     Instant now = Instant.now();
+    X509v3CertificateBuilder builder =
+        new JcaX509v3CertificateBuilder(
+            ISSUER,
+            new BigInteger(63, random),
+            Date.from(now.minus(BACKDATING)),
+            Date.from(now.plus(VALIDITY)),
+            subject,
+            subjectKeys.getPublic());
+    for (Extension extension : extensions) {
+      builder.addExtension(extension);
+    }
     try {
-      return pem(
-          new JcaX509v3CertificateBuilder(
-                  ISSUER,
-                  new BigInteger(63, random),
-                  Date.from(now.minus(BACKDATING)),
-                  Date.from(now.plus(VALIDITY)),
-                  subject,
-                  subjectKeys.getPublic())
-              .addExtension(extension)
-              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
+      return pem(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
     } catch (OperatorCreationException unsupported) {
       throw new IllegalStateException("this Java can't sign with ECDSA", unsupported);
     }
@@ -87,6 +132,10 @@ public final class Authority {
     } catch (GeneralSecurityException unsupported) {
       throw new IllegalStateException("this Java can't make P-256 keys", unsupported);
     }
+  }
+
+  private static void write(Path file, PrivateKey key) throws IOException {
+    Secrets.write(file, pem(new JcaPKCS8Generator(key, null)));
   }
 
   private static String pem(Object content) throws IOException {

@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
 public record Deployment(
     Path rules,
     Plan plan,
-    String token,
+    Tokens tokens,
     Path authority,
     Topology topology,
     Map<String, Endpoints> addresses) {
@@ -36,7 +36,8 @@ public record Deployment(
 
   public static Deployment read(Path file) throws IOException {
     Setting root =
-        Setting.read(file).allow("rules", "plan", "token", "authority", "beatMs", "sites", "teams");
+        Setting.read(file)
+            .allow("rules", "plan", "token", "tokens", "authority", "beatMs", "sites", "teams");
     Map<String, Endpoints> addresses = new LinkedHashMap<>();
     Set<String> groupNames = new HashSet<>();
     Topology topology =
@@ -49,7 +50,7 @@ public record Deployment(
     return new Deployment(
         root.get("rules").readableFile(),
         root.find("plan").map(Deployment::plan).orElse(Plan.ADAPTIVE),
-        root.get("token").text(),
+        Tokens.read(root.get("token"), root.find("tokens")),
         root.get("authority").readableFile(),
         topology,
         addresses);
@@ -69,7 +70,7 @@ public record Deployment(
       }
     }
     moving.forEach(node -> placement.place(node, newHost));
-    return new Deployment(rules, plan, token, authority, topology, placement.addresses());
+    return new Deployment(rules, plan, tokens, authority, topology, placement.addresses());
   }
 
   private static List<Group> groups(

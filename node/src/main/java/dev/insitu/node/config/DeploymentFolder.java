@@ -23,6 +23,8 @@ public record DeploymentFolder(Path root) {
   private static final String RULES = "rules.sql";
   private static final String AUTHORITY = "authority.pem";
   private static final String DATA = "data";
+  private static final String HTTPS_CERTIFICATE = "https.pem";
+  private static final String HTTPS_KEY = "https.key";
 
   public Path deploymentFile() {
     return root.resolve(DEPLOYMENT);
@@ -40,29 +42,82 @@ public record DeploymentFolder(Path root) {
     return nodeFolder(node).resolve(DATA);
   }
 
-  /** Writes every file, with a new token and new certificates. */
+  /** What HTTPS clients should trust. It signs nothing that links or logs would accept. */
+  public Path httpsAuthority() {
+    return root.resolve("https-authority.pem");
+  }
+
+  public Vault vault() {
+    return new Vault(root.resolve("operator"));
+  }
+
+  public String url(Endpoints node) {
+    return (isGuarded() ? "https://" : "http://") + node.http();
+  }
+
+  private boolean isGuarded() {
+    return Files.exists(httpsAuthority());
+  }
+
+  /** Writes every file of a trial: HTTP is plain, and the shared file holds the main token. */
   public Deployment create(
       Path rules, Plan plan, Topology topology, Map<String, Endpoints> addresses)
       throws IOException {
-    Authority authority = new Authority(root.resolve(AUTHORITY));
+    Files.deleteIfExists(httpsAuthority());
+    return write(rules, plan, topology, addresses);
+  }
+
+  /** Writes every file of a cluster that serves HTTPS, and whose machines hold no token. */
+  public Deployment createGuarded(
+      Path rules, Plan plan, Topology topology, Map<String, Endpoints> addresses)
+      throws IOException {
+    vault().newAuthority(httpsAuthority());
+    return write(rules, plan, topology, addresses);
+  }
+
+  private Deployment write(
+      Path rules, Plan plan, Topology topology, Map<String, Endpoints> addresses)
+      throws IOException {
+    vault().newAuthority(root.resolve(AUTHORITY));
     Files.write(root.resolve(RULES), Files.readAllBytes(rules));
-    for (String node : addresses.keySet()) {
-      TlsFiles tls = authority.issue(node, nodeFolder(node));
-      ObjectNode settings =
-          JSON.createObjectNode()
-              .put("name", node)
-              .put("deployment", "../../" + DEPLOYMENT)
-              .put("data", DATA)
-              .put("certificate", tls.certificate().getFileName().toString())
-              .put("key", tls.key().getFileName().toString());
-      write(nodeFile(node), settings);
-    }
-    String token = Secrets.newToken();
+    Tokens tokens = vault().newTokens(!isGuarded());
     Deployment deployment =
         new Deployment(
-            root.resolve(RULES), plan, token, root.resolve(AUTHORITY), topology, addresses);
+            root.resolve(RULES), plan, tokens, root.resolve(AUTHORITY), topology, addresses);
+    for (String node : addresses.keySet()) {
+      enrol(node, deployment);
+    }
     save(deployment);
     return deployment;
+  }
+
+  /** Writes the folder of a new node. */
+  public void enrol(String node, Deployment deployment) throws IOException {
+    TlsFiles tls = vault().authority(deployment.authority()).issue(node, nodeFolder(node));
+    ObjectNode settings =
+        JSON.createObjectNode()
+            .put("name", node)
+            .put("deployment", "../../" + DEPLOYMENT)
+            .put("data", DATA)
+            .put("certificate", tls.certificate().getFileName().toString())
+            .put("key", tls.key().getFileName().toString());
+    if (isGuarded()) {
+      settings.putObject("https").put("certificate", HTTPS_CERTIFICATE).put("key", HTTPS_KEY);
+    }
+    certifyHost(node, deployment);
+    write(nodeFile(node), settings);
+  }
+
+  /** Gives a node that serves HTTPS a certificate for the machine that it is now on. */
+  public void certifyHost(String node, Deployment deployment) throws IOException {
+    if (isGuarded()) {
+      Path folder = nodeFolder(node);
+      vault()
+          .authority(httpsAuthority())
+          .issueForHost(
+              deployment.addresses().get(node).http().host(),
+              new HttpsFiles(folder.resolve(HTTPS_CERTIFICATE), folder.resolve(HTTPS_KEY)));
+    }
   }
 
   /** Replaces the shared file. */
@@ -71,11 +126,15 @@ public record DeploymentFolder(Path root) {
         JSON.createObjectNode()
             .put("rules", relative(deployment.rules()))
             .put("plan", deployment.plan().name().toLowerCase(Locale.ROOT))
-            .put("token", deployment.token())
+            .put("token", deployment.tokens().main())
             .put("authority", relative(deployment.authority()))
             .put("beatMs", deployment.topology().beatMs());
     describe(deployment.topology().sites(), deployment, settings.putArray("sites"));
     describe(deployment.topology().teams(), deployment, settings.putArray("teams"));
+    ObjectNode tokens = settings.putObject("tokens");
+    for (Tokens.Grant grant : deployment.tokens().others()) {
+      tokens.withArrayProperty(grant.right().word()).add(grant.written());
+    }
     write(deploymentFile(), settings);
   }
 

@@ -8,13 +8,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * All that one node needs to start: its own small file, and the {@link Deployment} that it names.
  *
  * @param data holds all that the node writes, and may be missing
  * @param rules the streams and rules that a new cluster starts with
- * @param token what HTTP clients must present
+ * @param tokens what HTTP clients must present
+ * @param https absent if the node serves plain HTTP
  * @param listen the addresses to bind
  * @param peers the addresses to dial, which for one peer may differ from node to node
  */
@@ -23,7 +25,8 @@ public record NodeConfig(
     Path data,
     Path rules,
     Plan plan,
-    String token,
+    Tokens tokens,
+    Optional<HttpsFiles> https,
     TlsFiles tls,
     Endpoints listen,
     Topology topology,
@@ -37,7 +40,7 @@ public record NodeConfig(
   public static NodeConfig read(Path file) throws IOException {
     Setting root =
         Setting.read(file)
-            .allow("name", "deployment", "data", "certificate", "key", "listen", "dial");
+            .allow("name", "deployment", "data", "certificate", "key", "https", "listen", "dial");
     Path deploymentFile = root.get("deployment").readableFile();
     FileTime version = Files.getLastModifiedTime(deploymentFile);
     Deployment deployment = Deployment.read(deploymentFile);
@@ -51,7 +54,8 @@ public record NodeConfig(
         root.get("data").path(),
         deployment.rules(),
         deployment.plan(),
-        deployment.token(),
+        deployment.tokens(),
+        root.find("https").map(HttpsFiles::read),
         new TlsFiles(
             root.get("certificate").readableFile(),
             root.get("key").readableFile(),
@@ -80,7 +84,7 @@ public record NodeConfig(
     return groups.get(Topology.indexOf(groups, name));
   }
 
-  /** Leaves the token out, so that it can't reach a log. */
+  /** Leaves the secrets out, so that they can't reach a log. */
   @Override
   public String toString() {
     return "NodeConfig[" + name + "]";

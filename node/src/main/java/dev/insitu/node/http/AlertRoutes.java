@@ -32,7 +32,7 @@ final class AlertRoutes {
   }
 
   List<Route> routes() {
-    return List.of(new Route("GET", "/v1/alerts", Route.Access.TOKEN, this::read));
+    return List.of(new Route("GET", "/v1/alerts", Route.Access.READ, this::read));
   }
 
   private CompletableFuture<Reply> read(Request request) {

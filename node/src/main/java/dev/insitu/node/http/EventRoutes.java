@@ -37,8 +37,8 @@ final class EventRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("POST", PATH, Route.Access.TOKEN, this::save),
-        new Route("GET", PATH, Route.Access.TOKEN, this::read));
+        new Route("POST", PATH, Route.Access.INGEST, this::save),
+        new Route("GET", PATH, Route.Access.READ, this::read));
   }
 
   private CompletableFuture<Reply> save(Request request) {

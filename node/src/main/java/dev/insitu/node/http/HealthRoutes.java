@@ -20,7 +20,7 @@ final class HealthRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/ready", Route.Access.ANYONE, this::ready),
-        new Route("GET", "/metrics", Route.Access.TOKEN, this::metrics));
+        new Route("GET", "/metrics", Route.Access.READ, this::metrics));
   }
 
   static void requireServing(NodeApi node) {

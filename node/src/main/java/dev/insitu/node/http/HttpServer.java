@@ -2,6 +2,8 @@ package dev.insitu.node.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.node.config.HttpsFiles;
+import dev.insitu.node.config.Tokens;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,11 +16,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP API, served by one thread that never blocks. */
 public final class HttpServer implements AutoCloseable {
@@ -33,10 +38,12 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup thread;
   private final HttpConnection.Shared shared;
   private final InetSocketAddress address;
+  private final @Nullable SslContext tls;
   private int connections;
 
   /** Where a server listens, and for whom. Port 0 picks a free one. */
-  public record Settings(InetSocketAddress address, String token, HttpLimits limits) {}
+  public record Settings(
+      InetSocketAddress address, Tokens tokens, Optional<HttpsFiles> https, HttpLimits limits) {}
 
   public static HttpServer forSite(Settings settings, SiteApi site) throws IOException {
     return new HttpServer(settings, site, new EventRoutes(site).routes());
@@ -53,9 +60,10 @@ public final class HttpServer implements AutoCloseable {
   private HttpServer(Settings settings, NodeApi node, List<Route> ownRoutes) throws IOException {
     List<Route> routes = new ArrayList<>(ownRoutes);
     routes.addAll(new HealthRoutes(node).routes());
+    tls = settings.https().isPresent() ? Https.load(settings.https().get()) : null;
     shared =
         new HttpConnection.Shared(
-            new Router(routes, settings.token()),
+            new Router(routes, settings.tokens()),
             settings.limits(),
             new Upload.Room(settings.limits()),
             new ArrivalClock(node::steadyMs),
@@ -99,6 +107,9 @@ public final class HttpServer implements AutoCloseable {
     }
     connections++;
     channel.closeFuture().addListener(closed -> connections--);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(REQUEST_LINE_BYTES)

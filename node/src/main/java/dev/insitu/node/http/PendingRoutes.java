@@ -19,7 +19,7 @@ final class PendingRoutes {
   }
 
   List<Route> routes() {
-    return List.of(new Route("GET", "/v1/pending", Route.Access.TOKEN, this::list));
+    return List.of(new Route("GET", "/v1/pending", Route.Access.READ, this::list));
   }
 
   private CompletableFuture<Reply> list(Request request) {

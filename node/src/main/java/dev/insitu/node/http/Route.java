@@ -7,9 +7,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** A method and a path, in whose pattern a part in braces stands for any one segment. */
 record Route(String method, String pattern, Access access, Handler handler) {
+  /** Who may call it: anyone, or the bearer of a token with the right of that name. */
   enum Access {
     ANYONE,
-    TOKEN
+    INGEST,
+    READ,
+    ADMINISTER
   }
 
   /** Refuses a request by throwing a {@link Problem}, or by failing with one. */

@@ -1,15 +1,15 @@
 package dev.insitu.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.insitu.node.config.Right;
+import dev.insitu.node.config.Tokens;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds a request's route and checks its token, before any of its body is kept. */
 final class Router {
@@ -18,11 +18,11 @@ final class Router {
   record Match(Route route, List<String> arguments, Map<String, List<String>> query) {}
 
   private final List<Route> routes;
-  private final byte[] tokenDigest;
+  private final Tokens tokens;
 
-  Router(List<Route> routes, String token) {
+  Router(List<Route> routes, Tokens tokens) {
     this.routes = routes;
-    this.tokenDigest = Digests.sha256(token.getBytes(UTF_8));
+    this.tokens = tokens;
   }
 
   /** The request's route, or else a {@link Problem}. */
@@ -45,14 +45,14 @@ final class Router {
     for (Route route : routes) {
       Optional<List<String>> arguments = route.match(segments);
       if (arguments.isPresent() && route.method().equals(head.method().name())) {
-        if (route.access() == Route.Access.TOKEN) {
-          checkToken(head);
+        if (route.access() != Route.Access.ANYONE) {
+          require(Right.valueOf(route.access().name()), head);
         }
         return new Match(route, arguments.get(), query);
       }
       arguments.ifPresent(unused -> otherMethods.add(route.method()));
     }
-    checkToken(head);
+    rightsOf(head);
     if (otherMethods.isEmpty()) {
       throw Problem.notFound(
           "this node has no such path; sites take events, and coordinators serve alerts and rules");
@@ -61,14 +61,23 @@ final class Router {
     throw new Problem(405, "this path takes " + allowed).withHeader("Allow", allowed);
   }
 
-  /** Compares digests, so that the time taken gives away neither the token nor its length. */
-  private void checkToken(HttpRequest head) {
+  private void require(Right needed, HttpRequest head) {
+    if (!rightsOf(head).contains(needed)) {
+      throw new Problem(403, "this call needs a token that may " + needed.word())
+          .withHeader("WWW-Authenticate", "Bearer error=\"insufficient_scope\"");
+    }
+  }
+
+  /** Refuses a request whose token has none. */
+  private Set<Right> rightsOf(HttpRequest head) {
     String header = head.headers().get("Authorization", "");
     boolean bearer = header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
-    String offered = bearer ? header.substring(SCHEME.length()).strip() : "";
-    if (!bearer || !MessageDigest.isEqual(Digests.sha256(offered.getBytes(UTF_8)), tokenDigest)) {
-      throw new Problem(401, "send the cluster's token as 'Authorization: Bearer TOKEN'")
+    Set<Right> rights =
+        bearer ? tokens.rightsOf(header.substring(SCHEME.length()).strip()) : Set.of();
+    if (rights.isEmpty()) {
+      throw new Problem(401, "send one of the cluster's tokens as 'Authorization: Bearer TOKEN'")
           .withHeader("WWW-Authenticate", "Bearer");
     }
+    return rights;
   }
 }

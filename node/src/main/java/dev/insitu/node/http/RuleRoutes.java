@@ -22,10 +22,10 @@ final class RuleRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/rules", Route.Access.TOKEN, this::list),
-        new Route("PUT", "/v1/rules/{name}", Route.Access.TOKEN, this::put),
-        new Route("DELETE", "/v1/rules/{name}", Route.Access.TOKEN, this::delete),
-        new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.TOKEN, this::keyStatus));
+        new Route("GET", "/v1/rules", Route.Access.READ, this::list),
+        new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put),
+        new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete),
+        new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus));
   }
 
   private CompletableFuture<Reply> list(Request request) {

@@ -30,6 +30,9 @@ public final class Links implements Network, AutoCloseable {
   /** Allows for one repeated SYN. The kernel's later ones come too far apart to wait for. */
   private static final int CONNECT_LIMIT_MS = 1_400;
 
+  /** So many connections are accepted beyond two for each peer. Strangers' end in the handshake. */
+  private static final int SPARE_CONNECTIONS = 256;
+
   private final NodeConfig config;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
@@ -39,6 +42,7 @@ public final class Links implements Network, AutoCloseable {
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final EventLoopGroup thread;
   private final EventLoop loop;
+  private int accepted;
 
   /** Looking up an address may block. Each peer has at most one lookup waiting here. */
   private final ExecutorService resolver =
@@ -140,10 +144,20 @@ public final class Links implements Network, AutoCloseable {
             });
   }
 
+  private boolean admit(Channel channel) {
+    accepted++;
+    channel.closeFuture().addListener(closed -> accepted--);
+    return accepted <= 2 * peers.size() + SPARE_CONNECTIONS;
+  }
+
   private ChannelInitializer<Channel> pipeline(@Nullable Peer dialed) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        if (dialed == null && !admit(channel)) {
+          channel.close();
+          return;
+        }
         Inbox inbox = new Inbox(config.topology(), executor, receiver, channel);
         Connection connection =
             new Connection(channel, peers, dialed, inbox, config.topology().beatMs());

@@ -41,7 +41,7 @@ class NodeConfigTest {
     assertThat(config.group().members()).containsExactly("s1a", "s1b", "s1c");
     assertThat(config.listen()).isEqualTo(Endpoints.startingAt("0.0.0.0", 7403));
     assertThat(config.peers().of("c1")).isEqualTo(Endpoints.startingAt("w", 7403));
-    assertThat(config.toString()).doesNotContain(config.token());
+    assertThat(config.toString()).doesNotContain(config.tokens().main());
   }
 
   @Test

@@ -4,9 +4,11 @@ import static dev.insitu.node.http.TestClient.AUTHORIZATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.node.config.Tokens;
 import dev.insitu.node.http.TestClient.Answer;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -136,7 +138,9 @@ class HttpServerTest {
   @Test
   void aTakenPortIsExplained() throws IOException {
     serve(HttpLimits.DEFAULT);
-    var taken = new HttpServer.Settings(server.address(), "secret", HttpLimits.DEFAULT);
+    var taken =
+        new HttpServer.Settings(
+            server.address(), Tokens.of("secret"), Optional.empty(), HttpLimits.DEFAULT);
     assertThatThrownBy(() -> HttpServer.forSite(taken, new FakeSite()))
         .hasMessageContaining("can't serve HTTP on");
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.node.config.Tokens;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Calls one server with its token, politely or through a bare socket. */
@@ -54,7 +56,10 @@ final class TestClient {
 
   static HttpServer.Settings settings(HttpLimits limits) {
     return new HttpServer.Settings(
-        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), "secret", limits);
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        Tokens.of("secret"),
+        Optional.empty(),
+        limits);
   }
 
   Answer get(String path, String... headers) {

@@ -7,6 +7,7 @@ import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.Endpoints;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.config.TlsFiles;
+import dev.insitu.node.config.Tokens;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -83,7 +85,8 @@ final class TestLinks implements AutoCloseable {
             folder,
             folder,
             Plan.ADAPTIVE,
-            "token",
+            Tokens.of("token"),
+            Optional.empty(),
             tls,
             own,
             TOPOLOGY,

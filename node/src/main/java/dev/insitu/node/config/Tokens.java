@@ -1,0 +1,109 @@
+package dev.insitu.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * The tokens that HTTP clients may present. Each is written either as it is or as its digest, which
+ * lets a machine check a token that it could not use.
+ */
+public final class Tokens {
+  private static final String DIGEST_MARK = "sha256:";
+  private static final Pattern DIGEST = Pattern.compile(DIGEST_MARK + "[0-9a-f]{64}");
+
+  record Grant(Right right, String written, byte[] digest) {
+    Grant(Right right, String written) {
+      this(
+          right,
+          written,
+          DIGEST.matcher(written).matches()
+              ? HexFormat.of().parseHex(written.substring(DIGEST_MARK.length()))
+              : sha256(written));
+    }
+  }
+
+  private final List<Grant> grants;
+
+  private Tokens(List<Grant> grants) {
+    this.grants = List.copyOf(grants);
+  }
+
+  /** One token, which may do everything. */
+  public static Tokens of(String main) {
+    return new Tokens(List.of(new Grant(Right.ADMINISTER, main)));
+  }
+
+  static Tokens read(Setting main, Optional<Setting> others) {
+    Tokens tokens = of(checked(main));
+    String[] words = Arrays.stream(Right.values()).map(Right::word).toArray(String[]::new);
+    for (Right right : Right.values()) {
+      Optional<Setting> list = others.flatMap(all -> all.allow(words).find(right.word()));
+      for (Setting token : list.map(Setting::items).orElse(List.of())) {
+        tokens = tokens.with(right, checked(token));
+      }
+    }
+    return tokens;
+  }
+
+  private static String checked(Setting token) {
+    if (token.text().startsWith(DIGEST_MARK) && !DIGEST.matcher(token.text()).matches()) {
+      throw token.mistake("this is not a digest", "write the 64 digits that sha256sum prints");
+    }
+    return token.text();
+  }
+
+  /** How to write a token without giving it away. */
+  static String digestOf(String token) {
+    return DIGEST_MARK + HexFormat.of().formatHex(sha256(token));
+  }
+
+  public Tokens with(Right right, String written) {
+    List<Grant> more = new ArrayList<>(grants);
+    more.add(new Grant(right, written));
+    return new Tokens(more);
+  }
+
+  /** The first token that may do everything, as it is written. */
+  public String main() {
+    return grants.get(0).written();
+  }
+
+  List<Grant> others() {
+    return grants.subList(1, grants.size());
+  }
+
+  /** Every token, as it is written. */
+  public List<String> written() {
+    return grants.stream().map(Grant::written).toList();
+  }
+
+  /** Compares digests, so that the time taken gives away neither a token nor its length. */
+  public Set<Right> rightsOf(String offered) {
+    byte[] digest = sha256(offered);
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    for (Grant grant : grants) {
+      if (MessageDigest.isEqual(digest, grant.digest())) {
+        rights.add(grant.right());
+      }
+    }
+    return rights.contains(Right.ADMINISTER) ? EnumSet.allOf(Right.class) : rights;
+  }
+
+  private static byte[] sha256(String token) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8));
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException("every Java has SHA-256", impossible);
+    }
+  }
+}
