@@ -78,11 +78,13 @@ final class FollowerSender extends LogAppenderBase {
       stream.takeReplies(this::onReply);
       long next = nextIndex();
       TermIndex previous = entryBefore(next);
-      if (previous == null && next > 0 || next < getRaftLog().getStartIndex()) {
+      boolean trimmed = (previous == null && next > 0) || next < getRaftLog().getStartIndex();
+      // A follower that takes a marker drops the writes it has queued, and never answers them.
+      if (trimmed && unconfirmed.isEmpty()) {
         if (!sendMarker()) {
           return;
         }
-      } else if (hasAppendEntries() && unconfirmed.size() < window()) {
+      } else if (!trimmed && hasAppendEntries() && unconfirmed.size() < window()) {
         sendEntries(stream, next, previous);
       } else if (owesCommit() || untilHeartbeatMs() <= 0) {
         // A follower must not compare with an entry that it may still be writing.
