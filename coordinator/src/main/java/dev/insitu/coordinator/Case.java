@@ -3,7 +3,6 @@ package dev.insitu.coordinator;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A key with windows that are not decided yet, and what is being done about them. */
@@ -23,8 +22,8 @@ final class Case {
   /** The ends that were left waiting for unreachable sites. */
   @Nullable Span parked;
 
-  /** The sites that were unreachable when those were parked. */
-  Set<SiteView> awaited = Set.of();
+  /** When it was last seen to wait for nothing but unreachable sites. */
+  long unblockedMs;
 
   /** The pull that is under way. */
   @Nullable Inquiry inquiry;

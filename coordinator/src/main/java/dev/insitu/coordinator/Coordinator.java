@@ -101,7 +101,7 @@ public final class Coordinator {
     proposals = new Proposals(log);
     roles = new Roles(node, topology, network);
     uplinks = new Uplinks(node, topology, network, ledger, sites);
-    gaps = new Gaps(topology, ledger, proposals);
+    gaps = new Gaps(topology, ledger, proposals, sites);
     docket =
         new Docket(
             node,
@@ -289,6 +289,10 @@ public final class Coordinator {
       role = roles.role();
       roleSinceMs = nowMs;
       reception.restartTimers(nowMs);
+      if (isActive()) {
+        reception.takeOver(roles.overdue(), nowMs);
+      }
+      revisions.forget();
       uplinks.setPace(isActive() ? Pace.LIVE : role == Role.STANDBY ? Pace.LAZY : Pace.OFF, nowMs);
       docket.judges().forEach(Judge::wakeAll);
     } else if (role == Role.SPARE && nowMs - roleSinceMs > FORGET_AS_SPARE_MS) {

@@ -5,80 +5,126 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Sees to it that the log tells of every span in which a site's matches grew too old to judge. */
+/**
+ * Sees to it that the log tells of every span in which matches grew too old to judge.
+ *
+ * <p>While a site is away, any window that changes may need it. The oldest such window is kept in
+ * the ledger, since the team that sees the site return may not be the one that saw it leave.
+ */
 final class Gaps {
-  private static final class Loss {
+  private static final long MINUTE_MS = 60_000;
+
+  private static final class Debt {
     long fromMs = Time.FOREVER;
     long notedMs;
-    Command.@Nullable Gap proposed;
+    Command.@Nullable Gap gap;
     Proposals.@Nullable Ticket ticket;
   }
 
   private final Topology topology;
   private final Ledger ledger;
   private final Proposals proposals;
+  private final List<SiteView> sites;
 
   /** For each site, the oldest window that may be undecided, until the site has caught up. */
-  private final Map<SiteView, Loss> losses = new LinkedHashMap<>();
+  private final Map<SiteView, Debt> debts = new LinkedHashMap<>();
 
-  Gaps(Topology topology, Ledger ledger, Proposals proposals) {
+  /** The oldest event in any site's recent reports, for this minute and for the one before. */
+  private long oldestMs = Time.FOREVER;
+
+  private long oldestBeforeMs = Time.FOREVER;
+  private long minute;
+
+  Gaps(Topology topology, Ledger ledger, Proposals proposals, List<SiteView> sites) {
     this.topology = topology;
     this.ledger = ledger;
     this.proposals = proposals;
+    this.sites = sites;
   }
 
   /** Notes the oldest event that some reports account for. */
   void note(SiteView site, Message.Reports reports, long nowMs) {
-    long oldestMs = topology.timeOf(reports.closedBeat()) - reports.lateMinutes() * 60_000L;
-    if (reports.closedBeat() > ledger.settledBeat(site.name)
-        && (!site.reachable || oldestMs < nowMs - Time.JUDGED_MS)) {
-      note(site, oldestMs - 60_000, nowMs);
+    if (reports.closedBeat() > ledger.settledBeat(site.name)) {
+      long eventMs =
+          topology.timeOf(reports.closedBeat()) - (reports.lateMinutes() + 1L) * MINUTE_MS;
+      oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.JUDGED_MS));
+      if (!site.reachable || isTooOld(eventMs, nowMs)) {
+        note(site, eventMs, nowMs);
+      }
     }
   }
 
-  /** Notes that windows from this instant on have waited for the site. */
+  /** Notes that windows from this instant on wait for the site. */
   void note(SiteView site, long fromMs, long nowMs) {
-    Loss loss = losses.computeIfAbsent(site, unused -> new Loss());
-    loss.fromMs = Math.min(loss.fromMs, fromMs);
-    loss.notedMs = nowMs;
-    loss.proposed = null;
+    Debt debt = debts.computeIfAbsent(site, unused -> new Debt());
+    debt.gap = fromMs < debt.fromMs ? null : debt.gap;
+    debt.fromMs = Math.min(debt.fromMs, fromMs);
+    debt.notedMs = nowMs;
   }
 
   boolean isOwed(SiteView site) {
-    return losses.containsKey(site);
+    return debts.containsKey(site);
   }
 
   void poll(boolean active, long nowMs) {
-    losses
+    if (Math.floorDiv(nowMs, MINUTE_MS) != minute) {
+      minute = Math.floorDiv(nowMs, MINUTE_MS);
+      oldestBeforeMs = oldestMs;
+      oldestMs = Time.FOREVER;
+    }
+    for (SiteView site : sites) {
+      if (active && (!site.reachable || !site.hasCursor())) {
+        note(
+            site,
+            Math.min(ledger.owedFromMs(site.name), Math.min(oldestMs, oldestBeforeMs)),
+            nowMs);
+      }
+    }
+    debts
         .entrySet()
         .removeIf(
             entry -> {
               SiteView site = entry.getKey();
-              Loss loss = entry.getValue();
-              if (!active) {
-                return topology.timeOf(ledger.settledBeat(site.name)) > loss.notedMs;
-              }
-              return site.reachable && settle(site, loss, nowMs);
+              Debt debt = entry.getValue();
+              return active
+                  ? settle(site, debt, nowMs)
+                  : topology.timeOf(ledger.settledBeat(site.name)) > debt.notedMs;
             });
   }
 
-  /** Returns whether the log has all that it should of this loss. */
-  private boolean settle(SiteView site, Loss loss, long nowMs) {
-    if (loss.proposed == null) {
-      if (loss.fromMs >= nowMs - Time.JUDGED_MS - 60_000) {
+  /** Returns whether the site is back, and the log has all that it should of its absence. */
+  private boolean settle(SiteView site, Debt debt, long nowMs) {
+    Command due = null;
+    if (!site.reachable || !site.hasCursor()) {
+      boolean longAway = nowMs - site.returnedMs > MINUTE_MS / 4;
+      due =
+          !site.reachable && longAway && debt.fromMs < ledger.owedFromMs(site.name)
+              ? new Command.Owed(site.name, Math.floorDiv(debt.fromMs, MINUTE_MS) * MINUTE_MS)
+              : null;
+    } else if (!isTooOld(debt.fromMs, nowMs)) {
+      return true;
+    } else {
+      debt.gap =
+          Objects.requireNonNullElse(
+              debt.gap,
+              new Command.Gap(site.name, debt.fromMs, minute * MINUTE_MS - Time.LATEST_MS, nowMs));
+      if (ledger.hasGap(site.name, debt.gap.fromMs(), debt.gap.untilMs())) {
         return true;
       }
-      loss.proposed = new Command.Gap(site.name, loss.fromMs, nowMs - Time.LATEST_MS, nowMs);
+      due = debt.gap;
     }
-    if (ledger.hasGap(site.name, loss.proposed.fromMs(), loss.proposed.untilMs())) {
-      return true;
-    }
-    if (loss.ticket == null || loss.ticket.isSpent(nowMs)) {
-      loss.ticket = proposals.add(loss.proposed, nowMs);
+    if (due != null && (debt.ticket == null || debt.ticket.isSpent(nowMs))) {
+      debt.ticket = proposals.add(due, nowMs);
     }
     return false;
+  }
+
+  private static boolean isTooOld(long timeMs, long nowMs) {
+    return timeMs < nowMs - Time.JUDGED_MS - MINUTE_MS / 2;
   }
 }

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -142,7 +141,9 @@ final class Judge {
     for (Case.Raised raised : open.raised) {
       open.waiting = new Span(raised.endMs(), ends.lastMs()).hull(open.waiting);
     }
-    open.awaited = standpoint.unreachable();
+    for (SiteView site : open.parked == null ? Set.<SiteView>of() : standpoint.unreachable()) {
+      gaps.note(site, open.parked.firstMs(), standpoint.nowMs());
+    }
     if (want != null) {
       pull(open, want, standpoint.nowMs());
     } else {
@@ -153,15 +154,19 @@ final class Judge {
     }
   }
 
-  /** Takes all the ends that the case has open. Those that have grown too old go into a gap. */
+  /**
+   * Takes all the ends that the case has open. If the log was out of reach for so long that some
+   * grew too old, they go into a gap.
+   */
   private Span undecided(Case open, Standpoint standpoint) {
     Span held = open.waiting == null ? open.parked : open.waiting.hull(open.parked);
-    if (held != null && held.firstMs() < standpoint.horizonMs()) {
-      Set<SiteView> blamed = new LinkedHashSet<>(open.awaited);
-      if (blamed.isEmpty()) {
-        open.dossier.sightings().forEach(sighting -> blamed.add(sighting.site()));
+    if (open.waiting == null) {
+      open.unblockedMs = standpoint.nowMs();
+    } else if (open.waiting.firstMs() < standpoint.horizonMs()
+        && open.unblockedMs < open.waiting.firstMs() + Time.LATEST_MS + 120_000) {
+      for (Sighting sighting : open.dossier.sightings()) {
+        gaps.note(sighting.site(), open.waiting.firstMs(), standpoint.nowMs());
       }
-      blamed.forEach(site -> gaps.note(site, held.firstMs(), standpoint.nowMs()));
     }
     Span ends = Objects.requireNonNull(open.fresh == null ? held : open.fresh.hull(held));
     open.fresh = null;

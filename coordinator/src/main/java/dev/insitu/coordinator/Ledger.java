@@ -33,6 +33,7 @@ public final class Ledger {
   private final Map<RuleKey, NavigableSet<Long>> alertedEnds = new HashMap<>();
   private final Map<String, Command.Alert> unrevised = new LinkedHashMap<>();
   private final Map<String, Command.Gap> lastGaps = new HashMap<>();
+  private final Map<String, Long> owedFromMs = new HashMap<>();
   private Command.Settled settled;
 
   Ledger(Topology topology, List<Schema> streams) {
@@ -80,6 +81,11 @@ public final class Ledger {
     return settled.laggards().getOrDefault(site, settled.beat());
   }
 
+  /** The oldest window that is known to wait for the site. */
+  long owedFromMs(String site) {
+    return owedFromMs.getOrDefault(site, Time.FOREVER);
+  }
+
   boolean hasGap(String site, long fromMs, long untilMs) {
     Command.Gap last = lastGaps.get(site);
     return last != null && last.fromMs() <= fromMs && last.untilMs() >= untilMs;
@@ -93,8 +99,13 @@ public final class Ledger {
     } else if (command instanceof Command.Gap gap) {
       if (!hasGap(gap.site(), gap.fromMs(), gap.untilMs())) {
         lastGaps.put(gap.site(), gap);
+        owedFromMs.computeIfPresent(
+            gap.site(),
+            (site, fromMs) -> fromMs < gap.fromMs() ? fromMs : Math.max(fromMs, gap.untilMs()));
         records.add(CommandCodec.encode(List.of(gap)));
       }
+    } else if (command instanceof Command.Owed owed) {
+      owedFromMs.merge(owed.site(), owed.fromMs(), Math::min);
     } else if (command instanceof Command.Found found) {
       rulebook.found(found);
     } else if (command instanceof Command.PutRule put) {
@@ -105,6 +116,7 @@ public final class Ledger {
       rulebook.refilter(change);
     } else if (command instanceof Command.Settled later && later.beat() > settled.beat()) {
       settled = later;
+      owedFromMs.keySet().retainAll(later.laggards().keySet());
       long nowMs = topology.timeOf(later.beat());
       rulebook.expire(nowMs);
       unrevised.values().removeIf(alert -> alert.endMs() < nowMs - Time.KEPT_MS);

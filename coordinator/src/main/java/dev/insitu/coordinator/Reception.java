@@ -16,10 +16,10 @@ import java.util.Set;
  */
 final class Reception {
   /** Long enough for a site to elect a leader, and short enough to leave time for an alert. */
-  private static final long GRACE_MS = 900;
+  private static final long GRACE_MS = 750;
 
-  /** Contact with another team must be this much newer than a site's silence, to blame the site. */
-  private static final long PROOF_MS = 250;
+  /** What is left of that, after a takeover, for a site that was overdue already. */
+  private static final long LAST_CHANCE_MS = 400;
 
   private static final int MOST_EARLY = 256;
 
@@ -108,15 +108,31 @@ final class Reception {
     }
   }
 
-  /** While active, decides which sites can be heard. Returns whether that changed. */
+  /** This team has just subscribed at full pace, so every site owes it an answer at once. */
+  void takeOver(List<String> overdue, long nowMs) {
+    for (SiteView site : sites) {
+      site.progressMs =
+          Math.min(
+              site.progressMs,
+              nowMs
+                  - topology.beatMs()
+                  - (overdue.contains(site.name) ? GRACE_MS - LAST_CHANCE_MS : 0));
+    }
+  }
+
+  /**
+   * While active, decides which sites can be heard, and returns whether that changed. A site is
+   * blamed for its silence only if another team has been heard since: else this one may be cut off
+   * itself.
+   */
   boolean watch(long contactMs, long nowMs) {
     boolean changed = false;
     for (SiteView site : sites) {
       long owingSinceMs = site.owingSinceMs(topology.beatMs());
       boolean reachable =
           site.reachable
-              ? nowMs - owingSinceMs <= GRACE_MS || contactMs < owingSinceMs + PROOF_MS
-              : nowMs - owingSinceMs <= PROOF_MS
+              ? nowMs - owingSinceMs <= GRACE_MS || contactMs < owingSinceMs + SiteView.OVERDUE_MS
+              : !site.isOverdue(topology.beatMs(), nowMs)
                   && site.hasCursor()
                   && topology.timeOf(site.closedBeat) >= nowMs - topology.beatMs() - GRACE_MS
                   && docket.isOpenAt(site);
@@ -152,7 +168,9 @@ final class Reception {
         docket.judges().forEach(judge -> judge.board().forget(site));
       }
       for (Statement statement :
-          uplinks.isGatewayOf(site) ? share(leader, reports) : reports.statements()) {
+          uplinks.isGatewayOf(site)
+              ? share(leader, reports, site.askedMs == Time.FOREVER)
+              : reports.statements()) {
         if (statement instanceof Statement.Survey survey) {
           planner.take(site, survey);
         } else {
@@ -166,7 +184,7 @@ final class Reception {
   }
 
   /** Passes the teammates their shares, and returns this coordinator's own. */
-  private List<Statement> share(String leader, Reports reports) {
+  private List<Statement> share(String leader, Reports reports, boolean answered) {
     if (team.size() == 1) {
       return reports.statements();
     }
@@ -193,7 +211,7 @@ final class Reception {
                     reports.closedBeat(),
                     reports.lateMinutes(),
                     reports.catalog(),
-                    reports.answers(),
+                    answered,
                     shares.get(i))));
       }
     }

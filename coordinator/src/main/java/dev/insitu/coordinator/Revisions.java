@@ -38,6 +38,11 @@ final class Revisions {
     this.proposals = proposals;
   }
 
+  /** Drops the work in hand, which may rest on boards that are about to be dropped too. */
+  void forget() {
+    tasks.clear();
+  }
+
   void poll(Function<Board, Standpoint> standpoints) {
     Map<Command.Alert, Task> before = tasks;
     tasks = ledger.unrevised().isEmpty() && before.isEmpty() ? before : new IdentityHashMap<>();

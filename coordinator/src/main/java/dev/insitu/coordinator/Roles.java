@@ -32,6 +32,7 @@ final class Roles {
 
   private final String node;
   private final Network network;
+  private final int beatMs;
   private final List<String> teammates;
   private final List<String> leads;
   private final String lead;
@@ -44,11 +45,13 @@ final class Roles {
   private long pulsedLeadsMs = Time.DAWN;
   private long pulsedTeamMs = Time.DAWN;
   private long heardMs = Time.DAWN;
+  private List<String> overdue = List.of();
   private List<String> unreachable = List.of();
 
   Roles(String node, Topology topology, Network network) {
     this.node = node;
     this.network = network;
+    this.beatMs = topology.beatMs();
     List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
     this.lead = team.get(0);
     this.teammates = isLead() ? team.subList(1, team.size()) : List.of(lead);
@@ -76,6 +79,11 @@ final class Roles {
   /** The sites that the active team can't hear. */
   List<String> unreachable() {
     return unreachable;
+  }
+
+  /** The sites that the active team is waiting for. */
+  List<String> overdue() {
+    return overdue;
   }
 
   /** Since when the active team has heard every other site. */
@@ -107,6 +115,7 @@ final class Roles {
       activeSeenMs = nowMs;
       unreachable = pulse.unreachable();
       heardMs = pulse.heardMs();
+      overdue = pulse.overdue();
     }
   }
 
@@ -143,6 +152,13 @@ final class Roles {
       contactMs = leads.size() == 1 ? nowMs : contactMs;
       news |= !unreachable.equals(silent);
       unreachable = silent;
+      if (before == Role.ACTIVE) {
+        overdue =
+            sites.stream()
+                .filter(site -> site.reachable && site.isOverdue(beatMs, nowMs))
+                .map(site -> site.name)
+                .toList();
+      }
       heardMs = allHeardMs;
     }
     if (isLead()
@@ -151,14 +167,15 @@ final class Roles {
       pulsedLeadsMs = nowMs;
       Pulse pulse =
           role == Role.ACTIVE
-              ? new Pulse(role, epoch, fit, warm, 0, heardMs, unreachable)
-              : new Pulse(role, epoch, fit, warm, 0, 0, List.of());
+              ? new Pulse(role, epoch, fit, warm, 0, heardMs, overdue, unreachable)
+              : new Pulse(role, epoch, fit, warm, 0, 0, List.of(), List.of());
       otherLeads().forEach(other -> network.send(other, pulse));
     }
     if (news || nowMs - pulsedTeamMs >= FAST_PULSE_MS) {
       pulsedTeamMs = nowMs;
       Pulse pulse =
-          new Pulse(role, epoch, knowsActive(nowMs), warm, contactMs, heardMs, unreachable);
+          new Pulse(
+              role, epoch, knowsActive(nowMs), warm, contactMs, heardMs, overdue, unreachable);
       teammates.forEach(teammate -> network.send(teammate, pulse));
     }
   }

@@ -7,6 +7,9 @@ import java.util.ArrayDeque;
 
 /** How far this coordinator has read one site's reports, and whether the site can be heard. */
 final class SiteView {
+  /** A site that owes something for this long is looked for by other paths. */
+  static final long OVERDUE_MS = 200;
+
   private static final long NO_CURSOR = Message.Subscribe.SNAPSHOT;
 
   enum Fit {
@@ -60,6 +63,10 @@ final class SiteView {
   /** Since when the site has owed a report or an answer. */
   long owingSinceMs(int beatMs) {
     return Math.min(progressMs + beatMs, askedMs);
+  }
+
+  boolean isOverdue(int beatMs, long nowMs) {
+    return nowMs - owingSinceMs(beatMs) > OVERDUE_MS;
   }
 
   Fit fit(Reports reports) {

@@ -14,8 +14,6 @@ import java.util.List;
  * to the sites that it is the team's gateway for, and to the others through their gateways.
  */
 final class Uplinks {
-  /** A site that owes something for this long is tried by the other paths, in turn. */
-  private static final long PROBE_AFTER_MS = 250;
 
   private static final long PROBE_EVERY_MS = 200;
   private static final long UNREACHABLE_PROBE_EVERY_MS = 400;
@@ -88,6 +86,17 @@ final class Uplinks {
               send(via, member, new Subscribe(pace, site.cursor, ledger.settledBeat(site.name))));
     }
 
+    /**
+     * Tries all detours at once, then each path in turn, in case one works in one direction only.
+     */
+    void probe(long nowMs) {
+      int turn = probes++ % (paths.size() + 1);
+      (turn == 0
+              ? paths.subList(0, Math.max(1, paths.size() - 1))
+              : List.of(paths.get(paths.size() - turn)))
+          .forEach(via -> subscribe(via, members, nowMs));
+    }
+
     void flush() {
       if (!requests.isEmpty()) {
         send(path, leader, new Message.Requests(isUrgent, requests));
@@ -113,6 +122,7 @@ final class Uplinks {
     pace = next;
     for (Uplink uplink : uplinks) {
       uplink.requests.clear();
+      uplink.probes = 0;
       if (uplink.isOwn()) {
         uplink.subscribe(node, uplink.members, nowMs);
       }
@@ -188,10 +198,9 @@ final class Uplinks {
         if (Math.min(sinceMs, nowMs - site.progressMs) > LAZY_RESUBSCRIBE_MS) {
           uplink.subscribe(node, uplink.members, nowMs);
         }
-      } else if (nowMs - site.owingSinceMs(topology.beatMs()) > PROBE_AFTER_MS) {
+      } else if (site.isOverdue(topology.beatMs(), nowMs)) {
         if (sinceMs >= (site.reachable ? PROBE_EVERY_MS : UNREACHABLE_PROBE_EVERY_MS)) {
-          uplink.subscribe(
-              uplink.paths.get(uplink.probes++ % uplink.paths.size()), uplink.members, nowMs);
+          uplink.probe(nowMs);
         }
       } else if (!uplink.path.equals(node)
           && sinceMs > (uplink.directTries < 3 ? 2 * topology.beatMs() : DETOUR_MS)) {

@@ -46,6 +46,9 @@ public sealed interface Command {
   /** Ends a lane, and starts another with the same rules and these filters. */
   record Refilter(int lane, List<Integer> filters, long fromMs) implements Command {}
 
+  /** Windows that end from this instant on wait for a site, until it is settled again. */
+  record Owed(String site, long fromMs) implements Command {}
+
   /** Every site's events are judged up to this beat, but for those listed with their own. */
   record Settled(long beat, Map<String, Long> laggards) implements Command {}
 }

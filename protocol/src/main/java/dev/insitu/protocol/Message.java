@@ -75,6 +75,7 @@ public sealed interface Message {
    * @param warm whether it has every reachable site's claims
    * @param contactMs when the sender's team last heard from another, in cluster time
    * @param heardMs since when the active team has heard every site that it does not list
+   * @param overdue the sites that are late, which whoever takes over need not wait for as long
    * @param unreachable the sites that the active team can't hear
    */
   record Pulse(
@@ -84,6 +85,7 @@ public sealed interface Message {
       boolean warm,
       long contactMs,
       long heardMs,
+      List<String> overdue,
       List<String> unreachable)
       implements Message {
     public enum Role {

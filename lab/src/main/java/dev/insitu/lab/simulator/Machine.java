@@ -122,6 +122,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   void receive(String from, Message message) {
     if (!clock.receive(from, message, steadyMs())) {
+      clock.poll(steadyMs());
       handle(from, message);
     }
   }

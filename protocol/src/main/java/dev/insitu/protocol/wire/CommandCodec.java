@@ -28,6 +28,7 @@ public final class CommandCodec {
   private static final int DELETE_RULE = 5;
   private static final int REFILTER = 6;
   private static final int SETTLED = 7;
+  private static final int OWED = 8;
 
   private CommandCodec() {}
 
@@ -78,6 +79,10 @@ public final class CommandCodec {
         out.writeVarLong(refilter.lane());
         out.writeList(refilter.filters(), filter -> out.writeVarLong(filter));
         time(refilter.fromMs());
+      } else if (command instanceof Command.Owed owed) {
+        out.writeByte(OWED);
+        name(owed.site());
+        time(owed.fromMs());
       } else {
         out.writeByte(SETTLED);
         settled((Command.Settled) command);
@@ -152,6 +157,7 @@ public final class CommandCodec {
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
         case REFILTER -> new Command.Refilter(in.readVarInt(), in.readList(in::readVarInt), time());
         case SETTLED -> settled();
+        case OWED -> new Command.Owed(name(), time());
         default -> throw new WireException("unknown kind of command");
       };
     }

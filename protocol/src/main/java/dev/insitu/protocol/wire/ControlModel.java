@@ -67,6 +67,7 @@ final class ControlModel {
         flags.code(1, given.warm()),
         number(Field.CONTACT_TIME, given.contactMs()),
         number(Field.HEARD_TIME, given.heardMs()),
+        counts.list(0, given.overdue(), "", this::text),
         counts.list(0, given.unreachable(), "", this::text));
   }
 

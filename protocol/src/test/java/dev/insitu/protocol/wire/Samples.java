@@ -46,6 +46,7 @@ final class Samples {
               flag(),
               time(),
               time(),
+              texts(),
               texts());
       case 4 -> new Message.KeyQuery(number(), text(), text());
       case 5 ->
