@@ -45,8 +45,7 @@ final class ReplaceCommand implements Callable<Integer> {
     }
     folder.save(after);
     System.err.printf(
-        "Give every machine the new %s, start these nodes on %s, and keep %s switched off.%n"
-            + "Then restart the others that share a log with them, one at a time.%n",
+        "Give every machine the new %s, start these nodes on %s, and keep %s switched off.%n",
         folder.deploymentFile(), newHost, oldHost);
     return 0;
   }

@@ -253,16 +253,19 @@ public final class Coordinator {
   /** Lets cluster time pass. Call it every few milliseconds, once the log has caught up. */
   public void poll(long nowMs) {
     long elapsedMs = nowMs - polledMs;
+    // What has arrived since the last poll may still be queued, so silence counts only up to it.
+    long listenedMs = polledMs;
     polledMs = nowMs;
     if (elapsedMs < 0 || elapsedMs > PAUSE_MS) {
+      listenedMs = nowMs;
       roles.restartTimers(nowMs);
       reception.restartTimers(nowMs);
       passedMs = Time.DAWN;
     }
-    takeRole(nowMs);
+    takeRole(listenedMs, nowMs);
     reception.drain(nowMs);
     if (isActive()
-        ? reception.watch(roles.contactMs(), nowMs)
+        ? reception.watch(roles.contactMs(), listenedMs, nowMs)
         : reception.follow(roles.unreachable(), nowMs)) {
       docket.judges().forEach(Judge::wakeAll);
     }
@@ -283,8 +286,8 @@ public final class Coordinator {
         .forEach(judge -> judge.board().sweep(Math.max(0, Math.min(elapsedMs, PAUSE_MS)), nowMs));
   }
 
-  private void takeRole(long nowMs) {
-    roles.poll(nowMs, sites);
+  private void takeRole(long listenedMs, long nowMs) {
+    roles.poll(listenedMs, nowMs, sites);
     if (roles.role() != role) {
       role = roles.role();
       roleSinceMs = nowMs;

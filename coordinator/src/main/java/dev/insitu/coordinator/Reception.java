@@ -125,13 +125,14 @@ final class Reception {
    * blamed for its silence only if another team has been heard since: else this one may be cut off
    * itself.
    */
-  boolean watch(long contactMs, long nowMs) {
+  boolean watch(long contactMs, long listenedMs, long nowMs) {
     boolean changed = false;
     for (SiteView site : sites) {
       long owingSinceMs = site.owingSinceMs(topology.beatMs());
       boolean reachable =
           site.reachable
-              ? nowMs - owingSinceMs <= GRACE_MS || contactMs < owingSinceMs + SiteView.OVERDUE_MS
+              ? listenedMs - owingSinceMs <= GRACE_MS
+                  || contactMs < owingSinceMs + SiteView.OVERDUE_MS
               : !site.isOverdue(topology.beatMs(), nowMs)
                   && site.hasCursor()
                   && topology.timeOf(site.closedBeat) >= nowMs - topology.beatMs() - GRACE_MS

@@ -125,7 +125,7 @@ final class Roles {
   }
 
   /** Takes the role that is due, and pulses what this coordinator knows of the sites. */
-  void poll(long nowMs, List<SiteView> sites) {
+  void poll(long listenedMs, long nowMs, List<SiteView> sites) {
     boolean warm = true;
     long allHeardMs = nowMs;
     List<String> silent = new ArrayList<>();
@@ -139,11 +139,12 @@ final class Roles {
     }
     Role before = role;
     boolean fit =
-        teammates.stream().allMatch(teammate -> recent(teammate, FAST_SILENCE_MS, nowMs) != null);
+        teammates.stream()
+            .allMatch(teammate -> recent(teammate, FAST_SILENCE_MS, listenedMs) != null);
     if (!isLead()) {
       role = fit ? Objects.requireNonNull(heard.get(lead)).pulse().role() : Role.SPARE;
     } else {
-      role = fit ? choose(nowMs, warm) : Role.SPARE;
+      role = fit ? choose(listenedMs, warm) : Role.SPARE;
     }
     boolean news = role != before;
     if (role == Role.ACTIVE && isLead()) {
@@ -180,18 +181,18 @@ final class Roles {
     }
   }
 
-  private Role choose(long nowMs, boolean warm) {
+  private Role choose(long listenedMs, boolean warm) {
     int inContact = 1;
     boolean outranked = false;
     boolean betterStandby = false;
     for (String other : otherLeads()) {
-      Pulse pulse = recent(other, SLOW_SILENCE_MS, nowMs);
+      Pulse pulse = recent(other, SLOW_SILENCE_MS, listenedMs);
       if (pulse == null) {
         continue;
       }
       inContact++;
       boolean first = leads.indexOf(other) < leads.indexOf(node);
-      if (pulse.role() == Role.ACTIVE && recent(other, FAST_SILENCE_MS, nowMs) != null) {
+      if (pulse.role() == Role.ACTIVE && recent(other, FAST_SILENCE_MS, listenedMs) != null) {
         outranked |=
             role != Role.ACTIVE || pulse.epoch() > epoch || (pulse.epoch() == epoch && first);
       } else if (pulse.role() == Role.STANDBY) {
@@ -203,7 +204,7 @@ final class Roles {
     if (2 * inContact <= leads.size()) {
       return role == Role.ACTIVE ? Role.STANDBY : role;
     }
-    long silenceMs = nowMs - Math.max(activeSeenMs, watchingSinceMs);
+    long silenceMs = listenedMs - Math.max(activeSeenMs, watchingSinceMs);
     boolean due = silenceMs > (role == Role.STANDBY ? 1 : 2) * FAST_SILENCE_MS;
     if (!outranked && (role == Role.ACTIVE || due)) {
       return Role.ACTIVE;
@@ -215,8 +216,8 @@ final class Roles {
     return leads.stream().filter(other -> !other.equals(node)).toList();
   }
 
-  private @Nullable Pulse recent(String from, long withinMs, long nowMs) {
+  private @Nullable Pulse recent(String from, long withinMs, long listenedMs) {
     Heard last = heard.get(from);
-    return last != null && nowMs - last.atMs() <= withinMs ? last.pulse() : null;
+    return last != null && listenedMs - last.atMs() <= withinMs ? last.pulse() : null;
   }
 }

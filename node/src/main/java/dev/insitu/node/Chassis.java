@@ -38,6 +38,8 @@ final class Chassis implements AutoCloseable {
   private final long originNanos = System.nanoTime();
   private final CoreThread core = new CoreThread();
   private final Links links;
+  private final Pacemaker pacemaker;
+  private final Vigil vigil;
   private final ClusterClock clock;
   private final NodeMetrics metrics = new NodeMetrics();
   private volatile Role role;
@@ -48,6 +50,8 @@ final class Chassis implements AutoCloseable {
     this.config = config;
     this.script = Script.parse(Files.readString(config.rules()));
     this.links = new Links(config, core, this::receive);
+    this.pacemaker = new Pacemaker(links);
+    this.vigil = new Vigil(core, pacemaker::repeat);
     this.clock =
         new ClusterClock(
             config.name(), config.topology(), links, System.currentTimeMillis(), steadyMs());
@@ -74,6 +78,7 @@ final class Chassis implements AutoCloseable {
     links.open();
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
+    vigil.start();
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
   }
 
@@ -86,7 +91,7 @@ final class Chassis implements AutoCloseable {
         config.data().resolve("log"),
         config.listen().replication().resolve(),
         members.stream()
-            .collect(toMap(name -> name, name -> config.peers().of(name).replication().resolve())),
+            .collect(toMap(name -> name, name -> () -> config.peers().of(name).replication())),
         Optional.of(
             new LogSettings.Tls(
                 config.tls().certificate(), config.tls().key(), config.tls().authority())),
@@ -100,13 +105,15 @@ final class Chassis implements AutoCloseable {
   }
 
   private void poll() {
+    vigil.onPoll();
     clock.poll(steadyMs());
     role.poll();
   }
 
-  /** Why the log can't serve now, if it can't. */
-  Optional<String> logHindrance() {
+  /** Why the log or the core can't serve now, if it can't. */
+  Optional<String> hindrance() {
     return log.failure()
+        .or(vigil::hindrance)
         .or(
             () ->
                 log.isCaughtUp()
@@ -161,6 +168,10 @@ final class Chassis implements AutoCloseable {
     return links;
   }
 
+  Pacemaker pacemaker() {
+    return pacemaker;
+  }
+
   ClusterClock clock() {
     return clock;
   }
@@ -175,6 +186,7 @@ final class Chassis implements AutoCloseable {
 
   @Override
   public void close() {
+    vigil.close();
     if (http != null) {
       http.close();
     }

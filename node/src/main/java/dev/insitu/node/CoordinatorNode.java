@@ -65,7 +65,7 @@ final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         chassis.script(),
         config.plan(),
-        chassis.links(),
+        chassis.pacemaker(),
         entry -> chassis.log().append(entry));
   }
 
@@ -110,6 +110,8 @@ final class CoordinatorNode implements Role, CoordinatorApi {
     boolean caughtUp = chassis.log().isCaughtUp();
     if (caughtUp) {
       coordinator.poll(chassis.nowMs());
+    } else {
+      chassis.pacemaker().forget();
     }
     if (active != (caughtUp && coordinator.isActive())) {
       active = !active;
@@ -123,7 +125,7 @@ final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public Optional<String> hindrance() {
-    return chassis.logHindrance().or(() -> ready ? Optional.empty() : Optional.of(NO_ACTIVE_TEAM));
+    return chassis.hindrance().or(() -> ready ? Optional.empty() : Optional.of(NO_ACTIVE_TEAM));
   }
 
   /** Needs only the log, so that past alerts can be read even while no team judges. */
@@ -188,7 +190,7 @@ final class CoordinatorNode implements Role, CoordinatorApi {
 
   private <T> CompletableFuture<T> askAndWait(Supplier<CompletableFuture<T>> question) {
     return chassis
-        .logHindrance()
+        .hindrance()
         .map(reason -> CompletableFuture.<T>failedFuture(Problem.unavailable(reason)))
         .orElseGet(() -> chassis.core().ask(question).thenCompose(Function.identity()));
   }

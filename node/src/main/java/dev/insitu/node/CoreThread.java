@@ -5,12 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.insitu.node.http.Problem;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,9 +25,11 @@ final class CoreThread implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoreThread.class);
   private static final int MAX_QUESTIONS = 4096;
 
-  private final EventExecutor thread = new DefaultEventExecutor(new DefaultThreadFactory("core"));
+  private final DefaultEventExecutor thread =
+      new DefaultEventExecutor(new DefaultThreadFactory("core"));
   private final Semaphore questions = new Semaphore(MAX_QUESTIONS);
   private final CompletableFuture<Void> end = new CompletableFuture<>();
+  private final AtomicLong tasksDone = new AtomicLong();
 
   @Override
   public void execute(Runnable task) {
@@ -72,6 +75,20 @@ final class CoreThread implements Executor, AutoCloseable {
     } catch (RuntimeException | Error bug) {
       fail(bug);
     }
+    tasksDone.incrementAndGet();
+  }
+
+  long tasksDone() {
+    return tasksDone.get();
+  }
+
+  /** The innermost of our own methods that the thread is in. */
+  String place() {
+    return Stream.of(thread.threadProperties().stackTrace())
+        .map(StackTraceElement::toString)
+        .filter(frame -> frame.contains("dev.insitu."))
+        .findFirst()
+        .orElse("an unknown place");
   }
 
   /** Stops the node for an exception that a task would otherwise catch. */

@@ -28,6 +28,12 @@ final class SiteNode implements Role, SiteApi {
   /** Leaves room in an entry for its header. */
   private static final int MAX_BATCH_BYTES = RatisLog.MAX_ENTRY_BYTES - 1024;
 
+  /**
+   * What the cache may take. The rest of the heap is for the log's buffers, the collector, a new
+   * rule's index, and what the other members accept meanwhile.
+   */
+  private static final long CACHE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
   private final Chassis chassis;
   private final Site site;
   private final SaveQueue saves;
@@ -51,7 +57,8 @@ final class SiteNode implements Role, SiteApi {
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
     metrics.coreGauge("insitu_site_held_events", "Events that have not expired", site::heldEvents);
-    metrics.coreGauge("insitu_site_full", "1 while the heap is full", () -> site.isFull() ? 1 : 0);
+    metrics.coreGauge("insitu_site_held_bytes", "Their estimated memory", site::heldBytes);
+    metrics.coreGauge("insitu_site_full", "1 while the heap is full", () -> isFull() ? 1 : 0);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
   }
@@ -92,7 +99,9 @@ final class SiteNode implements Role, SiteApi {
       summedColumns =
           streams().stream()
               .map(Schema::name)
-              .collect(toUnmodifiableMap(name -> name, site::summedColumns));
+              .collect(
+                  toUnmodifiableMap(
+                      name -> name, name -> site.summedColumns(name, chassis.script().rules())));
       begun = site.isReady();
     }
     saves.poll();
@@ -112,7 +121,7 @@ final class SiteNode implements Role, SiteApi {
       return Optional.of("this member is asking the coordinators for the time");
     }
     return chassis
-        .logHindrance()
+        .hindrance()
         .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"));
   }
 
@@ -127,9 +136,13 @@ final class SiteNode implements Role, SiteApi {
     return chassis.forClient(receipt, SaveQueue.UNCONFIRMED);
   }
 
+  private boolean isFull() {
+    return site.heldBytes() > CACHE_BUDGET_BYTES;
+  }
+
   private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded) {
     boolean repeat = batch.identity() != null && site.receiptFor(batch.identity()).isPresent();
-    if (site.isFull() && !repeat) {
+    if (isFull() && !repeat) {
       throw Problem.overloaded("this member's memory is full until some events expire");
     }
     return saves.save(encoded, batch.identity() != null);

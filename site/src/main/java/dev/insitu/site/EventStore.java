@@ -17,6 +17,9 @@ final class EventStore {
   /** The place of every so many events is remembered, so that finding one decodes only a few. */
   private static final int STRIDE = 4;
 
+  /** A batch's record, array headers and idempotency key. */
+  private static final int BATCH_OVERHEAD_BYTES = 176;
+
   private final String site;
   private final Map<String, Schema> streams = new HashMap<>();
   private final ArrayList<Stored> batches = new ArrayList<>();
@@ -39,6 +42,10 @@ final class EventStore {
       Schema stream,
       byte[] bytes,
       int[] places) {
+    long heldBytes() {
+      return BATCH_OVERHEAD_BYTES + bytes.length + (long) Integer.BYTES * places.length;
+    }
+
     Saves.Header header() {
       return Saves.Header.read(new ByteReader(bytes));
     }
@@ -79,7 +86,7 @@ final class EventStore {
       byKey.put(new IdempotencyKey(header.identity()), stored);
     }
     nextSeq += header.count();
-    heldBytes += batch.length;
+    heldBytes += stored.heldBytes();
     return new Receipt.Saved(stored.firstSeq(), stored.count(), savedAtMs, header.shiftMs());
   }
 
@@ -157,7 +164,7 @@ final class EventStore {
       if (identity != null) {
         byKey.remove(new IdempotencyKey(identity), stored);
       }
-      heldBytes -= stored.bytes().length;
+      heldBytes -= stored.heldBytes();
       expiredThroughMs = stored.savedAtMs();
     }
     expired.clear();

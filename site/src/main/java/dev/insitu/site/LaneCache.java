@@ -19,12 +19,19 @@ final class LaneCache {
   /** Every trail sheds its expired events once in so many beats. */
   private static final int SWEEP_BEATS = 512;
 
+  /** A trail's objects, its key's header, its places in the collections, and typical terms. */
+  private static final int TRAIL_BYTES = 200;
+
+  /** Two words, and the room that a trail keeps for growth. */
+  private static final int EVENT_BYTES = 20;
+
   private final Map<String, Trail> trails = new Object2ObjectOpenHashMap<>();
   private final ArrayDeque<Trail> sweep = new ArrayDeque<>();
   private final List<Trail> unchecked = new ArrayList<>();
   private Lane lane;
   private @Nullable Steps allowance;
   private long indexed;
+  private long heldBytes;
   private int sweepCredit;
 
   LaneCache(Lane lane) {
@@ -54,6 +61,10 @@ final class LaneCache {
     return indexed;
   }
 
+  long heldBytes() {
+    return heldBytes;
+  }
+
   Collection<Trail> trails() {
     return Collections.unmodifiableCollection(sweep);
   }
@@ -81,6 +92,7 @@ final class LaneCache {
     }
     trail.add(event.time(), saved.seq(), lane.weight(event, relevance));
     indexed++;
+    heldBytes += EVENT_BYTES;
   }
 
   void markPushed(SavedEvent saved) {
@@ -106,9 +118,12 @@ final class LaneCache {
     sweepCredit += sweep.size();
     for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
       Trail trail = sweep.remove();
+      int before = trail.size();
       trail.forgetBefore(floorMs(nowMs));
+      heldBytes -= (long) EVENT_BYTES * (before - trail.size());
       if (trail.isBlank()) {
         trails.remove(trail.key);
+        heldBytes -= TRAIL_BYTES + trail.key.length();
       } else {
         sweep.add(trail);
       }
@@ -125,6 +140,7 @@ final class LaneCache {
     if (trail == null) {
       trail = new Trail(key, seenMs);
       trails.put(key, trail);
+      heldBytes += TRAIL_BYTES + key.length();
       sweep.add(trail);
     }
     return trail;

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class Site {
   private static final byte[] NO_RESULT = {};
 
-  /** What an event costs in memory beyond its own bytes, for each lane that indexes it. */
-  private static final int INDEX_BYTES = 48;
-
   private final String node;
   private final int position;
   private final Topology topology;
@@ -110,18 +107,25 @@ public final class Site {
     return events;
   }
 
-  /** The columns of a stream that some rule sums, and that must therefore not be negative. */
-  public BitSet summedColumns(String stream) {
+  /**
+   * The columns of a stream that some rule sums, and that must therefore not be negative. The given
+   * rules count until the coordinators have sent theirs.
+   */
+  public BitSet summedColumns(String stream, List<Rule> firstRules) {
+    List<Rule> rules =
+        state == null || state.catalogVersion() == 0
+            ? firstRules
+            : state.lanes().stream()
+                .flatMap(cache -> cache.lane().members().stream())
+                .filter(member -> member.untilMs() > nowMs)
+                .map(Lane.Member::rule)
+                .toList();
     BitSet columns = new BitSet();
-    for (LaneCache cache : state == null ? List.<LaneCache>of() : state.lanes()) {
-      for (Lane.Member member : cache.lane().members()) {
-        if (member.untilMs() > nowMs
-            && member.rule().stream().name().equals(stream)
-            && member.rule().body() instanceof Rule.Having having) {
-          having.demands().stream()
-              .filter(demand -> demand.aggregate() == Rule.Aggregate.SUM)
-              .forEach(demand -> columns.set(demand.column()));
-        }
+    for (Rule rule : rules) {
+      if (rule.stream().name().equals(stream) && rule.body() instanceof Rule.Having having) {
+        having.demands().stream()
+            .filter(demand -> demand.aggregate() == Rule.Aggregate.SUM)
+            .forEach(demand -> columns.set(demand.column()));
       }
     }
     return columns;
@@ -131,14 +135,11 @@ public final class Site {
     return state == null ? 0 : state.store().nextSeq() - state.store().firstSeq();
   }
 
-  /**
-   * Whether the cache has taken so much of the heap that clients must wait for events to expire.
-   */
-  public boolean isFull() {
-    return state != null
-        && state.store().heldBytes()
-                + heldEvents() * INDEX_BYTES * Math.max(1, state.lanes().size())
-            > Runtime.getRuntime().maxMemory() * 0.7;
+  /** About how much memory the events and their indexes take. The same on every member. */
+  public long heldBytes() {
+    return state == null
+        ? 0
+        : state.store().heldBytes() + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
   // The log.

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -50,8 +51,9 @@ public final class LocalCluster implements AutoCloseable {
       for (LocalNode node : cluster.nodes()) {
         cluster.start(node.name());
       }
-      for (LocalNode node : cluster.nodes()) {
-        cluster.awaitReady(node.name());
+      List<String> names = cluster.nodes().stream().map(LocalNode::name).toList();
+      for (String name : names) {
+        cluster.awaitReady(name, names);
       }
       progress.accept("all are ready; " + cluster.manifestFile + " lists them");
       return cluster;
@@ -113,13 +115,24 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void awaitReady(String name) throws IOException {
-    Daemon process = process(name);
-    String url = node(name).url() + "/ready";
-    if (!Patience.await(READY_LIMIT_MS, () -> answers(url) || !process.isRunning())) {
-      throw new IOException(name + " did not get ready; " + process.lastWords());
+    awaitReady(name, List.of(name));
+  }
+
+  /** Gives up as soon as one of the needed nodes has stopped. */
+  private void awaitReady(String name, List<String> needed) throws IOException {
+    List<Daemon> processes = new ArrayList<>();
+    for (String other : needed) {
+      processes.add(process(other));
     }
-    if (!process.isRunning()) {
-      throw new IOException(name + " has stopped; " + process.lastWords());
+    String url = node(name).url() + "/ready";
+    if (!Patience.await(
+        READY_LIMIT_MS, () -> answers(url) || !processes.stream().allMatch(Daemon::isRunning))) {
+      throw new IOException(name + " did not get ready; " + process(name).lastWords());
+    }
+    for (int i = 0; i < needed.size(); i++) {
+      if (!processes.get(i).isRunning()) {
+        throw new IOException(needed.get(i) + " has stopped; " + processes.get(i).lastWords());
+      }
     }
   }
 

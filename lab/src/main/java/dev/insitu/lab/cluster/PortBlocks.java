@@ -13,7 +13,9 @@ import java.util.List;
  * on the block's first port, so that clusters side by side never collide.
  */
 final class PortBlocks {
-  private static final int FIRST_PORT = 20_000;
+  /** Linux starts its own at 32,768 by default, but some machines are set to 16,384. */
+  private static final int FIRST_PORT = 10_000;
+
   private static final int PORT_LIMIT = 32_000;
   private static final int BLOCK_PORTS = 1 + 3 * 21;
 

@@ -1,24 +1,27 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.config.Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What one member must know to join its group.
  *
  * @param directory holds this log and nothing else
  * @param members every member, this one included, with the address at which this member dials it.
- *     The names must be the same on every member and never change; the addresses may differ.
+ *     The names must be the same on every member and never change; the addresses may differ, and
+ *     are asked for again and again, since a member may move.
  */
 public record LogSettings(
     String group,
     String self,
     Path directory,
     InetSocketAddress listen,
-    Map<String, InetSocketAddress> members,
+    Map<String, Supplier<Address>> members,
     Optional<Tls> tls,
     Profile profile) {
 

@@ -74,7 +74,7 @@ final class Member {
             .build();
     server = new LocalServer(ratis, files.group());
     peers = new Peers(settings, tls);
-    watchdog = new Watchdog(settings, server, peers, gate);
+    watchdog = new Watchdog(settings, server, peers, gate, feed);
     appends = new Appends(settings.self(), server, peers);
     barriers = new Barriers(appends, feed);
   }
@@ -195,7 +195,7 @@ final class Member {
               .setServerSslContextForServer(tls.map(MutualTls::server).orElse(null))
               .build();
       return new Transport(
-          grpc, request -> gatekeeper.canvass(request, peers, !watchdog.isDiskStalled()));
+          grpc, request -> gatekeeper.canvass(request, peers, !watchdog.isStalled()));
     }
 
     private NettyServerBuilder addOurService(NettyServerBuilder builder) {

@@ -1,6 +1,6 @@
 package dev.insitu.node.replication;
 
-import java.net.InetSocketAddress;
+import dev.insitu.node.config.Address;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +37,7 @@ final class Peers {
   /** Short of Ratis's timeout, after which a called election would repeat with no pre-vote. */
   private static final long VOTE_TIMEOUT_MS = RatisOptions.BACKSTOP_MIN_MS - 100;
 
-  private record Line(ManagedChannel channel, long dialledAtMs) {}
+  private record Line(Address address, ManagedChannel channel, long dialledAtMs) {}
 
   private final LogSettings settings;
   private final Optional<MutualTls> tls;
@@ -53,9 +53,9 @@ final class Peers {
   }
 
   private void dial(String name) {
-    InetSocketAddress address = settings.members().get(name);
+    Address address = settings.members().get(name).get();
     NettyChannelBuilder builder =
-        NettyChannelBuilder.forAddress(address.getHostString(), address.getPort())
+        NettyChannelBuilder.forAddress(address.host(), address.port())
             // The certificate is held against the member's name, wherever the member is found.
             .overrideAuthority(name)
             .proxyDetector(target -> null)
@@ -63,18 +63,25 @@ final class Peers {
             // A fixed window also stops the pings by which gRPC would size it.
             .flowControlWindow(RatisOptions.FLOW_WINDOW.getSizeInt());
     tls.ifPresentOrElse(secure -> builder.sslContext(secure.client()), builder::usePlaintext);
-    lines.put(name, new Line(builder.build(), clock.nowMs()));
+    lines.put(name, new Line(address, builder.build(), clock.nowMs()));
   }
 
   /** Left alone, gRPC connects on first use and waits up to two minutes after a failure. */
   void keepConnected() {
     if (clock.nowMs() - checkedAtMs >= KEEP_CONNECTED_EVERY_MS) {
       checkedAtMs = clock.nowMs();
+      settings.others().forEach(this::followMove);
       for (Line line : lines.values()) {
         if (line.channel().getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
           line.channel().resetConnectBackoff();
         }
       }
+    }
+  }
+
+  private void followMove(String name) {
+    if (!lines.get(name).address().equals(settings.members().get(name).get())) {
+      redial(name);
     }
   }
 

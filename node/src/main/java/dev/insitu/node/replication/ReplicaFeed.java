@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +115,11 @@ final class ReplicaFeed {
     }
     waiters.values().removeIf(CompletableFuture::isDone);
     return waiters.computeIfAbsent(index, key -> new CompletableFuture<>());
+  }
+
+  /** The last entry applied, if others are waiting for the replica. */
+  synchronized OptionalLong busyAfter() {
+    return queued.isEmpty() ? OptionalLong.empty() : OptionalLong.of(appliedIndex);
   }
 
   /** The next entry will be the one after this marker. */

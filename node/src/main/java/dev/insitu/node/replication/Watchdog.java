@@ -3,6 +3,7 @@ package dev.insitu.node.replication;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,25 +16,26 @@ final class Watchdog {
   private static final long URGENT_FOR_MS = 2000;
   private static final long ANSWER_LIFE_MS = 1000;
   private static final long FOLLOWER_LOST_AFTER_MS = 1500;
-  private static final long DISK_STALLED_AFTER_MS = 2000;
   private static final long CANDIDACY_STUCK_AFTER_MS = 15_000;
 
   private final LogSettings settings;
   private final LocalServer server;
   private final Peers peers;
   private final VoteGate gate;
+  private final ReplicaFeed feed;
+  private final Stall disk = new Stall();
+  private final Stall replica = new Stall();
   private final Survey survey;
   private final Succession succession;
   private final Uptime clock = new Uptime();
 
   private volatile long heardAtMs;
   private volatile String lastLeader = "";
-  private volatile boolean diskStalled;
+  private volatile boolean stalled;
   private long nextSurveyAtMs;
-  private long flushedIndex;
-  private long flushedAtMs;
 
-  Watchdog(LogSettings settings, LocalServer server, Peers peers, VoteGate gate) {
+  Watchdog(LogSettings settings, LocalServer server, Peers peers, VoteGate gate, ReplicaFeed feed) {
+    this.feed = feed;
     this.settings = settings;
     this.server = server;
     this.peers = peers;
@@ -57,16 +59,16 @@ final class Watchdog {
         server.isFollower() ? clock.nowMs() - heardAtMs : 0,
         gate.isOpen(),
         gate.admitsSomeCandidate(),
-        !diskStalled && gate.admitsCandidate(term + 1, server.lastEntry()));
+        !stalled && gate.admitsCandidate(term + 1, server.lastEntry()));
   }
 
-  boolean isDiskStalled() {
-    return diskStalled;
+  boolean isStalled() {
+    return stalled;
   }
 
   void tick() throws IOException {
     long nowMs = clock.nowMs();
-    watchDisk(nowMs);
+    watchProgress(nowMs);
     if (server.isLeader()) {
       heard(settings.self());
       watchFollowers();
@@ -113,22 +115,24 @@ final class Watchdog {
         peers.redial(follower.getId().getId().toStringUtf8());
       }
     }
-    if (diskStalled || settings.members().size() - lost.size() < settings.majority()) {
+    if (stalled || settings.members().size() - lost.size() < settings.majority()) {
       server.stepDown();
     }
   }
 
-  private void watchDisk(long nowMs) {
-    long flushed = server.flushedIndex();
-    if (flushed != flushedIndex || !server.hasUnflushedEntries()) {
-      flushedIndex = flushed;
-      flushedAtMs = nowMs;
-    }
-    boolean stalled = nowMs - flushedAtMs > DISK_STALLED_AFTER_MS;
-    if (stalled && !diskStalled) {
+  private void watchProgress(long nowMs) {
+    OptionalLong writing =
+        server.hasUnflushedEntries()
+            ? OptionalLong.of(server.flushedIndex())
+            : OptionalLong.empty();
+    boolean diskStalled = disk.watch(writing, nowMs);
+    boolean replicaStalled = replica.watch(feed.busyAfter(), nowMs);
+    if ((diskStalled || replicaStalled) && !stalled) {
       LOG.warn(
-          "{}: the disk has stalled, and this member will not lead meanwhile", settings.self());
+          "{}: the {} has stalled, and this member will not lead meanwhile",
+          settings.self(),
+          diskStalled ? "disk" : "core");
     }
-    diskStalled = stalled;
+    stalled = diskStalled || replicaStalled;
   }
 }

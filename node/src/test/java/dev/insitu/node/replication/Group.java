@@ -2,6 +2,7 @@ package dev.insitu.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.node.config.Address;
 import dev.insitu.node.replication.LogSettings.Profile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -38,14 +40,14 @@ final class Group implements AutoCloseable {
   }
 
   final List<String> names;
-  final Map<List<String>, Relay> relays = new HashMap<>();
+  final Map<List<String>, Relay> relays = new ConcurrentHashMap<>();
   IntFunction<VoteGate> gates = VoteGate::new;
   Function<String, Optional<LogSettings.Tls>> tls = name -> Optional.empty();
 
   private final Path root;
   private final Profile profile;
   private final long roundTripMs;
-  private final Map<String, InetSocketAddress> addresses = new HashMap<>();
+  private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   private final Map<String, RatisLog> logs = new ConcurrentHashMap<>();
   private final Map<String, Tape> tapes = new ConcurrentHashMap<>();
   private final Map<String, LogFiles> disks = new ConcurrentHashMap<>();
@@ -65,7 +67,6 @@ final class Group implements AutoCloseable {
     }
   }
 
-  /** The others learn of it when they next start. */
   void giveNewAddress(String name) throws IOException {
     addresses.put(name, unusedAddress());
     for (String caller : except(name)) {
@@ -92,8 +93,14 @@ final class Group implements AutoCloseable {
   }
 
   LogSettings settings(String name) {
-    Map<String, InetSocketAddress> members = new HashMap<>(addresses);
-    except(name).forEach(other -> members.put(other, relays.get(List.of(name, other)).address()));
+    Map<String, Supplier<Address>> members = new HashMap<>();
+    members.put(name, () -> Address.loopback(addresses.get(name).getPort()));
+    except(name)
+        .forEach(
+            other ->
+                members.put(
+                    other,
+                    () -> Address.loopback(relays.get(List.of(name, other)).address().getPort())));
     return new LogSettings(
         "group", name, root.resolve(name), addresses.get(name), members, tls.apply(name), profile);
   }

@@ -121,6 +121,32 @@ class RatisLogTest {
   }
 
   @Test
+  void runningMembersFollowOneThatMoves() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      group.write("m0", "kept");
+      group.stop("m0");
+      group.wipeDisk("m0");
+      group.giveNewAddress("m0");
+      group.start("m0");
+      group.assertAllHold(List.of("kept"));
+    }
+  }
+
+  @Test
+  void aLeaderWhoseReplicaHangsGivesWay() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String leader = group.leader();
+      synchronized (group.tape(leader)) {
+        group.write(group.except(leader).get(0), "meanwhile");
+        assertThat(group.leaderAmong(group.except(leader))).isNotEqualTo(leader);
+      }
+      group.assertAllHold(List.of("meanwhile"));
+    }
+  }
+
+  @Test
   void aTakenPortOrDirectoryIsRefusedInWords() throws Exception {
     try (Group group = new Group(root, 1)) {
       var address = group.settings("m0").listen();

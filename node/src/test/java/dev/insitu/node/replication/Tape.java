@@ -15,7 +15,7 @@ final class Tape implements ReplicatedLog.Replica {
   volatile boolean leading;
 
   @Override
-  public byte[] apply(long index, byte[] entry) {
+  public synchronized byte[] apply(long index, byte[] entry) {
     String text = new String(entry, StandardCharsets.UTF_8).trim();
     if (text.equals(POISON) || entries.ceilingKey(index) != null) {
       throw new IllegalStateException("cannot apply " + text + " at " + index);

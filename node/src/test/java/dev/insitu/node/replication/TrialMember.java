@@ -1,8 +1,8 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.config.Address;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** One process of a {@link Trials} group. It answers each line of its input with one line. */
 final class TrialMember {
@@ -22,10 +23,10 @@ final class TrialMember {
   public static void main(String[] arguments) throws Exception {
     Path folder = Path.of(arguments[0]);
     String self = arguments[2];
-    Map<String, InetSocketAddress> members = new HashMap<>();
+    Map<String, Supplier<Address>> members = new HashMap<>();
     for (int i = 3; i < arguments.length; i++) {
       String[] member = arguments[i].split("=");
-      members.put(member[0], new InetSocketAddress("127.0.0.1", Integer.parseInt(member[1])));
+      members.put(member[0], () -> Address.loopback(Integer.parseInt(member[1])));
     }
     var tls =
         new LogSettings.Tls(
@@ -36,7 +37,7 @@ final class TrialMember {
             "group",
             self,
             folder.resolve(self),
-            members.get(self),
+            members.get(self).get().resolve(),
             members,
             Optional.of(tls),
             profile);

@@ -170,7 +170,7 @@ final class Trials {
     command.addAll(
         List.of("-Xmx256m", "-XX:+UseSerialGC", "-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(TrialMember.class.getName(), folder.toString(), profile.name(), name));
-    group.settings(name).members().forEach((peer, at) -> command.add(peer + "=" + at.getPort()));
+    group.settings(name).members().forEach((peer, at) -> command.add(peer + "=" + at.get().port()));
     processes.put(
         name, new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
     if (loaded) {
