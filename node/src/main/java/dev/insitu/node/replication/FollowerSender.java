@@ -179,6 +179,15 @@ final class FollowerSender extends LogAppenderBase {
     }
   }
 
+  /**
+   * Unlike the inherited method, takes no lock. A leader that steps down holds the server's while
+   * it waits for this thread to end, and would neither vote nor follow for the 5 s that it waits.
+   */
+  @Override
+  public boolean onFollowerTerm(long term) {
+    return getLeaderState().onFollowerTerm(getFollower(), term);
+  }
+
   private void rewindTo(long index) {
     if (index <= getFollower().getMatchIndex()) {
       // The follower has lost what it confirmed. Only this call can lower Ratis's record of that.
