@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,
+      SweepCommand.class,
       OrdealCommand.class,
       TrafficCommand.class,
       BenchCommand.class,
