@@ -22,7 +22,7 @@ final class Case {
   /** The ends that were left waiting for unreachable sites. */
   @Nullable Span parked;
 
-  /** When it was last seen to wait for nothing but unreachable sites. */
+  /** When it last waited for nothing that was up to this coordinator. */
   long unblockedMs;
 
   /** The pull that is under way. */

@@ -74,6 +74,7 @@ public final class Coordinator {
   private Role role = Role.SPARE;
   private long roleSinceMs = Time.FOREVER;
   private long polledMs = Time.DAWN;
+  private long resumedMs;
   private long passedMs = Time.DAWN;
   private long talliedMs = Time.DAWN;
   private long wokenBeat;
@@ -216,7 +217,11 @@ public final class Coordinator {
         && target != null
         && Topology.indexOf(topology.teams(), carrier)
             != Topology.indexOf(topology.teams(), node)) {
-      network.send(relay.to(), relay);
+      // What waited out a pause of this process is stale, and would send the site back to old
+      // reports.
+      if (nowMs - polledMs <= PAUSE_MS && nowMs - resumedMs > PAUSE_MS) {
+        network.send(relay.to(), relay);
+      }
       roles.pulseSoon(nowMs);
     } else if (source == null
         && target != null
@@ -226,15 +231,17 @@ public final class Coordinator {
           .forEach(request -> uplinks.request(target, request, requests.urgent(), nowMs));
     } else if (source == null && target != null && relay.message() instanceof Message.Subscribe) {
       // A teammate has missed some of its share, and only a snapshot can make up for that.
-      target.forget();
-      uplinks.resubscribe(target, true, nowMs);
+      if (target.hasCursor()) {
+        target.forget();
+        uplinks.resubscribe(target, true, nowMs);
+      }
     }
   }
 
   private void fromSite(SiteView site, String leader, String path, Message message, long nowMs) {
-    if (role != Role.SPARE) {
+    if (role != Role.SPARE || !uplinks.isGatewayOf(site)) {
       reception.receive(site, leader, path, message, nowMs);
-    } else if (message instanceof Message.Reports && uplinks.isGatewayOf(site)) {
+    } else if (message instanceof Message.Reports) {
       uplinks.heard(site, leader, path);
       uplinks.resubscribe(site, false, nowMs);
     }
@@ -258,7 +265,8 @@ public final class Coordinator {
     polledMs = nowMs;
     if (elapsedMs < 0 || elapsedMs > PAUSE_MS) {
       listenedMs = nowMs;
-      roles.restartTimers(nowMs);
+      roles.restartTimers(elapsedMs, nowMs);
+      resumedMs = nowMs;
       reception.restartTimers(nowMs);
       passedMs = Time.DAWN;
     }

@@ -116,7 +116,7 @@ final class Judge {
   }
 
   private void judge(Case open, Standpoint standpoint, boolean active, Windows.Effort effort) {
-    Span ends = undecided(open, standpoint);
+    Span ends = undecided(open, standpoint, active);
     if (ends.isEmpty() || board.isPlainlyClear(open.dossier, ends)) {
       return;
     }
@@ -158,9 +158,9 @@ final class Judge {
    * Takes all the ends that the case has open. If the log was out of reach for so long that some
    * grew too old, they go into a gap.
    */
-  private Span undecided(Case open, Standpoint standpoint) {
+  private Span undecided(Case open, Standpoint standpoint, boolean active) {
     Span held = open.waiting == null ? open.parked : open.waiting.hull(open.parked);
-    if (open.waiting == null) {
+    if (open.waiting == null || !active) {
       open.unblockedMs = standpoint.nowMs();
     } else if (open.waiting.firstMs() < standpoint.horizonMs()
         && open.unblockedMs < open.waiting.firstMs() + Time.LATEST_MS + 120_000) {

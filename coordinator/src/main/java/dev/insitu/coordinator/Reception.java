@@ -21,6 +21,8 @@ final class Reception {
   /** What is left of that, after a takeover, for a site that was overdue already. */
   private static final long LAST_CHANCE_MS = 400;
 
+  private static final long STEADY_MS = 2_000;
+
   private static final int MOST_EARLY = 256;
 
   private final String node;
@@ -60,12 +62,12 @@ final class Reception {
 
   /** Takes a message from the site's leader, which came by way of the given coordinator. */
   void receive(SiteView site, String leader, String path, Message message, long nowMs) {
-    if (uplinks.heard(site, leader, path) || message instanceof Message.Hello) {
+    if (message instanceof Message.Hello || uplinks.heard(site, leader, path)) {
       site.reconnectedMs = nowMs;
       reconnected = true;
     }
     if (message instanceof Message.Hello && uplinks.isGatewayOf(site)) {
-      uplinks.resubscribe(site, true, nowMs);
+      uplinks.greet(site, leader, nowMs);
       team.stream()
           .filter(mate -> !mate.equals(node))
           .forEach(mate -> network.send(mate, new Message.Relay(leader, mate, message)));
@@ -104,6 +106,7 @@ final class Reception {
       site.progressMs =
           site.reachable ? nowMs : Math.min(site.progressMs, nowMs - topology.beatMs());
       site.askedMs = Time.FOREVER;
+      site.heardMs = Math.min(site.heardMs, nowMs);
       site.reconnectedMs = nowMs;
     }
   }
@@ -129,17 +132,33 @@ final class Reception {
     boolean changed = false;
     for (SiteView site : sites) {
       long owingSinceMs = site.owingSinceMs(topology.beatMs());
-      boolean reachable =
-          site.reachable
-              ? listenedMs - owingSinceMs <= GRACE_MS
-                  || contactMs < owingSinceMs + SiteView.OVERDUE_MS
-              : !site.isOverdue(topology.beatMs(), nowMs)
-                  && site.hasCursor()
-                  && topology.timeOf(site.closedBeat) >= nowMs - topology.beatMs() - GRACE_MS
-                  && docket.isOpenAt(site);
-      changed |= set(site, reachable, nowMs);
+      if (!site.reachable) {
+        changed |= set(site, isBack(site, nowMs), nowMs);
+      } else if (contactMs < owingSinceMs + SiteView.OVERDUE_MS) {
+        site.unproven = listenedMs - owingSinceMs > GRACE_MS;
+      } else if (site.unproven) {
+        site.unproven = false;
+        site.progressMs = nowMs;
+        site.askedMs = Time.FOREVER;
+      } else {
+        changed |= set(site, listenedMs - owingSinceMs <= GRACE_MS, nowMs);
+      }
     }
     return changed;
+  }
+
+  /**
+   * Each time a site is lost it holds up all alerts, so one whose link flaps must first prove
+   * steady.
+   */
+  private boolean isBack(SiteView site, long nowMs) {
+    if (site.isOverdue(topology.beatMs(), nowMs) || !site.hasCursor()) {
+      site.shakyMs = nowMs;
+      return false;
+    }
+    return topology.timeOf(site.closedBeat) >= nowMs - topology.beatMs() - 2 * SiteView.OVERDUE_MS
+        && docket.isOpenAt(site)
+        && (!site.flaps || nowMs - site.shakyMs >= STEADY_MS);
   }
 
   /** While not active, takes the active team's word for it. Returns whether that changed. */
@@ -154,6 +173,7 @@ final class Reception {
 
   private static boolean set(SiteView site, boolean reachable, long nowMs) {
     boolean changed = site.reachable != reachable;
+    site.flaps = changed && !reachable ? nowMs - site.returnedMs < 5 * STEADY_MS : site.flaps;
     site.reachable = reachable;
     site.returnedMs = changed ? nowMs : site.returnedMs;
     return changed;
@@ -161,7 +181,7 @@ final class Reception {
 
   private void take(SiteView site, String leader, Reports reports, long nowMs) {
     SiteView.Fit fit = site.fit(reports);
-    site.askedMs = reports.answers() ? Time.FOREVER : site.askedMs;
+    site.hear(reports, topology.timeOf(reports.closedBeat()), nowMs);
     if (fit == SiteView.Fit.OUT_OF_ORDER) {
       uplinks.resubscribe(site, false, nowMs);
     } else if (fit != SiteView.Fit.REPEAT) {
@@ -178,7 +198,7 @@ final class Reception {
           docket.take(site, statement);
         }
       }
-      site.advance(reports, nowMs);
+      site.advance(reports);
       gaps.note(site, reports, nowMs);
       uplinks.reply(site, nowMs);
     }

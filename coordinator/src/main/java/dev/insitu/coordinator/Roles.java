@@ -91,8 +91,15 @@ final class Roles {
     return heardMs;
   }
 
-  /** Silence means nothing across a pause of this process, or a step of its clock. */
-  void restartTimers(long nowMs) {
+  /**
+   * Silence means nothing across a pause of this process, or a step of its clock. After a long
+   * pause, another team has surely taken over.
+   */
+  void restartTimers(long pausedMs, long nowMs) {
+    role =
+        role == Role.ACTIVE && leads.size() > 1 && pausedMs > 2 * FAST_SILENCE_MS
+            ? Role.STANDBY
+            : role;
     watchingSinceMs = nowMs;
     activeSeenMs = Math.min(activeSeenMs, nowMs);
     contactMs = Time.DAWN;
@@ -156,7 +163,8 @@ final class Roles {
       if (before == Role.ACTIVE) {
         overdue =
             sites.stream()
-                .filter(site -> site.reachable && site.isOverdue(beatMs, nowMs))
+                .filter(
+                    site -> site.reachable && teammates.isEmpty() && site.isOverdue(beatMs, nowMs))
                 .map(site -> site.name)
                 .toList();
       }

@@ -39,6 +39,14 @@ final class SiteView {
   /** Unlike {@link #progressMs}, this is never moved forward to give the site a fresh start. */
   long heardMs = Time.DAWN;
 
+  /** Whether its grace ran out while this team could not tell which of the two was cut off. */
+  boolean unproven;
+
+  /** Whether it was lost again soon after its last return, and when it was last late since. */
+  boolean flaps;
+
+  long shakyMs;
+
   /** When it last became reachable or unreachable. */
   long returnedMs = Time.DAWN;
 
@@ -82,11 +90,21 @@ final class SiteView {
         : hasCursor() && reports.next() <= cursor ? Fit.REPEAT : Fit.OUT_OF_ORDER;
   }
 
-  void advance(Reports reports, long nowMs) {
-    if (reports.kind() != Reports.Kind.STREAM || reports.next() != cursor) {
-      progressMs = nowMs;
-      heardMs = nowMs;
-    }
+  /**
+   * Takes reports as a sign of life. An empty stretch shows only that the site lived when it last
+   * closed.
+   */
+  void hear(Reports reports, long closedMs, long nowMs) {
+    long aliveMs =
+        reports.kind() != Reports.Kind.STREAM || reports.next() > reports.first()
+            ? nowMs
+            : Math.min(nowMs, closedMs + OVERDUE_MS / 2);
+    progressMs = Math.max(progressMs, aliveMs);
+    heardMs = Math.max(heardMs, aliveMs);
+    askedMs = reports.answers() ? Time.FOREVER : askedMs;
+  }
+
+  void advance(Reports reports) {
     catalog = reports.catalog();
     if (reports.kind() == Reports.Kind.SNAPSHOT_PART) {
       forget();

@@ -19,7 +19,7 @@ final class Uplinks {
   private static final long UNREACHABLE_PROBE_EVERY_MS = 400;
   private static final long RESUBSCRIBE_EVERY_MS = 200;
   private static final long LAZY_RESUBSCRIBE_MS = 90_000;
-  private static final long DETOUR_MS = 30_000;
+
   private static final long CATALOG_EVERY_MS = 1_000;
 
   /** Requests that can wait leave in place of the acknowledgement of a beat, this often at most. */
@@ -52,7 +52,6 @@ final class Uplinks {
     long subscribedMs = Time.DAWN;
     long catalogSentMs = Time.DAWN;
     int probes;
-    int directTries;
 
     Uplink(SiteView site) {
       this.site = site;
@@ -134,8 +133,14 @@ final class Uplinks {
     Uplink uplink = uplinks.get(site.index);
     boolean news = !uplink.leader.equals(leader) || (uplink.isOwn() && !uplink.path.equals(path));
     uplink.leader = leader;
+    uplink.catalogSentMs = news ? Time.DAWN : uplink.catalogSentMs;
     uplink.path = uplink.isOwn() ? path : node;
     return news;
+  }
+
+  /** Answers a leader's hello. If the answer is lost, its reports keep to the path they have. */
+  void greet(SiteView site, String leader, long nowMs) {
+    uplinks.get(site.index).subscribe(node, List.of(leader), nowMs);
   }
 
   /** Asks for the reports from the site's cursor on, unless that was only just done. */
@@ -158,6 +163,7 @@ final class Uplinks {
         && site.catalog < ledger.catalog().version()
         && Math.abs(nowMs - uplink.catalogSentMs) >= CATALOG_EVERY_MS) {
       uplink.catalogSentMs = nowMs;
+      site.askedMs = Math.min(site.askedMs, nowMs);
       uplink.send(uplink.path, uplink.leader, ledger.catalog());
     }
   }
@@ -202,12 +208,6 @@ final class Uplinks {
         if (sinceMs >= (site.reachable ? PROBE_EVERY_MS : UNREACHABLE_PROBE_EVERY_MS)) {
           uplink.probe(nowMs);
         }
-      } else if (!uplink.path.equals(node)
-          && sinceMs > (uplink.directTries < 3 ? 2 * topology.beatMs() : DETOUR_MS)) {
-        uplink.directTries++;
-        uplink.subscribe(node, List.of(uplink.leader), nowMs);
-      } else if (uplink.path.equals(node) && sinceMs > DETOUR_MS) {
-        uplink.directTries = 0;
       }
     }
   }

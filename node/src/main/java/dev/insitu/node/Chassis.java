@@ -172,6 +172,11 @@ final class Chassis implements AutoCloseable {
     return pacemaker;
   }
 
+  /** The time by which a site saves and closes. */
+  long savingMs() {
+    return clock.notAhead(steadyMs());
+  }
+
   ClusterClock clock() {
     return clock;
   }

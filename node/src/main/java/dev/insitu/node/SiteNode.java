@@ -94,7 +94,7 @@ final class SiteNode implements Role, SiteApi {
   @Override
   public void poll() {
     if (chassis.clock().isSet() && chassis.log().isCaughtUp()) {
-      site.poll(chassis.nowMs());
+      site.poll(chassis.savingMs());
       chassis.log().trimBefore(site.trimIndex());
       summedColumns =
           streams().stream()
@@ -110,7 +110,7 @@ final class SiteNode implements Role, SiteApi {
   private CompletableFuture<List<Receipt>> append(List<byte[]> batches) {
     return chassis
         .log()
-        .append(site.entryFor(batches, chassis.nowMs()))
+        .append(site.entryFor(batches, chassis.savingMs()))
         .whenCompleteAsync((result, failure) -> {}, chassis.core())
         .thenApply(Saves::receipts);
   }

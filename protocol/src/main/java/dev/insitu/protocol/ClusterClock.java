@@ -21,6 +21,7 @@ public final class ClusterClock {
 
   private static final long RETRY_MS = 250;
   private static final long GUESS_AFTER_MS = 3_000;
+  private static final long GUESS_ERROR_MS = 15_000;
 
   /** Steady clocks drift apart by some 30 ms in this time. */
   private static final long REFRESH_MS = 600_000;
@@ -61,6 +62,14 @@ public final class ClusterClock {
   /** Cluster time. Unlike the other methods, this one may be called from any thread. */
   public long now(long steadyMs) {
     return steadyMs + offsetMs;
+  }
+
+  /**
+   * Cluster time or somewhat less. A site saves and closes by this: if a guess were ahead, its
+   * events would get no verdict until true time had caught up.
+   */
+  public long notAhead(long steadyMs) {
+    return now(steadyMs) - (trust == OWN_GUESS ? GUESS_ERROR_MS : 0);
   }
 
   public boolean isSet() {

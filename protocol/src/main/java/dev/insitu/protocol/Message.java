@@ -7,7 +7,7 @@ public sealed interface Message {
 
   // From a site to a team of coordinators.
 
-  /** The sender now leads its site, and has no subscribers yet. */
+  /** The sender leads its site, and would like to be subscribed to by the direct path. */
   record Hello() implements Message {}
 
   /**

@@ -61,6 +61,7 @@ final class Reporter {
 
   void receive(Message.Catalog catalog) {
     offered = catalog;
+    urgent |= catalog.version() <= state.catalogVersion();
   }
 
   /** The next move, now that the last has been applied. */
@@ -84,6 +85,7 @@ final class Reporter {
     }
     if (offered != null && offered.version() > state.catalogVersion()) {
       reportDue = true;
+      urgent = true;
       return new Entry.Adopt(state.step(), offered);
     }
     if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Site {
   private static final byte[] NO_RESULT = {};
+  private static final long HELLO_EVERY_MS = 2_000;
 
   private final String node;
   private final int position;
@@ -47,6 +48,11 @@ public final class Site {
   private byte @Nullable [] proposed;
   private boolean leading;
   private boolean announced;
+
+  /** The gateway that is being fed by way of another coordinator, and when it was last hailed. */
+  private @Nullable String detoured;
+
+  private long helloMs;
   private long nowMs = Time.DAWN;
 
   /** The log is given as a way to append to it that fails unless this member leads. */
@@ -224,7 +230,10 @@ public final class Site {
     feeds.remove(team);
     if (subscription.pace() == Message.Subscribe.Pace.LIVE) {
       feeds.values().removeIf(Feed::isLive);
+      detoured = via.equals(gateway) ? null : gateway;
+      helloMs = nowMs;
     }
+
     if (subscription.pace() != Message.Subscribe.Pace.OFF) {
       Consumer<Message> send =
           message ->
@@ -259,6 +268,10 @@ public final class Site {
       topology
           .teams()
           .forEach(team -> network.send(Topology.gateway(team, position), new Message.Hello()));
+    }
+    if (detoured != null && Math.abs(nowMs - helloMs) >= HELLO_EVERY_MS) {
+      helloMs = nowMs;
+      network.send(detoured, new Message.Hello());
     }
     Reporter current = reporter(state);
     for (Feed feed : feeds.values()) {
@@ -300,6 +313,7 @@ public final class Site {
     reporter = null;
     inFlight = null;
     announced = false;
+    detoured = null;
     feeds.clear();
   }
 }

@@ -79,7 +79,10 @@ final class TruthCheck {
         report(Kind.FALSE_ALERT, alert, "did not wait for " + site);
       } else if (evidence.faults.stream()
           .noneMatch(it -> it.site().equals(site) && it.showsBetween(decidedMs, seen.atMs()))) {
-        report(Kind.UNHEARD, alert, "leaves out " + site + ", which had no fault");
+        report(
+            Kind.UNHEARD,
+            alert,
+            "leaves out %s, which had no fault at %d".formatted(site, decidedMs));
       }
     }
   }

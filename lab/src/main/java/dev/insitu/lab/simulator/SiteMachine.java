@@ -29,7 +29,7 @@ final class SiteMachine extends Machine {
 
   /** Saves an encoded batch. If this fails, the batch may have been saved all the same. */
   CompletableFuture<Receipt> save(byte[] batch) {
-    return log.append(this, site.entryFor(List.of(batch), nowMs()))
+    return log.append(this, site.entryFor(List.of(batch), clock().notAhead(steadyMs())))
         .thenCompose(
             result -> {
               Receipt receipt = Saves.receipts(result).get(0);
@@ -82,7 +82,7 @@ final class SiteMachine extends Machine {
 
   private void poll() {
     if (clock().isSet() && log.isCaughtUp(this)) {
-      site.poll(nowMs());
+      site.poll(clock().notAhead(steadyMs()));
     }
   }
 
