@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       OrdealCommand.class,
       TrafficCommand.class,
       BenchCommand.class,
+      FieldCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Insitu {

@@ -7,6 +7,8 @@ import dev.insitu.node.config.NodeConfig;
 import dev.insitu.rules.RuleException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,6 +22,12 @@ final class NodeCommand implements Callable<Integer> {
       description = "The node's own file, as 'deploy' writes it.")
   private Path file;
 
+  @Option(
+      names = "--clock-error",
+      paramLabel = "MS",
+      description = "For tests: read the machine's clock so far ahead.")
+  private long clockErrorMs;
+
   /** A node survives being killed at any moment, so a signal needs no orderly way out. */
   @Override
   public Integer call() throws IOException {
@@ -29,9 +37,9 @@ final class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static Node start(NodeConfig config) throws IOException {
+  private Node start(NodeConfig config) throws IOException {
     try {
-      return Node.start(config);
+      return Node.start(config, Clock.offset(Clock.systemUTC(), Duration.ofMillis(clockErrorMs)));
     } catch (RuleException mistake) {
       throw new ConfigException(config.rules(), mistake);
     }

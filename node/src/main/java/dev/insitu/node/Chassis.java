@@ -16,6 +16,7 @@ import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,15 +47,14 @@ final class Chassis implements AutoCloseable {
   private volatile RatisLog log;
   private volatile HttpServer http;
 
-  Chassis(NodeConfig config) throws IOException {
+  Chassis(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
     this.script = Script.parse(Files.readString(config.rules()));
     this.links = new Links(config, core, this::receive);
     this.pacemaker = new Pacemaker(links);
     this.vigil = new Vigil(core, pacemaker::repeat);
     this.clock =
-        new ClusterClock(
-            config.name(), config.topology(), links, System.currentTimeMillis(), steadyMs());
+        new ClusterClock(config.name(), config.topology(), links, wall.millis(), steadyMs());
   }
 
   void start(Role role) throws IOException {

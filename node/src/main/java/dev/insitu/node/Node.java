@@ -2,6 +2,7 @@ package dev.insitu.node;
 
 import dev.insitu.node.config.NodeConfig;
 import java.io.IOException;
+import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
 
 /** One running process of a cluster: a member of a site, or a coordinator. */
@@ -18,7 +19,12 @@ public final class Node implements AutoCloseable {
    * @throws IOException with a message for the operator, if a file or an address can't be used
    */
   public static Node start(NodeConfig config) throws IOException {
-    Chassis chassis = new Chassis(config);
+    return start(config, Clock.systemUTC());
+  }
+
+  /** Starts a node on a machine whose wall clock is this one. */
+  public static Node start(NodeConfig config, Clock wall) throws IOException {
+    Chassis chassis = new Chassis(config, wall);
     try {
       chassis.start(config.isCoordinator() ? new CoordinatorNode(chassis) : new SiteNode(chassis));
     } catch (IOException | RuntimeException failure) {

@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.function.Function;
 
 /** Reads a cluster's JSON answers about the stream of calls. */
-final class Answers {
+public final class Answers {
   private Answers() {}
 
   static List<Rule> rules(JsonNode answer) {
@@ -24,7 +24,7 @@ final class Answers {
         rule -> Script.parseRule(rule.path("text").asText(), List.of(Traffic.CALLS)));
   }
 
-  static List<SavedEvent> events(String site, JsonNode page) {
+  public static List<SavedEvent> events(String site, JsonNode page) {
     return each(
         page.path("events"),
         it ->
@@ -65,7 +65,7 @@ final class Answers {
         names(answer.path("unheard")));
   }
 
-  static List<String> names(JsonNode array) {
+  public static List<String> names(JsonNode array) {
     return each(array, JsonNode::asText);
   }
 

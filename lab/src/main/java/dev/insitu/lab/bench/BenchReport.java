@@ -37,7 +37,7 @@ public record BenchReport(
       double bytes, double siteLinkBytes, double coordinatorBytes, double records, double frames) {}
 
   public record Latency(long samples, long p50, long p99, long max) {
-    static Latency of(Histogram waitsMs) {
+    public static Latency of(Histogram waitsMs) {
       return new Latency(
           waitsMs.getTotalCount(),
           waitsMs.getValueAtPercentile(50),

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
 /** Speaks to a cluster over HTTP, as any user would. Safe for concurrent use. */
-final class Client {
+public final class Client {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long READ_LIMIT_MS = 5_000;
   private static final long GIVE_UP_MS = 120_000;
@@ -39,15 +39,19 @@ final class Client {
   }
 
   Client(LocalCluster cluster) throws IOException {
-    this.authorization = "Bearer " + cluster.token();
-    this.nodes = cluster.nodes();
+    this(cluster.token(), cluster.nodes());
+  }
+
+  public Client(String token, List<LocalNode> nodes) {
+    this.authorization = "Bearer " + token;
+    this.nodes = nodes;
   }
 
   List<String> sites() {
     return nodes.stream().map(LocalNode::site).filter(Objects::nonNull).distinct().toList();
   }
 
-  Group site(String site) {
+  public Group site(String site) {
     return new Group(nodes.stream().filter(node -> site.equals(node.site())).toList());
   }
 
@@ -55,7 +59,7 @@ final class Client {
     return new Group(nodes.stream().filter(node -> node.site() == null).toList());
   }
 
-  JsonNode get(LocalNode node, String path) throws IOException, InterruptedException {
+  public JsonNode get(LocalNode node, String path) throws IOException, InterruptedException {
     return JSON.readTree(send(node, request(node, path, READ_LIMIT_MS)));
   }
 
@@ -84,7 +88,7 @@ final class Client {
   }
 
   /** Nodes of which any can serve a request. It stays with the one that answered last. */
-  final class Group {
+  public final class Group {
     final List<LocalNode> members;
     private final AtomicInteger preferred = new AtomicInteger();
 
@@ -92,7 +96,7 @@ final class Client {
       this.members = members;
     }
 
-    JsonNode get(String path) throws IOException, InterruptedException {
+    public JsonNode get(String path) throws IOException, InterruptedException {
       return insist(path, READ_LIMIT_MS, request -> request);
     }
 

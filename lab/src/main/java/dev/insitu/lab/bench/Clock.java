@@ -1,17 +1,17 @@
 package dev.insitu.lab.bench;
 
 /** The observer's clock: the wall clock as it was at the start, moving steadily from there. */
-final class Clock {
+public final class Clock {
   private static final long ORIGIN_MS = System.currentTimeMillis();
   private static final long ORIGIN_NS = System.nanoTime();
 
   private Clock() {}
 
-  static long nowMs() {
+  public static long nowMs() {
     return ORIGIN_MS + (System.nanoTime() - ORIGIN_NS) / 1_000_000;
   }
 
-  static void sleepUntil(long timeMs) throws InterruptedException {
+  public static void sleepUntil(long timeMs) throws InterruptedException {
     Thread.sleep(Math.max(0, timeMs - nowMs()));
   }
 }

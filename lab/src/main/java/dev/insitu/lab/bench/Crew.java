@@ -9,15 +9,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** The threads of one run. The first failure of any is thrown at whoever waits on the crew. */
-final class Crew implements AutoCloseable {
-  interface Job {
+public final class Crew implements AutoCloseable {
+  public interface Job {
     void run() throws IOException, InterruptedException;
   }
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
-  CompletableFuture<Void> start(Job job) {
+  public CompletableFuture<Void> start(Job job) {
     return CompletableFuture.runAsync(
         () -> {
           try {
@@ -29,12 +29,12 @@ final class Crew implements AutoCloseable {
         threads);
   }
 
-  void await(CompletableFuture<?> job) throws IOException, InterruptedException {
+  public void await(CompletableFuture<?> job) throws IOException, InterruptedException {
     waitFor(CompletableFuture.anyOf(failure, job), Long.MAX_VALUE);
     sleep(0);
   }
 
-  void sleep(long spanMs) throws IOException, InterruptedException {
+  public void sleep(long spanMs) throws IOException, InterruptedException {
     waitFor(failure, spanMs);
   }
 

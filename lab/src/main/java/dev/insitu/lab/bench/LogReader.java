@@ -6,10 +6,10 @@ import dev.insitu.protocol.Command;
 import java.io.IOException;
 
 /** Follows one coordinator's alert log by long polls, through its deaths, until interrupted. */
-final class LogReader implements Crew.Job {
+public final class LogReader implements Crew.Job {
   private static final long RETRY_PAUSE_MS = 50;
 
-  interface Listener {
+  public interface Listener {
     void seen(String coordinator, long offset, Command.Published record, long atMs);
   }
 
@@ -18,14 +18,14 @@ final class LogReader implements Crew.Job {
   private final Listener listener;
   private volatile long next;
 
-  LogReader(Client client, LocalNode coordinator, Listener listener) {
+  public LogReader(Client client, LocalNode coordinator, Listener listener) {
     this.client = client;
     this.coordinator = coordinator;
     this.listener = listener;
   }
 
   /** The offset that it has read up to. */
-  long next() {
+  public long next() {
     return next;
   }
 

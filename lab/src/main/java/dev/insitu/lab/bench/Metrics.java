@@ -5,25 +5,25 @@ import java.io.IOException;
 import java.util.List;
 
 /** One reading of a node's Prometheus metrics. */
-record Metrics(List<String> lines) {
-  static Metrics of(Client client, LocalNode node) throws IOException, InterruptedException {
+public record Metrics(List<String> lines) {
+  public static Metrics of(Client client, LocalNode node) throws IOException, InterruptedException {
     return new Metrics(client.getText(node, "/metrics").lines().toList());
   }
 
   /** Whether the node leads its replicated log: its site's, or the coordinators'. */
-  boolean leads() {
+  public boolean leads() {
     return sum("insitu_log_leading") > 0;
   }
 
-  boolean isActiveCoordinator() {
+  public boolean isActiveCoordinator() {
     return sum("insitu_coordinator_active") > 0;
   }
 
-  long recordsSent() {
+  public long recordsSent() {
     return sum("insitu_link_records_total{reach=\"distant\"}");
   }
 
-  long framesSent() {
+  public long framesSent() {
     return sum("insitu_link_frames_total{reach=\"distant\"}");
   }
 

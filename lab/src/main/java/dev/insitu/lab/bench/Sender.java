@@ -22,8 +22,8 @@ import java.util.function.BooleanSupplier;
  * One site's telephone switch, with a clock that is off. It sends each batch when it is due,
  * whatever became of the earlier ones, and repeats it under one idempotency key until it is saved.
  */
-final class Sender {
-  static final String PATH = "/v1/streams/calls/events";
+public final class Sender {
+  public static final String PATH = "/v1/streams/calls/events";
   private static final String HEADER = "time,caller,callee,duration,premium,abroad\n";
   private static final long BATCH_MS = 50;
   private static final int MOST_BATCH_EVENTS = 2_000;
@@ -42,9 +42,9 @@ final class Sender {
    * @param dueMs when it should have been sent; waits count from then, so that none is hidden
    * @param silenceMs for how long the site had been owing an acknowledgement without giving any
    */
-  record Ack(List<SavedEvent> events, long dueMs, long atMs, long silenceMs) {}
+  public record Ack(List<SavedEvent> events, long dueMs, long atMs, long silenceMs) {}
 
-  interface Listener {
+  public interface Listener {
     void acknowledged(Ack ack);
   }
 
@@ -55,7 +55,7 @@ final class Sender {
   private int unanswered;
   private long silentSinceMs;
 
-  Sender(Client.Group members, Crew crew, long skewMs, Listener listener) {
+  public Sender(Client.Group members, Crew crew, long skewMs, Listener listener) {
     this.members = members;
     this.crew = crew;
     this.skewMs = skewMs;
@@ -73,7 +73,7 @@ final class Sender {
   }
 
   /** Sends calls as they happen until told to stop, and returns once all are saved. */
-  void play(Iterator<Event> calls, long originMs, BooleanSupplier stop)
+  public void play(Iterator<Event> calls, long originMs, BooleanSupplier stop)
       throws InterruptedException {
     Semaphore slots = new Semaphore(LIVE_IN_FLIGHT);
     BlockingQueue<List<Event>> batches = prepare(calls, Time.FOREVER, BATCH_MS);

@@ -17,10 +17,10 @@ import java.util.stream.Collectors;
  *
  * @param log takes all of its output, and is its tag
  */
-record Daemon(Path log, long pid) {
+public record Daemon(Path log, long pid) {
 
   /** Starts a class of this program, with none of the caller's standard streams. */
-  static Daemon start(Path log, List<String> javaOptions, String main, Object... arguments)
+  public static Daemon start(Path log, List<String> javaOptions, String main, Object... arguments)
       throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -40,7 +40,7 @@ record Daemon(Path log, long pid) {
     return daemon;
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return ProcessHandle.of(pid)
         .flatMap(process -> process.info().commandLine())
         .filter(command -> command.contains(tag(log)))
@@ -48,7 +48,7 @@ record Daemon(Path log, long pid) {
   }
 
   /** Kills it as a crash would, even if it is paused, and waits until it is gone. */
-  void kill() throws IOException {
+  public void kill() throws IOException {
     if (isRunning()) {
       ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
       if (!Patience.await(10_000, () -> !isRunning())) {
@@ -65,7 +65,7 @@ record Daemon(Path log, long pid) {
   }
 
   /** The end of its log, to explain a failure. */
-  String lastWords() throws IOException {
+  public String lastWords() throws IOException {
     List<String> lines =
         new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
             .lines()

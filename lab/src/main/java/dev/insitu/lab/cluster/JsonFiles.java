@@ -7,16 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Records in files that another process may read at any moment. */
-final class JsonFiles {
+public final class JsonFiles {
   static final ObjectMapper JSON = new ObjectMapper();
 
   private JsonFiles() {}
 
-  static <T> T read(Path file, Class<T> type) throws IOException {
+  public static <T> T read(Path file, Class<T> type) throws IOException {
     return JSON.readValue(Files.readAllBytes(file), type);
   }
 
-  static void write(Path file, Object value) throws IOException {
+  public static void write(Path file, Object value) throws IOException {
     Secrets.write(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Holds a {@link History} against the promises, with the reference as the only judge of rules. */
 public final class Checker {
@@ -21,7 +22,23 @@ public final class Checker {
     }
   }
 
+  /** An alert that no fault excuses was first seen so long after its match was complete. */
+  public record Delay(long completedMs, long latencyMs) {}
+
   private Checker() {}
+
+  /**
+   * Judges a part of a history that is too large for one machine: all events and records of some
+   * keys. That numbers and offsets have no gaps can't be told from such a part.
+   */
+  public static List<Violation> checkKeys(History history, long endMs, Consumer<Delay> delays) {
+    synchronized (history) {
+      List<Violation> violations = new ArrayList<>();
+      List<Sighting> log = List.copyOf(firstSightings(history, violations).values());
+      judgeRules(history, log, endMs, violations).forEach(delays);
+      return violations;
+    }
+  }
 
   /** Judges a history whose alert log was watched until {@code endMs}. */
   public static Verdict check(History history, long endMs) {
@@ -32,7 +49,6 @@ public final class Checker {
 
   private static Verdict judge(History history, long endMs) {
     List<Violation> violations = new ArrayList<>();
-    List<Long> latenciesMs = new ArrayList<>();
     SavedCheck.run(history, violations);
     StatusCheck.run(history, violations);
     List<Sighting> log = agreedLog(history, violations);
@@ -48,14 +64,21 @@ public final class Checker {
         violations.add(new Violation(Kind.GAP, gap + " follows no outage"));
       }
     }
+    List<Delay> delays = judgeRules(history, log, endMs, violations);
+    return new Verdict(violations, alerts, delays.stream().map(Delay::latencyMs).sorted().toList());
+  }
+
+  private static List<Delay> judgeRules(
+      History history, List<Sighting> log, long endMs, List<Violation> violations) {
+    List<Delay> delays = new ArrayList<>();
     for (Term term : history.terms) {
       Evidence evidence = new Evidence(history, term, log, endMs);
       new TruthCheck(evidence, violations).run();
       DeadlineCheck deadlines = new DeadlineCheck(evidence, violations);
       deadlines.run();
-      latenciesMs.addAll(deadlines.latenciesMs());
+      delays.addAll(deadlines.delays());
     }
-    return new Verdict(violations, alerts, latenciesMs.stream().sorted().toList());
+    return delays;
   }
 
   private static boolean hadOutage(History history, String site, long beforeMs) {
@@ -65,7 +88,8 @@ public final class Checker {
   }
 
   /** The first sighting at each offset. */
-  private static List<Sighting> agreedLog(History history, List<Violation> violations) {
+  private static TreeMap<Long, Sighting> firstSightings(
+      History history, List<Violation> violations) {
     TreeMap<Long, Sighting> log = new TreeMap<>();
     for (Sighting sighting : history.sightings) {
       Sighting first = log.getOrDefault(sighting.offset(), sighting);
@@ -78,6 +102,11 @@ public final class Checker {
         log.put(sighting.offset(), sighting);
       }
     }
+    return log;
+  }
+
+  private static List<Sighting> agreedLog(History history, List<Violation> violations) {
+    TreeMap<Long, Sighting> log = firstSightings(history, violations);
     long length = log.isEmpty() ? 0 : log.lastKey() + 1;
     if (length != log.size()) {
       violations.add(new Violation(Kind.DIVERGED, "the log skips offsets below " + length));

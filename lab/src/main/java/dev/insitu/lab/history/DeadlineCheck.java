@@ -27,19 +27,19 @@ final class DeadlineCheck {
     evidence.eventsByKey.forEach(this::checkKey);
   }
 
-  List<Long> latenciesMs() {
-    List<Long> latenciesMs = new ArrayList<>();
+  List<Checker.Delay> delays() {
+    List<Checker.Delay> delays = new ArrayList<>();
     evidence.recordsByKey.forEach(
         (key, records) -> {
           for (Seen seen : records) {
             List<Saved> window = evidence.window(key, seen.alert().endMs());
             long completedMs = seen.alert().revision() ? Time.FOREVER : completedMs(window);
             if (completedMs < Time.FOREVER && excuse(window, completedMs, seen.atMs()).isEmpty()) {
-              latenciesMs.add(Math.max(0, seen.atMs() - completedMs));
+              delays.add(new Checker.Delay(completedMs, Math.max(0, seen.atMs() - completedMs)));
             }
           }
         });
-    return latenciesMs;
+    return delays;
   }
 
   private void checkKey(String key, List<Saved> events) {

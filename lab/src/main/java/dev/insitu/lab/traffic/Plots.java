@@ -4,6 +4,7 @@ import dev.insitu.lab.traffic.Population.Purpose;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The calls that rules are meant to notice, or very nearly to. */
 final class Plots {
@@ -13,13 +14,17 @@ final class Plots {
   private Plots() {}
 
   static List<Habit> of(TrafficSpec spec, Population population) {
-    Habit fraud = new Fraud(spec, population);
+    return Stream.concat(Stream.of(new Fraud(spec, population)), ofScenario(spec, population))
+        .toList();
+  }
+
+  static Stream<Habit> ofScenario(TrafficSpec spec, Population population) {
     return switch (spec.scenario()) {
-      case STORM -> List.of(fraud, new Storm(spec, population));
-      case HOT -> List.of(fraud, new Rush(spec, population));
-      case SIMMER -> List.of(fraud, new Simmer(spec, population));
-      case FLOOD -> List.of(fraud, new Flood(spec, population));
-      default -> List.of(fraud);
+      case STORM -> Stream.of(new Storm(spec, population));
+      case HOT -> Stream.of(new Rush(spec, population));
+      case SIMMER -> Stream.of(new Simmer(spec, population));
+      case FLOOD -> Stream.of(new Flood(spec, population));
+      default -> Stream.empty();
     };
   }
 

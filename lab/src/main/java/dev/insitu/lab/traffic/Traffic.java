@@ -52,17 +52,28 @@ public final class Traffic {
       double premium,
       double abroad) {}
 
-  public Traffic(TrafficSpec spec) {
+  /** Each further spec adds its scenario's plot, at its own onset, among the same phones. */
+  public Traffic(TrafficSpec spec, TrafficSpec... further) {
     this.spec = spec;
     this.population = new Population(spec);
     this.habits =
-        Stream.concat(Everyday.of(spec, population).stream(), Plots.of(spec, population).stream())
+        Stream.of(
+                Everyday.of(spec, population).stream(),
+                Plots.of(spec, population).stream(),
+                Stream.of(further).flatMap(other -> Plots.ofScenario(other, population)))
+            .flatMap(some -> some)
             .toList();
     this.sites = IntStream.range(0, spec.sites()).mapToObj(site -> ("s" + site).intern()).toList();
   }
 
   public List<String> sites() {
     return sites;
+  }
+
+  /** The phones that live at this site, over the mean of all sites. */
+  public double relativeSize(int site) {
+    double phones = population.firstPhone(site + 1) - population.firstPhone(site);
+    return phones * spec.sites() / spec.phones();
   }
 
   public Iterator<Event> all() {

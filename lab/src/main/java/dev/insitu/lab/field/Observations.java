@@ -1,0 +1,147 @@
+package dev.insitu.lab.field;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.lab.bench.Answers;
+import dev.insitu.lab.history.History;
+import dev.insitu.lab.traffic.Traffic;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.SavedEvent;
+import java.util.List;
+
+/** The encoding of what clients saw, on its way into the {@link History} of whoever checks it. */
+final class Observations {
+  private static final int CALL = 0;
+  private static final int RECORD = 1;
+  private static final int STATUS = 2;
+
+  /** Generated scores have four decimals. */
+  private static final double SCORE_STEPS = 10_000;
+
+  private final List<String> sites;
+  private final long startMs;
+
+  Observations(Fleet fleet, Programme programme) {
+    this.sites = fleet.deployment.topology().sites().stream().map(Topology.Group::name).toList();
+    this.startMs = programme.startMs();
+  }
+
+  /** A generated call, as it was saved under this receipt. */
+  byte[] call(int site, long seq, Event call, Receipt receipt) {
+    long timeMs = call.time() + receipt.offsetMs();
+    ByteWriter out = new ByteWriter(48);
+    out.writeByte(CALL);
+    out.writeSignedLong(receipt.savedAtMs() - startMs);
+    out.writeSignedLong(receipt.ackedAtMs());
+    out.writeSignedLong(timeMs - receipt.savedAtMs());
+    out.writeVarLong(site);
+    out.writeVarLong(seq);
+    for (Value value : call.values()) {
+      if (value instanceof Value.Text number) {
+        out.writeVarLong(Long.parseLong(number.text()));
+      } else if (value instanceof Value.Chance score) {
+        out.writeVarLong(Math.round(score.probability() * SCORE_STEPS));
+      } else {
+        out.writeVarLong(((Value.Int) value).number());
+      }
+    }
+    return out.toByteArray();
+  }
+
+  byte[] record(String coordinator, long offset, Command.Published record, long seenAtMs) {
+    ByteWriter out = new ByteWriter();
+    out.writeByte(RECORD);
+    out.writeBytes(CommandCodec.encode(List.of(record)));
+    out.writeString(coordinator);
+    out.writeVarLong(offset);
+    out.writeSignedLong(seenAtMs - startMs);
+    return out.toByteArray();
+  }
+
+  static Command.Published recordIn(byte[] parcel) {
+    return readRecord(new ByteReader(parcel, 1));
+  }
+
+  byte[] status(JsonNode rule, long askedMs, long answeredMs) {
+    ByteWriter out = new ByteWriter();
+    out.writeByte(STATUS);
+    out.writeString(rule.path("name").asText());
+    out.writeBoolean(rule.path("status").asText().equals("pending"));
+    out.writeList(Answers.names(rule.path("unreachable")), out::writeString);
+    out.writeSignedLong(askedMs - startMs);
+    out.writeSignedLong(answeredMs - startMs);
+    return out.toByteArray();
+  }
+
+  /**
+   * Enters one observation.
+   *
+   * @param originMs the start of the run in cluster time
+   */
+  void enter(byte[] parcel, History history, long originMs) {
+    ByteReader in = new ByteReader(parcel);
+    switch (in.readByte()) {
+      case CALL -> enterCall(in, history, originMs);
+      case RECORD -> {
+        Command.Published record = readRecord(in);
+        history.seen(in.readString(), in.readVarLong(), record, originMs + in.readSignedLong());
+      }
+      default ->
+          history.ruleStatus(
+              in.readString(),
+              in.readBoolean(),
+              in.readList(in::readString),
+              originMs + in.readSignedLong(),
+              originMs + in.readSignedLong());
+    }
+  }
+
+  /**
+   * Cluster time may be seconds from the observers' clocks. A call is acknowledged a moment after
+   * it is saved, so the median of the difference tells how many.
+   */
+  long startInClusterTime(List<byte[]> parcels) {
+    long[] leadsMs =
+        parcels.stream()
+            .filter(Observations::isCall)
+            .mapToLong(Observations::leadMs)
+            .sorted()
+            .toArray();
+    return startMs + (leadsMs.length == 0 ? 0 : leadsMs[leadsMs.length / 2]);
+  }
+
+  private static long leadMs(byte[] call) {
+    ByteReader in = new ByteReader(call, 1);
+    return in.readSignedLong() - in.readSignedLong();
+  }
+
+  static boolean isCall(byte[] parcel) {
+    return parcel[0] == CALL;
+  }
+
+  private void enterCall(ByteReader in, History history, long originMs) {
+    long savedAtMs = startMs + in.readSignedLong();
+    long ackedAtMs = originMs + in.readSignedLong();
+    long timeMs = savedAtMs + in.readSignedLong();
+    String site = sites.get(in.readVarInt());
+    long seq = in.readVarLong();
+    List<Value> values =
+        List.of(
+            new Value.Text("+" + in.readVarLong()),
+            new Value.Text("+" + in.readVarLong()),
+            new Value.Int(in.readVarLong()),
+            new Value.Chance(in.readVarLong() / SCORE_STEPS),
+            new Value.Chance(in.readVarLong() / SCORE_STEPS));
+    Event call = new Event(timeMs, site, values);
+    history.saved(Traffic.CALLS.name(), List.of(new SavedEvent(seq, savedAtMs, call)), ackedAtMs);
+  }
+
+  private static Command.Published readRecord(ByteReader in) {
+    return (Command.Published) CommandCodec.decode(in.readBytes()).get(0);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.insitu.lab.field;
+
+import dev.insitu.lab.bench.Client;
+import dev.insitu.lab.bench.Clock;
+import dev.insitu.lab.bench.Crew;
+import dev.insitu.lab.bench.Metrics;
+import dev.insitu.lab.cluster.JsonFiles;
+import dev.insitu.lab.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One machine's part in a run: its sites' calls, its coordinators' alerts, its meters and kills.
+ */
+public final class Performance {
+  static final long SAVE_EVERY_MS = 10_000;
+
+  /** The victim is chosen before anyone dies, or its successor might be taken for it. */
+  private static final long AIM_MS = 1_000;
+
+  private final Host host;
+  private final Programme programme;
+  private final Client client;
+  private final Journal journal = Journal.empty();
+
+  public Performance(Host host, Programme programme) {
+    this.host = host;
+    this.programme = programme;
+    this.client = host.fleet().client();
+  }
+
+  /** Returns when the programme is over. */
+  public void give() throws IOException, InterruptedException {
+    if (Files.exists(host.file(Host.PROGRAMME))) {
+      throw new IllegalArgumentException(host.folder() + " already holds a run");
+    }
+    if (programme.startMs() < Clock.nowMs()) {
+      throw new IllegalArgumentException("the start has passed");
+    }
+    JsonFiles.write(host.file(Host.PROGRAMME), programme);
+    try (Crew crew = new Crew()) {
+      crew.start(this::keepSaving);
+      CompletableFuture<?>[] jobs =
+          jobs(crew).stream().map(crew::start).toArray(CompletableFuture[]::new);
+      crew.await(CompletableFuture.allOf(jobs));
+      journal.count(FieldReport.PLAYED, 1);
+    } catch (IOException failure) {
+      journal.note(host.name() + " gave up: " + failure.getMessage());
+      throw failure;
+    } finally {
+      save();
+    }
+  }
+
+  private List<Crew.Job> jobs(Crew crew) {
+    List<Crew.Job> jobs = new ArrayList<>();
+    Meter meter = new Meter(host, programme, journal);
+    jobs.add(meter::followKernel);
+    host.nodes().forEach(node -> jobs.add(() -> meter.followMetrics(node, client)));
+    host.fedSites().forEach(it -> jobs.add(new Feeder(host, programme, it, client, crew, journal)));
+    host.coordinators().forEach(it -> jobs.add(new Watcher(host, programme, it, client, journal)));
+    for (Programme.Kill kill : programme.kills()) {
+      suspects(kill).forEach(node -> jobs.add(() -> killIfInCharge(node, kill.atMs())));
+    }
+    return jobs;
+  }
+
+  private List<LocalNode> suspects(Programme.Kill kill) {
+    List<String> firstOfTeams =
+        host.fleet().deployment.topology().teams().stream().map(it -> it.members().get(0)).toList();
+    return host.nodes().stream()
+        .filter(
+            node ->
+                kill.site().isEmpty()
+                    ? firstOfTeams.contains(node.name())
+                    : kill.site().equals(node.site()))
+        .toList();
+  }
+
+  private void killIfInCharge(LocalNode node, long atMs) throws IOException, InterruptedException {
+    Launcher launcher = new Launcher(host);
+    Clock.sleepUntil(programme.startMs() + atMs - AIM_MS);
+    if (launcher.running(node).isEmpty()) {
+      return;
+    }
+    Metrics metrics = Metrics.of(client, node);
+    if (node.site() == null ? metrics.isActiveCoordinator() : metrics.leads()) {
+      Clock.sleepUntil(programme.startMs() + atMs);
+      launcher.kill(node);
+      journal.note("killed %s at %d s".formatted(node.name(), atMs / 1000));
+      Clock.sleepUntil(programme.startMs() + atMs + Programme.DOWN_MS);
+      launcher.start(node);
+    }
+  }
+
+  private void keepSaving() throws IOException, InterruptedException {
+    while (true) {
+      save();
+      Thread.sleep(SAVE_EVERY_MS);
+    }
+  }
+
+  private synchronized void save() throws IOException {
+    journal.save(host.file(Host.FIGURES));
+  }
+}

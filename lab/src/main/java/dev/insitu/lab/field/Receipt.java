@@ -1,0 +1,71 @@
+package dev.insitu.lab.field;
+
+import dev.insitu.lab.bench.Sender;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.site.SavedEvent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * What is kept of a saved batch. With the seed it gives back every event as the site saved it.
+ *
+ * @param fromMs the traffic's time of its first call, and {@code untilMs} of its last
+ * @param offsetMs the saved time of each call, less its time in the traffic
+ * @param ackedAtMs from the start of the run, as all times of observation
+ */
+record Receipt(
+    long fromMs,
+    long untilMs,
+    long first,
+    int count,
+    long offsetMs,
+    long savedAtMs,
+    long ackedAtMs) {
+
+  static Receipt of(Sender.Ack ack, long startMs) {
+    SavedEvent first = ack.events().get(0);
+    long untilMs = ack.dueMs() - startMs;
+    long offsetMs = ack.events().get(ack.events().size() - 1).event().time() - untilMs;
+    return new Receipt(
+        first.event().time() - offsetMs,
+        untilMs,
+        first.seq(),
+        ack.events().size(),
+        offsetMs,
+        first.savedAtMs(),
+        ack.atMs() - startMs);
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    LongStream.of(fromMs, untilMs, first, count, offsetMs, savedAtMs, ackedAtMs)
+        .forEach(out::writeSignedLong);
+    return out.toByteArray();
+  }
+
+  /** In the order of the traffic. */
+  static List<Receipt> readAll(Path file) throws IOException {
+    List<Receipt> receipts = new ArrayList<>();
+    Parcels.read(
+        file,
+        (label, parcel) -> {
+          ByteReader in = new ByteReader(parcel);
+          receipts.add(
+              new Receipt(
+                  in.readSignedLong(),
+                  in.readSignedLong(),
+                  in.readSignedLong(),
+                  (int) in.readSignedLong(),
+                  in.readSignedLong(),
+                  in.readSignedLong(),
+                  in.readSignedLong()));
+        });
+    receipts.sort(Comparator.comparingLong(Receipt::fromMs).thenComparingLong(Receipt::untilMs));
+    return receipts;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.insitu.lab.field;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What was measured in some span of time on some machines. Tallies add up.
+ *
+ * @param acknowledgementsMs how often each latency was seen, as also {@code alertsMs}
+ */
+record Tally(
+    Map<Sum, Long> sums,
+    Map<Gauge, Readings> gauges,
+    TreeMap<Long, Long> acknowledgementsMs,
+    TreeMap<Long, Long> alertsMs) {
+
+  enum Sum {
+    EVENTS,
+    SITE_LINK_BYTES,
+    BETWEEN_TEAMS_BYTES,
+    WITHIN_TEAM_BYTES,
+    WITHIN_SITE_BYTES,
+    /** Sent and received by the coordinators' machines, as their interfaces count. */
+    INTERFACE_BYTES,
+    RECORDS,
+    FRAMES
+  }
+
+  /** What is read every second, and has a mean and a highest value. */
+  enum Gauge {
+    LINK_BYTES,
+    MEMBER_CPU_MS,
+    MEMBER_RESIDENT_MB,
+    COORDINATOR_CPU_MS,
+    COORDINATOR_RESIDENT_MB,
+    HARNESS_CPU_MS,
+    HARNESS_RESIDENT_MB,
+    SITE_MACHINE_BUSY_PERCENT
+  }
+
+  /** Some readings, and the highest of them with whose it was. */
+  record Readings(long readings, long total, long highest, String holder) {
+    static final Readings NONE = new Readings(0, 0, 0, "nobody");
+
+    Readings plus(Readings other) {
+      Readings higher = other.highest > highest ? other : this;
+      return new Readings(
+          readings + other.readings, total + other.total, higher.highest, higher.holder);
+    }
+
+    double mean() {
+      return (double) total / Math.max(1, readings);
+    }
+  }
+
+  static Tally empty() {
+    return new Tally(
+        new EnumMap<>(Sum.class), new EnumMap<>(Gauge.class), new TreeMap<>(), new TreeMap<>());
+  }
+
+  void add(Sum sum, long amount) {
+    sums.merge(sum, amount, Long::sum);
+  }
+
+  void read(Gauge gauge, String holder, long value) {
+    gauges.merge(gauge, new Readings(1, value, value, holder), Readings::plus);
+  }
+
+  void add(Tally other) {
+    other.sums.forEach(this::add);
+    other.gauges.forEach((gauge, readings) -> gauges.merge(gauge, readings, Readings::plus));
+    other.acknowledgementsMs.forEach((ms, times) -> acknowledgementsMs.merge(ms, times, Long::sum));
+    other.alertsMs.forEach((ms, times) -> alertsMs.merge(ms, times, Long::sum));
+  }
+
+  long get(Sum sum) {
+    return sums.getOrDefault(sum, 0L);
+  }
+
+  Readings get(Gauge gauge) {
+    return gauges.getOrDefault(gauge, Readings.NONE);
+  }
+}
