@@ -75,5 +75,33 @@
         </plugins>
       </build>
     </profile>
+    <!-- Tests run a real broker, which a build of the program need not download. -->
+    <profile>
+      <id>broker</id>
+      <activation>
+        <property>
+          <name>!insitu.build</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>org.apache.kafka</groupId>
+          <artifactId>kafka_2.13</artifactId>
+          <version>${kafka.version}</version>
+          <scope>test</scope>
+          <!-- Being nearer, its older versions would replace ours. -->
+          <exclusions>
+            <exclusion>
+              <groupId>com.fasterxml.jackson.core</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.slf4j</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
+    </profile>
   </profiles>
 </project>

@@ -32,7 +32,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = NodeConfig.read(file);
-    System.setErr(Redactor.around(System.err, config.tokens().written()));
+    System.setErr(Redactor.around(System.err, config.secrets()));
     start(config).end().join();
     return 0;
   }

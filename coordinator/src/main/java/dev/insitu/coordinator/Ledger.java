@@ -35,6 +35,7 @@ public final class Ledger {
   private final Map<String, Command.Gap> lastGaps = new HashMap<>();
   private final Map<String, Long> owedFromMs = new HashMap<>();
   private Command.Settled settled;
+  private long posted;
 
   Ledger(Topology topology, List<Schema> streams) {
     this.topology = topology;
@@ -45,6 +46,11 @@ public final class Ledger {
   /** How many records the alert log has. */
   public long size() {
     return records.size();
+  }
+
+  /** How many of them the webhook has accepted. */
+  public long posted() {
+    return posted;
   }
 
   public List<Command.Published> read(long offset, int limit) {
@@ -114,6 +120,8 @@ public final class Ledger {
       rulebook.delete(delete);
     } else if (command instanceof Command.Refilter change) {
       rulebook.refilter(change);
+    } else if (command instanceof Command.Posted progress) {
+      posted = Math.max(posted, progress.count());
     } else if (command instanceof Command.Settled later && later.beat() > settled.beat()) {
       settled = later;
       owedFromMs.keySet().retainAll(later.laggards().keySet());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.connect.Crew;
 import dev.insitu.node.http.HttpLimits;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
@@ -46,6 +47,7 @@ final class Chassis implements AutoCloseable {
   private volatile Role role;
   private volatile RatisLog log;
   private volatile HttpServer http;
+  private volatile Crew crew;
 
   Chassis(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
@@ -76,6 +78,7 @@ final class Chassis implements AutoCloseable {
       LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
     }
     links.open();
+    crew = new Crew(role.connectors(), this::leadsLog, metrics.registry());
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     vigil.start();
@@ -102,6 +105,10 @@ final class Chassis implements AutoCloseable {
     if (!clock.receive(from, message, steadyMs())) {
       role.receive(from, message);
     }
+  }
+
+  private boolean leadsLog() {
+    return log.leader().filter(config.name()::equals).isPresent() && hindrance().isEmpty();
   }
 
   private void poll() {
@@ -192,6 +199,9 @@ final class Chassis implements AutoCloseable {
   @Override
   public void close() {
     vigil.close();
+    if (crew != null) {
+      crew.close();
+    }
     if (http != null) {
       http.close();
     }

@@ -4,7 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.Ledger;
+import dev.insitu.node.config.Connections;
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.connect.Connector;
+import dev.insitu.node.connect.KafkaSink;
+import dev.insitu.node.connect.Webhook;
 import dev.insitu.node.http.CoordinatorApi;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
@@ -12,10 +16,12 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Joins a {@link Coordinator} to the alert log, its links and its clients. */
-final class CoordinatorNode implements Role, CoordinatorApi {
+final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
   private static final byte[] NO_RESULT = {};
   private static final String NO_ACTIVE_TEAM = "no team of coordinators is known to be judging";
@@ -80,6 +86,30 @@ final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public HttpServer serve(HttpServer.Settings settings) throws IOException {
     return HttpServer.forCoordinator(settings, this);
+  }
+
+  @Override
+  public List<Connector> connectors() {
+    Connections connections = chassis.config().connections();
+    List<Connector> connectors = new ArrayList<>();
+    connections
+        .kafka()
+        .ifPresent(
+            kafka -> connectors.add(new KafkaSink(kafka, kafka.alerts().orElseThrow(), this)));
+    connections.webhook().ifPresent(webhook -> connectors.add(new Webhook(webhook, this, this)));
+    return connectors;
+  }
+
+  @Override
+  public CompletableFuture<Long> posted() {
+    return chassis.askUpToDate(() -> coordinator.ledger().posted());
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count) {
+    return chassis.forClient(
+        chassis.log().append(CommandCodec.encode(List.of(new Command.Posted(count)))),
+        "the coordinators' log did not confirm an entry");
   }
 
   @Override

@@ -2,7 +2,10 @@ package dev.insitu.node;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import dev.insitu.node.config.KafkaSettings;
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.connect.Connector;
+import dev.insitu.node.connect.KafkaSource;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.SiteApi;
@@ -16,6 +19,7 @@ import dev.insitu.site.Saves;
 import dev.insitu.site.Site;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +71,18 @@ final class SiteNode implements Role, SiteApi {
   public HttpServer serve(HttpServer.Settings settings) throws IOException {
     Rehearsal.ofSite(chassis.config(), streams());
     return HttpServer.forSite(settings, this);
+  }
+
+  @Override
+  public List<Connector> connectors() {
+    List<Connector> connectors = new ArrayList<>();
+    for (KafkaSettings kafka : chassis.config().connections().kafka().stream().toList()) {
+      for (KafkaSettings.Source source : kafka.sources()) {
+        connectors.add(
+            new KafkaSource(kafka, source, this, () -> chassis.askUpToDate(site::bookmarks)));
+      }
+    }
+    return connectors;
   }
 
   @Override

@@ -49,6 +49,9 @@ public sealed interface Command {
   /** Windows that end from this instant on wait for a site, until it is settled again. */
   record Owed(String site, long fromMs) implements Command {}
 
+  /** The webhook has accepted so many records of the alert log. */
+  record Posted(long count) implements Command {}
+
   /** Every site's events are judged up to this beat, but for those listed with their own. */
   record Settled(long beat, Map<String, Long> laggards) implements Command {}
 }

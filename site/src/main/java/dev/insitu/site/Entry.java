@@ -3,6 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
 import java.util.List;
+import java.util.Map;
 
 /** What a site's log holds. */
 sealed interface Entry {
@@ -62,6 +63,7 @@ sealed interface Entry {
       long closedBeat,
       long nextReport,
       Message.Catalog catalog,
-      List<Statement> allowances)
+      List<Statement> allowances,
+      Map<String, Long> bookmarks)
       implements Move {}
 }

@@ -3,6 +3,8 @@ package dev.insitu.site;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.protocol.wire.Plain;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The encoding of the site's log. It never leaves the site, so it is made for speed. */
 final class EntryCodec {
@@ -44,6 +46,13 @@ final class EntryCodec {
       out.writeVarLong(checkpoint.nextReport());
       Plain.writeCatalog(out, checkpoint.catalog());
       out.writeList(checkpoint.allowances(), item -> Plain.writeStatement(out, item));
+      checkpoint
+          .bookmarks()
+          .forEach(
+              (name, position) -> {
+                out.writeString(name);
+                out.writeVarLong(position);
+              });
     }
     return out.toByteArray();
   }
@@ -73,9 +82,19 @@ final class EntryCodec {
               in.readSignedLong(),
               in.readVarLong(),
               Plain.readCatalog(in),
-              in.readList(() -> Plain.readStatement(in)));
+              in.readList(() -> Plain.readStatement(in)),
+              readBookmarks(in));
       default -> throw new IllegalStateException("the site's log was written by a newer version");
     };
+  }
+
+  /** They take up the rest of the entry. */
+  private static Map<String, Long> readBookmarks(ByteReader in) {
+    Map<String, Long> bookmarks = new TreeMap<>();
+    while (in.hasMore()) {
+      bookmarks.put(in.readString(), in.readVarLong());
+    }
+    return bookmarks;
   }
 
   private static void begin(ByteWriter out, int type, long step) {

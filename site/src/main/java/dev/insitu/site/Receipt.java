@@ -8,6 +8,9 @@ public sealed interface Receipt {
   /** Another body was saved under the same idempotency key. */
   record KeyReused() implements Receipt {}
 
+  /** The batch's bookmark was not where it expected: another reader has been there first. */
+  record Overtaken() implements Receipt {}
+
   /** The batch waited so long on its way that one of its events is now over an hour old. */
   record TooOld() implements Receipt {}
 

@@ -17,18 +17,39 @@ public final class Saves {
   private static final int KEY_REUSED = 1;
   private static final int TOO_OLD = 2;
   private static final int TRY_AGAIN = 3;
+  private static final int OVERTAKEN = 4;
+
+  private static final int HAS_IDENTITY = 1;
+  private static final int HAS_BOOKMARK = 2;
 
   private Saves() {}
 
   /** The start of an encoded batch. Its events follow, with times counted from the oldest. */
   record Header(
-      String stream, Batch.@Nullable Identity identity, long shiftMs, long oldestMs, int count) {
+      String stream,
+      Batch.@Nullable Identity identity,
+      Batch.@Nullable Bookmark bookmark,
+      long shiftMs,
+      long oldestMs,
+      int count) {
     static Header read(ByteReader in) {
       String stream = in.readString();
+      int parts = in.readByte();
       Batch.Identity identity =
-          in.readBoolean() ? new Batch.Identity(in.readLong(), in.readLong(), in.readLong()) : null;
+          (parts & HAS_IDENTITY) != 0
+              ? new Batch.Identity(in.readLong(), in.readLong(), in.readLong())
+              : null;
+      Batch.Bookmark bookmark =
+          (parts & HAS_BOOKMARK) != 0
+              ? new Batch.Bookmark(in.readString(), in.readVarLong(), in.readVarLong())
+              : null;
       return new Header(
-          stream, identity, in.readSignedLong(), in.readSignedLong(), (int) in.readVarLong());
+          stream,
+          identity,
+          bookmark,
+          in.readSignedLong(),
+          in.readSignedLong(),
+          (int) in.readVarLong());
     }
   }
 
@@ -37,11 +58,17 @@ public final class Saves {
     ByteWriter out = new ByteWriter();
     out.writeString(batch.stream());
     Batch.Identity identity = batch.identity();
-    out.writeBoolean(identity != null);
+    Batch.Bookmark bookmark = batch.bookmark();
+    out.writeByte((identity == null ? 0 : HAS_IDENTITY) | (bookmark == null ? 0 : HAS_BOOKMARK));
     if (identity != null) {
       out.writeLong(identity.keyHigh());
       out.writeLong(identity.keyLow());
       out.writeLong(identity.body());
+    }
+    if (bookmark != null) {
+      out.writeString(bookmark.name());
+      out.writeVarLong(bookmark.from());
+      out.writeVarLong(bookmark.to());
     }
     long oldestMs = batch.events().stream().mapToLong(Event::time).min().orElse(Time.FOREVER);
     out.writeSignedLong(batch.shiftMs());
@@ -82,6 +109,8 @@ public final class Saves {
       out.writeSignedLong(saved.shiftMs());
     } else if (receipt instanceof Receipt.KeyReused) {
       out.writeVarLong(KEY_REUSED);
+    } else if (receipt instanceof Receipt.Overtaken) {
+      out.writeVarLong(OVERTAKEN);
     } else {
       out.writeVarLong(receipt instanceof Receipt.TooOld ? TOO_OLD : TRY_AGAIN);
     }
@@ -93,6 +122,7 @@ public final class Saves {
           new Receipt.Saved(
               in.readVarLong(), (int) in.readVarLong(), in.readSignedLong(), in.readSignedLong());
       case KEY_REUSED -> new Receipt.KeyReused();
+      case OVERTAKEN -> new Receipt.Overtaken();
       case TOO_OLD -> new Receipt.TooOld();
       default -> new Receipt.TryAgain();
     };

@@ -96,6 +96,11 @@ public final class Site {
     return state == null ? Optional.empty() : state.store().receiptFor(identity);
   }
 
+  /** Where each {@link Batch.Bookmark} stands. One that is missing stands at 0. */
+  public Map<String, Long> bookmarks() {
+    return state == null ? Map.of() : state.bookmarks();
+  }
+
   /** The first events of a stream from this number on. */
   public List<SavedEvent> read(String stream, long fromSeq, int limit) {
     List<SavedEvent> events = new ArrayList<>();
@@ -294,7 +299,8 @@ public final class Site {
         topology.beatOf(nowMs) - 1,
         Math.max(0, nowMs),
         new Message.Catalog(0, List.of()),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   private void propose(Entry.Move move) {

@@ -33,6 +33,7 @@ final class SiteState {
   private final EventStore store;
   private final Backlog backlog;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
+  private final Map<String, Long> bookmarks;
   private Message.Catalog catalog;
   private long step;
   private long epoch;
@@ -50,6 +51,7 @@ final class SiteState {
     this.streams = streams;
     this.store = new EventStore(site, streams, start.nextSeq(), start.savedAtMs());
     this.backlog = new Backlog(start.nextReport());
+    this.bookmarks = new TreeMap<>(start.bookmarks());
     this.catalog = start.catalog();
     this.step = start.step();
     this.savedAtMs = start.savedAtMs();
@@ -121,7 +123,18 @@ final class SiteState {
 
   Entry.Checkpoint checkpoint() {
     return new Entry.Checkpoint(
-        step, store.nextSeq(), savedAtMs, closedBeat, backlog.next(), catalog, allowances());
+        step,
+        store.nextSeq(),
+        savedAtMs,
+        closedBeat,
+        backlog.next(),
+        catalog,
+        allowances(),
+        bookmarks());
+  }
+
+  Map<String, Long> bookmarks() {
+    return new TreeMap<>(bookmarks);
   }
 
   List<Statement> allowances() {
@@ -147,6 +160,16 @@ final class SiteState {
     long nowMs = Math.max(Math.max(stampMs, savedAtMs), closedMs() + 1);
     if (header.oldestMs() < nowMs - Time.LATEST_MS - IN_FLIGHT_MS) {
       return new Receipt.TooOld();
+    }
+    Batch.Bookmark move = header.bookmark();
+    if (move != null) {
+      if (bookmarks.getOrDefault(move.name(), 0L) != move.from()) {
+        return new Receipt.Overtaken();
+      }
+      bookmarks.put(move.name(), move.to());
+      if (header.count() == 0) {
+        return new Receipt.Saved(store.nextSeq(), 0, nowMs, 0);
+      }
     }
     savedAtMs = nowMs;
     return store.add(batch, nowMs);

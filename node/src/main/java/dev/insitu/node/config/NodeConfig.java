@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -30,7 +32,8 @@ public record NodeConfig(
     TlsFiles tls,
     Endpoints listen,
     Topology topology,
-    AddressBook peers) {
+    AddressBook peers,
+    Connections connections) {
 
   /**
    * Reads a node's file.
@@ -40,7 +43,17 @@ public record NodeConfig(
   public static NodeConfig read(Path file) throws IOException {
     Setting root =
         Setting.read(file)
-            .allow("name", "deployment", "data", "certificate", "key", "https", "listen", "dial");
+            .allow(
+                "name",
+                "deployment",
+                "data",
+                "certificate",
+                "key",
+                "https",
+                "listen",
+                "dial",
+                "kafka",
+                "webhook");
     Path deploymentFile = root.get("deployment").readableFile();
     FileTime version = Files.getLastModifiedTime(deploymentFile);
     Deployment deployment = Deployment.read(deploymentFile);
@@ -62,7 +75,8 @@ public record NodeConfig(
             deployment.authority()),
         root.find("listen").map(anyInterface::overriddenBy).orElse(anyInterface),
         deployment.topology(),
-        new FileAddressBook(deploymentFile, version, deployment, detours));
+        new FileAddressBook(deploymentFile, version, deployment, detours),
+        Connections.read(root, deployment.topology().coordinators().contains(name)));
   }
 
   private static Endpoints listed(Deployment deployment, String node, Setting mention) {
@@ -82,6 +96,13 @@ public record NodeConfig(
   public Group group() {
     var groups = isCoordinator() ? topology.teams() : topology.sites();
     return groups.get(Topology.indexOf(groups, name));
+  }
+
+  /** What must not reach a log. */
+  public List<String> secrets() {
+    List<String> secrets = new ArrayList<>(tokens.written());
+    connections.webhook().flatMap(WebhookSettings::token).ifPresent(secrets::add);
+    return secrets;
   }
 
   /** Leaves the secrets out, so that they can't reach a log. */

@@ -89,7 +89,10 @@ final class EventBuilder {
     if (events.size() == MAX_EVENTS) {
       throw bad("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
     }
-    events.add(new Event(timed ? timeMs : intake.nowMs(), intake.site(), List.of(values)));
+    if (!timed) {
+      setTime(intake.untimedMs() - intake.shiftMs());
+    }
+    events.add(new Event(timeMs, intake.site(), List.of(values)));
     values = new Value[values.length];
     timed = false;
   }

@@ -85,6 +85,8 @@ class NodeConfigTest {
           node   | s0a.key      | lost.key          | 6:3  | can't read               | relative
           node   | {            | {"dial":{"x":{}}, | 1:10 | no node 'x'              | member
           node   | }            | } 1               | 7:3  | text after the end       | remove
+          node   | {            | {"webhook":{},    | 1:2  | a site has no alerts     | move
+          node   | {            | {"kafka":{},      | 1:2  | lacks 'client'           | add
           shared | "even"       | "odd"             | 3:3  | unknown plan 'odd'       | adaptive
           shared | : 250        | : 0               | 6:3  | 'beatMs' is out of range | from 10
           shared | "token"      | // "token"        | 1:1  | lacks 'token'            | add

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
 import dev.insitu.node.config.Authority;
+import dev.insitu.node.config.Connections;
 import dev.insitu.node.config.Endpoints;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.config.TlsFiles;
@@ -90,7 +91,8 @@ final class TestLinks implements AutoCloseable {
             tls,
             own,
             TOPOLOGY,
-            peer -> addresses.getOrDefault(peer, NOWHERE));
+            peer -> addresses.getOrDefault(peer, NOWHERE),
+            Connections.NONE);
     BlockingQueue<Received> received = new LinkedBlockingQueue<>();
     made.add(new Links(config, executor, (from, what) -> received.add(new Received(from, what))));
     return new End(made.get(made.size() - 1), received);

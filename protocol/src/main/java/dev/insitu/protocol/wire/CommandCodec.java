@@ -29,6 +29,7 @@ public final class CommandCodec {
   private static final int REFILTER = 6;
   private static final int SETTLED = 7;
   private static final int OWED = 8;
+  private static final int POSTED = 9;
 
   private CommandCodec() {}
 
@@ -83,6 +84,9 @@ public final class CommandCodec {
         out.writeByte(OWED);
         name(owed.site());
         time(owed.fromMs());
+      } else if (command instanceof Command.Posted posted) {
+        out.writeByte(POSTED);
+        out.writeVarLong(posted.count());
       } else {
         out.writeByte(SETTLED);
         settled((Command.Settled) command);
@@ -156,6 +160,7 @@ public final class CommandCodec {
         case PUT_RULE -> new Command.PutRule(in.readString(), time());
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
         case REFILTER -> new Command.Refilter(in.readVarInt(), in.readList(in::readVarInt), time());
+        case POSTED -> new Command.Posted(in.readVarLong());
         case SETTLED -> settled();
         case OWED -> new Command.Owed(name(), time());
         default -> throw new WireException("unknown kind of command");

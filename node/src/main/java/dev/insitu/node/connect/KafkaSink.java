@@ -1,0 +1,102 @@
+package dev.insitu.node.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.node.config.KafkaSettings;
+import dev.insitu.node.http.CoordinatorApi;
+import dev.insitu.node.http.RecordJson;
+import dev.insitu.protocol.Command;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Copies the alert log to a topic, each record once. The transaction that writes some records also
+ * writes how far the copy has come, as the offset of a consumer group. All coordinators use one
+ * transactional id, so the broker ends the last one's work before the next reads that position.
+ */
+public final class KafkaSink implements Connector {
+  private static final int RECORDS_PER_TRANSACTION = 500;
+  private static final long WAIT_MS = 500;
+
+  /** A broker forgets an offset that nobody commits, by default after a week. */
+  private static final long RENEW_EVERY_MS = 600_000;
+
+  private final KafkaSettings kafka;
+  private final String topic;
+  private final String id;
+  private final TopicPartition positionKey;
+  private final CoordinatorApi coordinator;
+  private final RecordJson json;
+
+  public KafkaSink(KafkaSettings kafka, String topic, CoordinatorApi coordinator) {
+    this.kafka = kafka;
+    this.topic = topic;
+    this.id = "insitu-" + topic;
+    this.positionKey = new TopicPartition(topic, 0);
+    this.coordinator = coordinator;
+    this.json = new RecordJson(coordinator.streams());
+  }
+
+  @Override
+  public String name() {
+    return "kafka-out:" + topic;
+  }
+
+  @Override
+  public void work(Shift shift) throws IOException, ExecutionException, InterruptedException {
+    try (var clients = KafkaClients.open(kafka, Map.of("transactional.id", id, "group.id", id))) {
+      clients.producer().initTransactions();
+      long offset = position(clients);
+      // Written before any record, so that a topic with records and no position is never normal.
+      commit(clients, offset, List.of());
+      long committedMs = coordinator.steadyMs();
+      while (shift.lasts()) {
+        List<Command.Published> records =
+            coordinator.records(offset, RECORDS_PER_TRANSACTION, WAIT_MS).get();
+        if (!records.isEmpty() || coordinator.steadyMs() - committedMs > RENEW_EVERY_MS) {
+          commit(clients, offset, records);
+          committedMs = coordinator.steadyMs();
+          offset += records.size();
+          shift.carried(records.size());
+        }
+      }
+    }
+  }
+
+  private long position(KafkaClients clients) throws IOException {
+    List<TopicPartition> partitions = clients.partitionsOf(topic);
+    OffsetAndMetadata position = clients.consumer().committed(Set.of(positionKey)).get(positionKey);
+    if (position != null) {
+      return position.offset();
+    }
+    if (clients.consumer().endOffsets(partitions).values().stream().anyMatch(end -> end > 0)) {
+      throw new IOException(
+          "the topic has records, but the group %s does not say how many alerts they are;"
+                  .formatted(id)
+              + " name an empty topic");
+    }
+    return 0;
+  }
+
+  private void commit(KafkaClients clients, long offset, List<Command.Published> records) {
+    Producer<byte[], byte[]> producer = clients.producer();
+    producer.beginTransaction();
+    long next = offset;
+    for (Command.Published record : records) {
+      String key = record instanceof Command.Alert alert ? alert.id() : "gap/" + next;
+      producer.send(
+          new ProducerRecord<>(
+              topic, key.getBytes(UTF_8), json.render(next++, record).getBytes(UTF_8)));
+    }
+    producer.sendOffsetsToTransaction(
+        Map.of(positionKey, new OffsetAndMetadata(next)), clients.consumer().groupMetadata());
+    producer.commitTransaction();
+  }
+}

@@ -1,0 +1,137 @@
+package dev.insitu.node.connect;
+
+import dev.insitu.node.config.KafkaSettings;
+import dev.insitu.node.http.SiteApi;
+import dev.insitu.node.ingest.Intake;
+import dev.insitu.rules.Schema;
+import dev.insitu.site.Batch;
+import dev.insitu.site.Receipt;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves each record of a topic once. A partition's offset is a bookmark in the site's log, which a
+ * batch moves in the step that saves it, and only from where its reader had found it. So of two
+ * members that read the same records, one saves them and the other starts again.
+ */
+public final class KafkaSource implements Connector {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final long NEW_PARTITIONS_EVERY_MS = 30_000;
+
+  private final KafkaSettings kafka;
+  private final KafkaSettings.Source source;
+  private final SiteApi site;
+  private final Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks;
+  private final Schema stream;
+
+  public KafkaSource(
+      KafkaSettings kafka,
+      KafkaSettings.Source source,
+      SiteApi site,
+      Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks) {
+    this.kafka = kafka;
+    this.source = source;
+    this.site = site;
+    this.savedBookmarks = savedBookmarks;
+    this.stream =
+        site.streams().stream()
+            .filter(known -> known.name().equals(source.stream()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "the topic %s is to feed the stream %s, which the rules file lacks"
+                            .formatted(source.topic(), source.stream())));
+  }
+
+  @Override
+  public String name() {
+    return "kafka-in:" + source.topic();
+  }
+
+  @Override
+  public void work(Shift shift) throws IOException, ExecutionException, InterruptedException {
+    if (site.hindrance().isPresent()) {
+      return;
+    }
+    try (KafkaClients clients = KafkaClients.open(kafka, Map.of())) {
+      Map<TopicPartition, Long> bookmarks = resume(clients);
+      long countedMs = site.steadyMs();
+      while (shift.lasts()) {
+        if (!save(clients, bookmarks, shift)) {
+          return;
+        }
+        if (site.steadyMs() - countedMs > NEW_PARTITIONS_EVERY_MS) {
+          countedMs = site.steadyMs();
+          if (clients.partitionsOf(source.topic()).size() != bookmarks.size()) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Points the consumer at each partition's bookmark, and returns those. */
+  private Map<TopicPartition, Long> resume(KafkaClients clients)
+      throws ExecutionException, InterruptedException {
+    List<TopicPartition> partitions = clients.partitionsOf(source.topic());
+    clients.consumer().assign(partitions);
+    Map<TopicPartition, Long> oldest = clients.consumer().beginningOffsets(partitions);
+    Map<String, Long> saved = savedBookmarks.get().get();
+    Map<TopicPartition, Long> bookmarks = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      long bookmark = saved.getOrDefault(partition.toString(), 0L);
+      long lost = oldest.get(partition) - bookmark;
+      if (bookmark > 0 && lost > 0) {
+        LOG.error("Kafka deleted up to {} records of {} before they were read", lost, partition);
+      }
+      bookmarks.put(partition, bookmark);
+      clients.consumer().seek(partition, Math.max(bookmark, oldest.get(partition)));
+    }
+    return bookmarks;
+  }
+
+  /** Saves the next records. Returns false if the bookmarks must be looked up again. */
+  private boolean save(KafkaClients clients, Map<TopicPartition, Long> bookmarks, Shift shift)
+      throws ExecutionException, InterruptedException {
+    ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(POLL);
+    long nowMs = site.clusterMs(site.steadyMs());
+    Intake intake = new Intake(site.site(), stream, site.summedColumns(stream.name()), nowMs, 0);
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    int count = 0;
+    for (TopicPartition partition : records.partitions()) {
+      Haul haul = Haul.of(records.records(partition), intake);
+      if (haul.records() < records.records(partition).size()) {
+        clients.consumer().seek(partition, haul.nextOffset());
+      }
+      // Dead letters go first: once the bookmark has moved, nobody reads their records again.
+      haul.sendDeadLetters(clients.producer(), source.deadLetters());
+      var move =
+          new Batch.Bookmark(partition.toString(), bookmarks.get(partition), haul.nextOffset());
+      receipts.add(site.save(new Batch(stream.name(), null, move, 0, haul.events())));
+      bookmarks.put(partition, haul.nextOffset());
+      count += haul.records();
+    }
+    for (CompletableFuture<Receipt> receipt : receipts) {
+      if (!(receipt.get() instanceof Receipt.Saved)) {
+        return false;
+      }
+    }
+    if (count > 0) {
+      shift.carried(count);
+    }
+    return true;
+  }
+}

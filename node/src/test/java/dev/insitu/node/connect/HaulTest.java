@@ -1,0 +1,82 @@
+package dev.insitu.node.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.node.ingest.Intake;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+
+class HaulTest {
+  private static final long NOW_MS = 1_000_000_000_000L;
+  private static final String GOOD = "{\"n\":1}";
+  private static final Schema STREAM = Script.parse("CREATE STREAM s (n INT);").streams().get(0);
+  private static final Intake INTAKE = new Intake("s0", STREAM, new BitSet(), NOW_MS, 0);
+
+  @Test
+  void anEventWithoutATimeHasItsRecordsButNeverAFutureOne() {
+    Haul haul =
+        haul(
+            record(0, NOW_MS - 900, GOOD),
+            record(1, NOW_MS + 900_000, GOOD),
+            record(2, 0, "{\"n\":1,\"time\":" + (NOW_MS - 5) + "}"));
+    assertThat(haul.events())
+        .extracting(Event::time)
+        .containsExactly(NOW_MS - 900, NOW_MS, NOW_MS - 5);
+  }
+
+  @Test
+  void aBadRecordIsADeadLetterAsAWholeAndHoldsUpNoOther() {
+    Haul haul =
+        haul(
+            record(3, NOW_MS, GOOD + "\n{\"m\":1}"),
+            record(4, NOW_MS, null),
+            record(5, NOW_MS - 7_200_000, GOOD),
+            record(9, NOW_MS, GOOD));
+    assertThat(haul.events()).hasSize(1);
+    assertThat(haul.nextOffset()).isEqualTo(10);
+    assertThat(haul.deadLetters())
+        .extracting(Haul.DeadLetter::reason)
+        .satisfiesExactly(
+            reason -> assertThat(reason).startsWith("line 2: unknown column 'm'"),
+            reason -> assertThat(reason).contains("no events"),
+            reason -> assertThat(reason).contains("too old"));
+  }
+
+  @Test
+  void aHugeRecordEndsItsHaulAndIsCutToFitADeadLetter() {
+    Haul haul = haul(record(0, NOW_MS, " ".repeat(2 << 20) + GOOD), record(1, NOW_MS, GOOD));
+    assertThat(haul.nextOffset()).isEqualTo(1);
+    var letter = haul.deadLetters().get(0).addressedTo("dead");
+    assertThat(letter.value()).hasSize(Haul.MAX_BYTES);
+    assertThat(letter.headers().lastHeader("insitu-origin").value()).asString().isEqualTo("t/2/0");
+  }
+
+  @SafeVarargs
+  private static Haul haul(ConsumerRecord<byte[], byte[]>... records) {
+    return Haul.of(List.of(records), INTAKE);
+  }
+
+  private static ConsumerRecord<byte[], byte[]> record(long offset, long timeMs, String value) {
+    return new ConsumerRecord<>(
+        "t",
+        2,
+        offset,
+        timeMs,
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        null,
+        value == null ? null : value.getBytes(UTF_8),
+        new RecordHeaders(),
+        Optional.empty());
+  }
+}

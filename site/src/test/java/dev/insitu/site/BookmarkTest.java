@@ -1,0 +1,106 @@
+package dev.insitu.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BookmarkTest {
+  private static final List<Schema> STREAMS = Script.parse("CREATE STREAM s (n INT);").streams();
+  private static final Topology TOPOLOGY =
+      new Topology(List.of(new Topology.Group("s0", List.of("a", "b"))), List.of(), 500);
+  private static final Network NOWHERE =
+      new Network() {
+        @Override
+        public void send(String node, Message message) {}
+
+        @Override
+        public boolean isCongested(String node) {
+          return false;
+        }
+      };
+
+  private final List<byte[]> log = new ArrayList<>();
+  private final Site leader = member("a");
+  private int applied;
+  private long nowMs = 1_000_000_000_000L;
+
+  @BeforeEach
+  void begin() {
+    leader.onLeadership(true);
+    pass(1);
+  }
+
+  @Test
+  void ofTwoReadersFromOnePlaceOnlyTheFirstSaves() {
+    assertThat(save(leader, 0, 5, 5)).isInstanceOf(Receipt.Saved.class);
+    assertThat(save(leader, 0, 8, 8)).isInstanceOf(Receipt.Overtaken.class);
+    assertThat(save(leader, 8, 9, 1)).isInstanceOf(Receipt.Overtaken.class);
+    assertThat(leader.heldEvents()).isEqualTo(5);
+    assertThat(leader.bookmarks()).isEqualTo(Map.of("p", 5L));
+  }
+
+  @Test
+  void itMovesWithoutEvents() {
+    assertThat(save(leader, 0, 3, 0)).isInstanceOf(Receipt.Saved.class);
+    assertThat(save(leader, 3, 4, 1)).isInstanceOf(Receipt.Saved.class);
+    assertThat(leader.read("s", 0, 10)).extracting(SavedEvent::seq).containsExactly(0L);
+  }
+
+  @Test
+  void itOutlivesItsBatchAndTheLogThatHeldIt() {
+    save(leader, 0, 5, 5);
+    int batchIndex = log.size() - 1;
+    pass(4 * 3600);
+    assertThat(leader.heldEvents()).isZero();
+    assertThat(leader.trimIndex()).isGreaterThan(batchIndex);
+
+    Site rebuilt = member("b");
+    for (int index = (int) leader.trimIndex(); index < log.size(); index++) {
+      rebuilt.apply(index, log.get(index));
+    }
+    assertThat(save(rebuilt, 0, 5, 5)).isInstanceOf(Receipt.Overtaken.class);
+    assertThat(save(rebuilt, 5, 6, 1)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  private Site member(String name) {
+    return new Site(
+        name,
+        TOPOLOGY,
+        STREAMS,
+        NOWHERE,
+        entry -> CompletableFuture.completedFuture(log.add(entry)));
+  }
+
+  private void pass(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      nowMs += 1000;
+      leader.poll(nowMs);
+      for (; applied < log.size(); applied++) {
+        leader.apply(applied, log.get(applied));
+      }
+    }
+  }
+
+  private Receipt save(Site member, long from, long to, int count) {
+    Event event = new Event(nowMs, "s0", List.of(new Value.Int(7)));
+    Batch batch =
+        new Batch(
+            "s", null, new Batch.Bookmark("p", from, to), 0, Collections.nCopies(count, event));
+    byte[] entry = member.entryFor(List.of(Saves.encode(batch)), nowMs);
+    log.add(entry);
+    return Saves.receipts(member.apply(applied++, entry)).get(0);
+  }
+}
