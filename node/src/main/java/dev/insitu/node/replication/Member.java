@@ -130,7 +130,11 @@ final class Member {
   }
 
   boolean isCaughtUp() {
-    return gate.isOpen();
+    return gate.isOpen() && !isStalled();
+  }
+
+  boolean isStalled() {
+    return watchdog.isStalled();
   }
 
   Optional<String> leader() {

@@ -33,6 +33,8 @@ public final class RatisLog implements ReplicatedLog {
   private static final long TICK_MS = 20;
   private static final long REOPEN_EVERY_MS = 1000;
 
+  private static final String STALLED = "this node's disk or its core has stalled";
+
   private final LogSettings settings;
   private final IntFunction<VoteGate> gates;
   private final LogFiles files;
@@ -129,7 +131,8 @@ public final class RatisLog implements ReplicatedLog {
 
   /** Why this member is out of service, if it is. */
   public Optional<String> failure() {
-    return Optional.ofNullable(failure);
+    return Optional.ofNullable(failure)
+        .or(() -> Optional.ofNullable(member).filter(Member::isStalled).map(stalled -> STALLED));
   }
 
   @Override

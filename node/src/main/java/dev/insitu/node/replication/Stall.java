@@ -6,15 +6,21 @@ import java.util.OptionalLong;
 final class Stall {
   private static final long AFTER_MS = 2000;
 
+  /**
+   * A longer time between looks was a pause of the whole process, which is not the work's fault.
+   */
+  private static final long LONGEST_LOOK_MS = 200;
+
   private OptionalLong place = OptionalLong.empty();
-  private long movedAtMs;
+  private long lookedAtMs;
+  private long stillMs;
 
   /** Takes the index that the work has reached, or nothing if none is waiting. */
   boolean watch(OptionalLong busyAfter, long nowMs) {
-    if (busyAfter.isEmpty() || !busyAfter.equals(place)) {
-      place = busyAfter;
-      movedAtMs = nowMs;
-    }
-    return nowMs - movedAtMs > AFTER_MS;
+    boolean still = busyAfter.isPresent() && busyAfter.equals(place);
+    stillMs = still ? stillMs + Math.min(nowMs - lookedAtMs, LONGEST_LOOK_MS) : 0;
+    place = busyAfter;
+    lookedAtMs = nowMs;
+    return stillMs > AFTER_MS;
   }
 }

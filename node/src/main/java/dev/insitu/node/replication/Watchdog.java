@@ -129,7 +129,7 @@ final class Watchdog {
     boolean replicaStalled = replica.watch(feed.busyAfter(), nowMs);
     if ((diskStalled || replicaStalled) && !stalled) {
       LOG.warn(
-          "{}: the {} has stalled, and this member will not lead meanwhile",
+          "{}: the {} has stalled, and this member is out of service meanwhile",
           settings.self(),
           diskStalled ? "disk" : "core");
     }

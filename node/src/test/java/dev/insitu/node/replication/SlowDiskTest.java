@@ -23,6 +23,7 @@ class SlowDiskTest {
       synchronized (group.disk(leader)) {
         group.write(group.except(leader).get(0), "meanwhile");
         assertThat(group.log(group.except(leader).get(0)).leader().orElse("")).isNotEqualTo(leader);
+        await("it to say why", () -> group.log(leader).failure().isPresent());
       }
       group.assertAllHold(List.of("meanwhile"));
     }
