@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -82,6 +83,13 @@ final class LocalServer {
 
   long flushedIndex() {
     return division.getRaftLog().getFlushIndex();
+  }
+
+  /** How many followers have written more than this member, if it leads. */
+  long followersAhead() {
+    long[] matched = division.getInfo().getFollowerMatchIndices();
+    long flushed = flushedIndex();
+    return matched == null ? 0 : LongStream.of(matched).filter(index -> index > flushed).count();
   }
 
   boolean hasUnflushedEntries() {

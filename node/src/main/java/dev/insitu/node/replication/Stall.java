@@ -2,18 +2,22 @@ package dev.insitu.node.replication;
 
 import java.util.OptionalLong;
 
-/** Notices that work which is waiting has got no further for two seconds. */
+/** Notices that work which is waiting has got no further for some time. */
 final class Stall {
-  private static final long AFTER_MS = 2000;
 
   /**
    * A longer time between looks was a pause of the whole process, which is not the work's fault.
    */
   private static final long LONGEST_LOOK_MS = 200;
 
+  private final long afterMs;
   private OptionalLong place = OptionalLong.empty();
   private long lookedAtMs;
   private long stillMs;
+
+  Stall(long afterMs) {
+    this.afterMs = afterMs;
+  }
 
   /** Takes the index that the work has reached, or nothing if none is waiting. */
   boolean watch(OptionalLong busyAfter, long nowMs) {
@@ -21,6 +25,6 @@ final class Stall {
     stillMs = still ? stillMs + Math.min(nowMs - lookedAtMs, LONGEST_LOOK_MS) : 0;
     place = busyAfter;
     lookedAtMs = nowMs;
-    return stillMs > AFTER_MS;
+    return stillMs > afterMs;
   }
 }

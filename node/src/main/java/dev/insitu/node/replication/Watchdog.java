@@ -17,14 +17,19 @@ final class Watchdog {
   private static final long ANSWER_LIFE_MS = 1000;
   private static final long FOLLOWER_LOST_AFTER_MS = 1500;
   private static final long CANDIDACY_STUCK_AFTER_MS = 15_000;
+  private static final long STALLED_AFTER_MS = 2000;
+
+  /** Nothing commits until the leader has written it, so its disk gets less time if others work. */
+  private static final long OUTRUN_AFTER_MS = 400;
 
   private final LogSettings settings;
   private final LocalServer server;
   private final Peers peers;
   private final VoteGate gate;
   private final ReplicaFeed feed;
-  private final Stall disk = new Stall();
-  private final Stall replica = new Stall();
+  private final Stall disk = new Stall(STALLED_AFTER_MS);
+  private final Stall outrun = new Stall(OUTRUN_AFTER_MS);
+  private final Stall replica = new Stall(STALLED_AFTER_MS);
   private final Survey survey;
   private final Succession succession;
   private final Uptime clock = new Uptime();
@@ -32,6 +37,7 @@ final class Watchdog {
   private volatile long heardAtMs;
   private volatile String lastLeader = "";
   private volatile boolean stalled;
+  private volatile boolean outrunAsLeader;
   private long nextSurveyAtMs;
 
   Watchdog(LogSettings settings, LocalServer server, Peers peers, VoteGate gate, ReplicaFeed feed) {
@@ -59,7 +65,7 @@ final class Watchdog {
         server.isFollower() ? clock.nowMs() - heardAtMs : 0,
         gate.isOpen(),
         gate.admitsSomeCandidate(),
-        !stalled && gate.admitsCandidate(term + 1, server.lastEntry()));
+        !stalled && !outrunAsLeader && gate.admitsCandidate(term + 1, server.lastEntry()));
   }
 
   boolean isStalled() {
@@ -115,7 +121,9 @@ final class Watchdog {
         peers.redial(follower.getId().getId().toStringUtf8());
       }
     }
-    if (stalled || settings.members().size() - lost.size() < settings.majority()) {
+    if (stalled
+        || outrunAsLeader
+        || settings.members().size() - lost.size() < settings.majority()) {
       server.stepDown();
     }
   }
@@ -125,6 +133,9 @@ final class Watchdog {
         server.hasUnflushedEntries()
             ? OptionalLong.of(server.flushedIndex())
             : OptionalLong.empty();
+    outrunAsLeader =
+        outrun.watch(writing, nowMs)
+            && (outrunAsLeader || server.followersAhead() >= settings.majority());
     boolean diskStalled = disk.watch(writing, nowMs);
     boolean replicaStalled = replica.watch(feed.busyAfter(), nowMs);
     if ((diskStalled || replicaStalled) && !stalled) {
