@@ -24,8 +24,8 @@ final class Vigil implements AutoCloseable {
   /** One task has taken two seconds: the node stops serving, and lets others take its roles. */
   static final int STUCK_TICKS = 40;
 
-  /** One task has taken a minute: the node ends, so that its supervisor starts it anew. */
-  static final int HUNG_TICKS = 1200;
+  /** One task has taken five minutes: the node ends, so that its supervisor starts it anew. */
+  static final int HUNG_TICKS = 6000;
 
   private final CoreThread core;
   private final Runnable cover;

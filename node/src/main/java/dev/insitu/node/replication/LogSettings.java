@@ -38,9 +38,9 @@ public record LogSettings(
   /** How far apart the members are, and the timing that suits it. */
   public enum Profile {
     /** A site: messages are free, but a busy leader must not be taken for a dead one. */
-    LOCAL(100, 250, false, 1 << 20, 4),
+    LOCAL(100, 250, false, 1 << 20, 4, 2000),
     /** The coordinators: every byte counts, and readers wait on followers. */
-    WIDE(250, 325, true, 128 << 10, 8);
+    WIDE(250, 325, true, 128 << 10, 8, 500);
 
     /** The longest that a leader leaves a follower without a message. */
     final long heartbeatMs;
@@ -56,17 +56,22 @@ public record LogSettings(
 
     final int batchesInFlight;
 
+    /** A disk that takes longer puts its member out of service. A judge can't afford to wait. */
+    final long diskPatienceMs;
+
     Profile(
         long heartbeatMs,
         long suspectAfterMs,
         boolean announcesCommits,
         int batchBytes,
-        int batchesInFlight) {
+        int batchesInFlight,
+        long diskPatienceMs) {
       this.heartbeatMs = heartbeatMs;
       this.suspectAfterMs = suspectAfterMs;
       this.announcesCommits = announcesCommits;
       this.batchBytes = batchBytes;
       this.batchesInFlight = batchesInFlight;
+      this.diskPatienceMs = diskPatienceMs;
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
@@ -41,9 +40,10 @@ final class ReplicaFeed {
   private volatile long leadingTerm = NOT_LEADING;
   private volatile boolean closed;
 
+  /** The executor must run its tasks in order. Each entry is a task, so others get their turn. */
   ReplicaFeed(Replica replica, Executor executor, Consumer<Throwable> onReplicaFailure) {
     this.replica = replica;
-    this.executor = MoreExecutors.newSequentialExecutor(executor);
+    this.executor = executor;
     this.onReplicaFailure = onReplicaFailure;
   }
 

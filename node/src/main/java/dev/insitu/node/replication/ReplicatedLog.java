@@ -26,7 +26,9 @@ public interface ReplicatedLog extends AutoCloseable {
   @Override
   void close();
 
-  /** The state that a log feeds. Calls come one at a time, on the executor given with it. */
+  /**
+   * The state that a log feeds. Calls come on the executor given with it, which must keep order.
+   */
   interface Replica {
     /** Takes a committed entry. After a start, replay begins at the oldest entry that is kept. */
     byte[] apply(long index, byte[] entry);

@@ -17,7 +17,7 @@ final class Watchdog {
   private static final long ANSWER_LIFE_MS = 1000;
   private static final long FOLLOWER_LOST_AFTER_MS = 1500;
   private static final long CANDIDACY_STUCK_AFTER_MS = 15_000;
-  private static final long STALLED_AFTER_MS = 2000;
+  private static final long REPLICA_STALLED_AFTER_MS = 2000;
 
   /** Nothing commits until the leader has written it, so its disk gets less time if others work. */
   private static final long OUTRUN_AFTER_MS = 400;
@@ -27,9 +27,9 @@ final class Watchdog {
   private final Peers peers;
   private final VoteGate gate;
   private final ReplicaFeed feed;
-  private final Stall disk = new Stall(STALLED_AFTER_MS);
+  private final Stall disk;
   private final Stall outrun = new Stall(OUTRUN_AFTER_MS);
-  private final Stall replica = new Stall(STALLED_AFTER_MS);
+  private final Stall replica = new Stall(REPLICA_STALLED_AFTER_MS);
   private final Survey survey;
   private final Succession succession;
   private final Uptime clock = new Uptime();
@@ -41,11 +41,12 @@ final class Watchdog {
   private long nextSurveyAtMs;
 
   Watchdog(LogSettings settings, LocalServer server, Peers peers, VoteGate gate, ReplicaFeed feed) {
-    this.feed = feed;
     this.settings = settings;
     this.server = server;
     this.peers = peers;
     this.gate = gate;
+    this.feed = feed;
+    this.disk = new Stall(settings.profile().diskPatienceMs);
     this.survey = new Survey(settings.others());
     this.succession =
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);

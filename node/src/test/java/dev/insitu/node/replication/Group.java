@@ -29,6 +29,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.FileUtils;
 
 /** Members m0, m1, … in this process, with real disks, and a {@link Relay} for each pair. */
@@ -108,7 +109,14 @@ final class Group implements AutoCloseable {
   void start(String name) throws IOException {
     tapes.put(name, new Tape());
     disks.put(name, new LogFiles(settings(name)));
-    logs.put(name, RatisLog.open(settings(name), disks.get(name), tape(name), replicas, gates));
+    logs.put(
+        name,
+        RatisLog.open(
+            settings(name),
+            disks.get(name),
+            tape(name),
+            MoreExecutors.newSequentialExecutor(replicas),
+            gates));
   }
 
   /** While another thread holds this object's monitor, the member's fsyncs do not return. */
