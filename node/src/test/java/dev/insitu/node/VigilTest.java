@@ -44,8 +44,7 @@ class VigilTest {
 
   @Test
   void aStuckCoreIsNeitherCoveredNorReadyUntilItGoesOn() {
-    finishATask();
-    core.execute(release::join);
+    hang();
     tick(Vigil.STUCK_TICKS);
     covered.set(0);
     tick(Vigil.STUCK_TICKS);
@@ -60,8 +59,7 @@ class VigilTest {
 
   @Test
   void aHungCoreEndsTheNode() {
-    finishATask();
-    core.execute(release::join);
+    hang();
     tick(Vigil.HUNG_TICKS);
     assertThatThrownBy(() -> core.end().getNow(null)).rootCause().hasMessageContaining("hangs");
   }
@@ -70,6 +68,16 @@ class VigilTest {
   private void finishATask() {
     core.ask(() -> 1).join();
     core.ask(() -> 2).join();
+  }
+
+  private void hang() {
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    core.execute(
+        () -> {
+          begun.complete(null);
+          release.join();
+        });
+    begun.join();
   }
 
   private void tick(int times) {
