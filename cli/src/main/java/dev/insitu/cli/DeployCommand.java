@@ -37,6 +37,12 @@ final class DeployCommand implements Callable<Integer> {
       description = "For trials: serve plain HTTP, and put the main token in deployment.json.")
   private boolean insecure;
 
+  @Option(
+      names = "--spare-shares",
+      paramLabel = "N",
+      description = "Keeps a share of the allowances for so many sites to come.")
+  private int spareShares;
+
   @Parameters(
       paramLabel = "HOSTS",
       description = "A file of lines 'site NAME HOST HOST HOST' and 'team LOCATION HOST...'.")
@@ -52,11 +58,15 @@ final class DeployCommand implements Callable<Integer> {
     if (beatMs < 10 || beatMs > 10_000) {
       throw new IllegalArgumentException("a beat lasts from 10 to 10000 ms");
     }
+    if (spareShares < 0 || spareShares > 10_000) {
+      throw new IllegalArgumentException("keep from 0 to 10000 spare shares");
+    }
     HostList hosts = new HostList(hostsFile);
     if (insecure) {
-      folder.create(rules.checked(), plan, hosts.topology(beatMs), hosts.addresses());
+      folder.create(rules.checked(), plan, hosts.topology(beatMs, spareShares), hosts.addresses());
     } else {
-      folder.createGuarded(rules.checked(), plan, hosts.topology(beatMs), hosts.addresses());
+      folder.createGuarded(
+          rules.checked(), plan, hosts.topology(beatMs, spareShares), hosts.addresses());
     }
     hosts
         .addresses()

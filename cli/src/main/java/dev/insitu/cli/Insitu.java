@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       DeployCommand.class,
       ReplaceCommand.class,
+      SiteCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,
       SweepCommand.class,

@@ -55,12 +55,12 @@ final class Uplinks {
 
     Uplink(SiteView site) {
       this.site = site;
-      this.gateway = Topology.gateway(team, site.index);
+      this.gateway = topology.gateway(team, site.index);
       this.members = topology.sites().get(site.index).members();
       this.leader = members.get(0);
       topology.teams().stream()
           .filter(other -> other != team)
-          .forEach(other -> paths.add(Topology.gateway(other, site.index)));
+          .forEach(other -> paths.add(topology.gateway(other, site.index)));
       paths.add(node);
     }
 

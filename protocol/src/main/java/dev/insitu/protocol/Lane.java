@@ -164,11 +164,11 @@ public final class Lane {
     };
   }
 
-  /** One site's part of the {@link #allowances}. */
-  public int allowance(Topology topology) {
-    return Level.atMost(
-        allowances()
-            / Math.max(1, topology.sites().stream().filter(site -> covers(site.name())).count()));
+  /** One site's part of the {@link #allowances}. No change of the sites alters it. */
+  public int allowance(Roster roster, String site) {
+    int named = anyRule().sites().size();
+    int shares = named == 0 ? roster.shares() : Math.min(named, roster.shares());
+    return roster.hasShare(site) ? Level.atMost(allowances() / shares) : Level.NONE;
   }
 
   /** A site's first claim on a key: room for a few events, and for several sites side by side. */

@@ -8,15 +8,20 @@ import java.util.List;
  *
  * @param beatMs how often every site closes its time and reports
  */
-public record Topology(List<Group> sites, List<Group> teams, int beatMs) {
+public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster roster) {
   public static final int DEFAULT_BEAT_MS = 500;
 
   /** The members of one site, or the coordinators of one location, which form a team. */
   public record Group(String name, List<String> members) {}
 
+  /** A cluster that has never had other sites, and keeps no share for any. */
+  public Topology(List<Group> sites, List<Group> teams, int beatMs) {
+    this(sites, teams, beatMs, Roster.of(sites, 0));
+  }
+
   /** The member of a team that holds the link to the site at this position. */
-  public static String gateway(Group team, int site) {
-    return team.members().get(site % team.members().size());
+  public String gateway(Group team, int site) {
+    return team.members().get(roster.seatOf(sites.get(site).name()) % team.members().size());
   }
 
   public List<String> coordinators() {

@@ -49,7 +49,7 @@ final class LaneFilter {
   LaneFilter(SiteState state, LaneCache cache) {
     this.state = state;
     this.cache = cache;
-    this.share = cache.lane().allowance(state.topology());
+    this.share = cache.lane().allowance(state.topology().roster(), state.site());
     boolean silent = !cache.isOpen() || cache.allowance().at(Time.FOREVER) > Level.NONE;
     this.tactics =
         new Tactics(silent ? Tactics.Mode.SILENT : Tactics.Mode.CLAIMING, state.closedMs());

@@ -272,7 +272,7 @@ public final class Site {
       announced = true;
       topology
           .teams()
-          .forEach(team -> network.send(Topology.gateway(team, position), new Message.Hello()));
+          .forEach(team -> network.send(topology.gateway(team, position), new Message.Hello()));
     }
     if (detoured != null && Math.abs(nowMs - helloMs) >= HELLO_EVERY_MS) {
       helloMs = nowMs;

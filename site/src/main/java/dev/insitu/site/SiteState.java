@@ -63,6 +63,10 @@ final class SiteState {
     apply(start);
   }
 
+  String site() {
+    return site;
+  }
+
   Topology topology() {
     return topology;
   }

@@ -60,7 +60,7 @@ class ExaminerTest {
         new HostList(Files.writeString(list, (sites + "team west @20").replace("@", network)));
     Path root = Files.createDirectory(folder.resolve("deployment"));
     new DeploymentFolder(root)
-        .create(rules, Plan.ADAPTIVE, machines.topology(500), machines.addresses());
+        .create(rules, Plan.ADAPTIVE, machines.topology(500, 0), machines.addresses());
     Fleet fleet = new Fleet(root);
     List<Event> saved = new ArrayList<>();
     for (String name : fleet.hosts(fleet.nodes)) {

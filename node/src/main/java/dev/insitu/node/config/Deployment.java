@@ -3,6 +3,7 @@ package dev.insitu.node.config;
 import static java.util.Collections.disjoint;
 
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The file that all nodes of a cluster share.
@@ -37,16 +39,27 @@ public record Deployment(
   public static Deployment read(Path file) throws IOException {
     Setting root =
         Setting.read(file)
-            .allow("rules", "plan", "token", "tokens", "authority", "beatMs", "sites", "teams");
+            .allow(
+                "rules",
+                "plan",
+                "token",
+                "tokens",
+                "authority",
+                "beatMs",
+                "sites",
+                "teams",
+                "roster");
     Map<String, Endpoints> addresses = new LinkedHashMap<>();
     Set<String> groupNames = new HashSet<>();
+    List<Group> sites = groups(root.get("sites"), groupNames, addresses);
     Topology topology =
         new Topology(
-            groups(root.get("sites"), groupNames, addresses),
+            sites,
             groups(root.get("teams"), groupNames, addresses),
             root.find("beatMs")
                 .map(beat -> beat.integer(10, 10_000))
-                .orElse(Topology.DEFAULT_BEAT_MS));
+                .orElse(Topology.DEFAULT_BEAT_MS),
+            root.find("roster").map(roster -> roster(roster, sites)).orElse(Roster.of(sites, 0)));
     return new Deployment(
         root.get("rules").readableFile(),
         root.find("plan").map(Deployment::plan).orElse(Plan.ADAPTIVE),
@@ -71,6 +84,66 @@ public record Deployment(
     }
     moving.forEach(node -> placement.place(node, newHost));
     return new Deployment(rules, plan, tokens, authority, topology, placement.addresses());
+  }
+
+  /** The same deployment with one more site, whose members run on these machines. */
+  public Deployment withSite(String site, List<String> hosts) {
+    List<String> members =
+        IntStream.range(0, hosts.size()).mapToObj(i -> site + (char) ('a' + i)).toList();
+    if (!NAME.matcher(members.get(0)).matches() || site.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a name is a small letter, then letters, digits or dashes");
+    }
+    // The certificates of a site that was removed would be good for a new one of its name.
+    if (topology.roster().seats().contains(site)
+        || topology.teams().stream().anyMatch(team -> team.name().equals(site))
+        || !disjoint(members, addresses.keySet())) {
+      throw new IllegalArgumentException("the name " + site + " is taken, or once was");
+    }
+    if (Set.copyOf(hosts).size() < hosts.size()) {
+      throw new IllegalArgumentException("two members on one machine would fail together");
+    }
+    Placement placement = new Placement(addresses);
+    members.forEach(member -> placement.place(member, hosts.get(members.indexOf(member))));
+    List<Group> sites = new ArrayList<>(topology.sites());
+    sites.add(new Group(site, members));
+    return having(sites, topology.roster().with(site), placement.addresses());
+  }
+
+  /** The same deployment without a site, whose seat and share stay empty. */
+  public Deployment withoutSite(String site) {
+    Group leaving =
+        topology.sites().stream()
+            .filter(group -> group.name().equals(site))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("this deployment has no site " + site));
+    if (topology.sites().size() == 1) {
+      throw new IllegalArgumentException(site + " is the last site");
+    }
+    Map<String, Endpoints> remaining = new LinkedHashMap<>(addresses);
+    leaving.members().forEach(remaining::remove);
+    return having(
+        topology.sites().stream().filter(group -> group != leaving).toList(),
+        topology.roster(),
+        remaining);
+  }
+
+  private Deployment having(List<Group> sites, Roster roster, Map<String, Endpoints> nodes) {
+    Topology changed =
+        new Topology(List.copyOf(sites), topology.teams(), topology.beatMs(), roster);
+    return new Deployment(rules, plan, tokens, authority, changed, nodes);
+  }
+
+  private static Roster roster(Setting setting, List<Group> sites) {
+    List<String> seats =
+        setting.allow("seats", "shares").get("seats").items().stream().map(Setting::text).toList();
+    for (Group site : sites) {
+      if (!seats.contains(site.name())) {
+        throw setting.mistake(
+            "the roster lacks " + site.name(), "add sites with 'insitu site add'");
+      }
+    }
+    return new Roster(seats, setting.get("shares").integer(1, 1_000_000));
   }
 
   private static List<Group> groups(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
@@ -131,6 +132,11 @@ public record DeploymentFolder(Path root) {
             .put("beatMs", deployment.topology().beatMs());
     describe(deployment.topology().sites(), deployment, settings.putArray("sites"));
     describe(deployment.topology().teams(), deployment, settings.putArray("teams"));
+    Roster roster = deployment.topology().roster();
+    roster
+        .seats()
+        .forEach(
+            settings.putObject("roster").put("shares", roster.shares()).putArray("seats")::add);
     ObjectNode tokens = settings.putObject("tokens");
     for (Tokens.Grant grant : deployment.tokens().others()) {
       tokens.withArrayProperty(grant.right().word()).add(grant.written());

@@ -1,5 +1,6 @@
 package dev.insitu.node.config;
 
+import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
@@ -51,8 +52,9 @@ public final class HostList {
     }
   }
 
-  public Topology topology(int beatMs) {
-    return new Topology(List.copyOf(sites), List.copyOf(teams), beatMs);
+  public Topology topology(int beatMs, int spareShares) {
+    return new Topology(
+        List.copyOf(sites), List.copyOf(teams), beatMs, Roster.of(sites, spareShares));
   }
 
   public Map<String, Endpoints> addresses() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ class NodeConfigTest {
         hosts("site s0 a b c  # a comment\n\nsite s1 b c d\nteam west w w\nteam east e");
     Path rules = Files.writeString(root.resolve("my.sql"), "");
     folder = new DeploymentFolder(root.resolve("out"));
-    folder.create(rules, Plan.EVEN, hosts.topology(250), hosts.addresses());
+    folder.create(rules, Plan.EVEN, hosts.topology(250, 0), hosts.addresses());
   }
 
   @Test
@@ -63,6 +64,18 @@ class NodeConfigTest {
 
     Files.writeString(file, "{");
     assertThat(config.peers().of("s0a")).isEqualTo(Endpoints.startingAt("d", 7403));
+  }
+
+  @Test
+  void sitesComeAndGoWithoutChangingTheShareOrGatewayOfAnother() throws IOException {
+    Deployment before = Deployment.read(folder.deploymentFile());
+    folder.save(before.withSite("s2", List.of("a", "b", "c")).withoutSite("s0"));
+    Deployment after = Deployment.read(folder.deploymentFile());
+    assertThat(after.topology().roster()).isEqualTo(new Roster(List.of("s0", "s1", "s2"), 2));
+    assertThat(after.topology().roster().hasShare("s2")).isFalse();
+    assertThat(after.topology().peersOf("s1a")).isEqualTo(before.topology().peersOf("s1a"));
+    assertThatThrownBy(() -> after.withSite("s0", List.of("a", "b", "c")))
+        .hasMessageContaining("once was");
   }
 
   @Test

@@ -44,7 +44,7 @@ class AccessTest {
     HostList hosts = new HostList(Files.writeString(root.resolve("hosts"), list));
     Path rules = Files.writeString(root.resolve("my.sql"), "");
     folder = new DeploymentFolder(root);
-    folder.createGuarded(rules, Plan.EVEN, hosts.topology(500), hosts.addresses());
+    folder.createGuarded(rules, Plan.EVEN, hosts.topology(500, 0), hosts.addresses());
     site = HttpServer.forSite(settings("s0a"), new FakeSite());
     coordinator = HttpServer.forCoordinator(settings("c0"), new FakeCoordinator());
     client = trusting(folder.httpsAuthority());
