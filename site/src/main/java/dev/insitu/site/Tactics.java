@@ -1,6 +1,7 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
 import java.util.List;
 
 /**
@@ -38,6 +39,9 @@ final class Tactics {
   /** Filtering is given up once it has overspent this share of what pushing costs in a horizon. */
   private static final double OVERDRAFT = 0.04;
 
+  /** Besides that, a quiet site may overspend by one window of one key. */
+  private static final double LEEWAY = 48 * EVENT;
+
   private static final long SHORTEST_PUSHING_MS = 3 * HORIZON_MS;
   private static final long LONGEST_PUSHING_MS = 24 * HORIZON_MS;
 
@@ -45,6 +49,7 @@ final class Tactics {
   private Mode mode;
   private long changedMs;
   private long updatedMs;
+  private long triedAllowanceMs = Time.DAWN;
   private long pushingForMs = SHORTEST_PUSHING_MS / 2;
 
   /** What the other of SILENT and CLAIMING would have saved. */
@@ -98,7 +103,23 @@ final class Tactics {
 
     if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {
       change(Mode.CLAIMING, nowMs);
-    } else if (mode != Mode.PUSHING && -credit > OVERDRAFT * horizonIfPushed(nowMs) + 16 * EVENT) {
+    } else if (mode != Mode.PUSHING && -credit > OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY) {
+      giveUp(nowMs);
+    }
+  }
+
+  /**
+   * If claims on light keys are what costs, as in a flood of new keys, the allowance gets one try
+   * first.
+   */
+  private void giveUp(long nowMs) {
+    if (mode == Mode.CLAIMING
+        && regret > recentSaid / 2
+        && nowMs - triedAllowanceMs > SHORTEST_PUSHING_MS) {
+      triedAllowanceMs = nowMs;
+      credit = 0;
+      change(Mode.SILENT, nowMs);
+    } else {
       boolean relapse = nowMs - changedMs < pushingForMs;
       pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
       change(Mode.PUSHING, nowMs);

@@ -1,0 +1,96 @@
+package dev.insitu.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+      CREATE STREAM calls (caller TEXT, callee TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE quiet ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.8 QUIET 10 SECONDS;
+      CREATE RULE loud ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;
+      CREATE RULE dialed ON calls PARTITION BY callee WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;""");
+
+  private final Ledger ledger =
+      new Ledger(new Topology(List.of(), List.of(), 500), SCRIPT.streams());
+
+  LedgerTest() {
+    ledger.apply(
+        new Command.Found(Plan.ADAPTIVE, SCRIPT.rules().stream().map(Rule::text).toList()));
+  }
+
+  private boolean accepts(boolean revision, String rule, long endMs, String... unheard) {
+    long before = ledger.size();
+    ledger.apply(
+        new Command.Alert(
+            revision,
+            rule,
+            1,
+            "calls",
+            "+1",
+            endMs,
+            0.9,
+            endMs,
+            endMs,
+            List.of(unheard),
+            List.of()));
+    return ledger.size() > before;
+  }
+
+  @Test
+  void aMatchIsAlertedOnce() {
+    assertThat(accepts(false, "loud", 100)).isTrue();
+    assertThat(accepts(false, "loud", 100)).isFalse();
+    assertThat(accepts(false, "loud", 101)).isTrue();
+  }
+
+  @Test
+  void anAlertStandsForItsQuietOnBothSides() {
+    assertThat(accepts(false, "quiet", 50_000)).isTrue();
+    assertThat(accepts(false, "quiet", 40_001)).isFalse();
+    assertThat(accepts(false, "quiet", 59_999)).isFalse();
+    assertThat(accepts(false, "quiet", 40_000)).isTrue();
+    assertThat(accepts(false, "quiet", 60_000)).isTrue();
+  }
+
+  @Test
+  void aRevisionMustHearAnotherSite() {
+    assertThat(accepts(true, "loud", 100)).isFalse();
+    assertThat(accepts(false, "loud", 100, "s1", "s2")).isTrue();
+    assertThat(accepts(true, "loud", 100, "s2")).isTrue();
+    assertThat(accepts(true, "loud", 100, "s2")).isFalse();
+    assertThat(accepts(true, "loud", 100)).isTrue();
+    assertThat(ledger.unrevised()).isEmpty();
+  }
+
+  @Test
+  void rulesWithTheSameKeyShareALane() {
+    assertThat(ledger.catalog().lanes())
+        .extracting(lane -> lane.members().size())
+        .containsExactly(2, 1);
+  }
+
+  @Test
+  void aReplacedRuleEndsWhereItsSuccessorBegins() {
+    Command.PutRule put =
+        new Command.PutRule(SCRIPT.rules().get(2).text().replace(">= 3", ">= 4"), 7_000);
+    ledger.apply(put);
+    ledger.apply(put);
+
+    assertThat(ledger.rules()).extracting(Ledger.Versioned::version).containsExactly(1, 1, 2);
+    assertThat(ledger.catalog().lanes())
+        .extracting(LaneSpec::untilMs)
+        .containsExactly(Time.FOREVER, 7_000L, Time.FOREVER);
+    assertThat(ledger.catalog().lanes().get(2).fromMs()).isEqualTo(7_000);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.sweep.Sweep;
+import dev.insitu.lab.traffic.Scenario;
+import dev.insitu.lab.traffic.Traffic;
+import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** {@link Sweep#play} throws unless a run gives exactly the reference's alerts, on time. */
+class ReplayTest {
+  private static final long MINUTE_MS = 60_000;
+
+  private static Script examples() throws IOException {
+    return Script.parse(Files.readString(Path.of("../examples/rules.sql")));
+  }
+
+  private static Script mainRule() throws IOException {
+    return new Script(examples().streams(), examples().rules().subList(0, 1));
+  }
+
+  private static long recordBytes(Replay.Outcome outcome, int fromMinute) {
+    return Usage.sum(outcome.minutes().subList(fromMinute, outcome.minutes().size())).recordBytes;
+  }
+
+  @ParameterizedTest
+  @EnumSource(Plan.class)
+  void everyPlanGivesTheSameAlertsInAStorm(Plan plan) throws IOException {
+    Sweep.play(
+        examples(),
+        TrafficSpec.of(Scenario.STORM, 1, 12, 1_000, 25 * MINUTE_MS).withFrauds(0.01, 40_000),
+        plan);
+  }
+
+  @Test
+  void aHotKeyIsPulledOnlyUntilItsAlert() throws IOException {
+    TrafficSpec spec =
+        TrafficSpec.of(Scenario.HOT, 2, 12, 30_000, 2 * MINUTE_MS).withOnset(20_000, 30_000);
+    Traffic traffic = new Traffic(spec);
+    long[] pushed = {0};
+    List<Command.Published> alerts = new ArrayList<>();
+    new Replay(
+            examples(),
+            Traffic.CALLS,
+            traffic.sites(),
+            Replay.Settings.of(Plan.ADAPTIVE),
+            alerts::add)
+        .tap(
+            (atMs, from, to, message) -> {
+              if (message instanceof Message.Reports reports && to.endsWith(" 0")) {
+                pushed[0] +=
+                    reports.statements().stream()
+                        .filter(
+                            statement ->
+                                statement instanceof Statement.Push push
+                                    && push.key().equals(Traffic.HOT_NUMBER))
+                        .count();
+              }
+            })
+        .play(traffic.all());
+
+    assertThat(alerts)
+        .filteredOn(record -> ((Command.Alert) record).key().equals(Traffic.HOT_NUMBER))
+        .hasSize(1);
+    assertThat(pushed[0]).isBetween(5_000L, 10_000L);
+  }
+
+  @Test
+  void ordinaryTrafficCostsAFractionOfCentralizing() throws IOException {
+    TrafficSpec spec = TrafficSpec.of(Scenario.ORDINARY, 3, 20, 1_000, 60 * MINUTE_MS);
+    assertThat(recordBytes(Sweep.play(mainRule(), spec, Plan.ADAPTIVE), 40))
+        .isLessThan(recordBytes(Sweep.play(mainRule(), spec, Plan.CENTRAL), 40) / 30);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROAMING", "HIGH_SCORES", "THIN", "CROWD"})
+  void trafficThatDefeatsTheFilterCostsLittleMoreThanCentralizing(Scenario scenario)
+      throws IOException {
+    TrafficSpec spec = TrafficSpec.of(scenario, 4, 12, 400, 20 * MINUTE_MS);
+    assertThat((double) recordBytes(Sweep.play(mainRule(), spec, Plan.ADAPTIVE), 0))
+        .isLessThan(1.2 * recordBytes(Sweep.play(mainRule(), spec, Plan.CENTRAL), 0));
+  }
+
+  @Test
+  void aPatternComesToBePushedOnItsRarestStep() {
+    Script script =
+        Script.parse(
+            """
+        CREATE STREAM calls (caller TEXT, callee TEXT, duration INT, premium UNCERTAIN BOOLEAN, abroad UNCERTAIN BOOLEAN);
+        CREATE RULE rare_last ON calls PARTITION BY caller WITHIN 5 MINUTES
+        PATTERN (any any rare) DEFINE any AS duration > 10, rare AS premium AND duration > 600 WITH PROBABILITY >= 0.8;""");
+    Replay.Outcome outcome =
+        Sweep.play(
+            script,
+            TrafficSpec.of(Scenario.ORDINARY, 5, 6, 1_000, 30 * MINUTE_MS)
+                .withFrauds(0.002, 40_000),
+            Plan.ADAPTIVE);
+
+    assertThat(recordBytes(outcome, 29)).isLessThan(outcome.minutes().get(0).recordBytes / 10);
+  }
+}
