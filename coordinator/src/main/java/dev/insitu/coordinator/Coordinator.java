@@ -222,7 +222,7 @@ public final class Coordinator {
       if (nowMs - polledMs <= PAUSE_MS && nowMs - resumedMs > PAUSE_MS) {
         network.send(relay.to(), relay);
       }
-      roles.pulseSoon(nowMs);
+
     } else if (source == null
         && target != null
         && relay.message() instanceof Message.Requests requests) {

@@ -21,6 +21,9 @@ final class Reception {
   /** What is left of that, after a takeover, for a site that was overdue already. */
   private static final long LAST_CHANCE_MS = 400;
 
+  /** Other teams confirm their contact within this long of a site falling silent, if they can. */
+  private static final long PROVEN_WITHIN_MS = 500;
+
   private static final long STEADY_MS = 2_000;
 
   private static final int MOST_EARLY = 256;
@@ -67,7 +70,7 @@ final class Reception {
       reconnected = true;
     }
     if (message instanceof Message.Hello && uplinks.isGatewayOf(site)) {
-      uplinks.greet(site, leader, nowMs);
+      uplinks.greet(site, leader);
       team.stream()
           .filter(mate -> !mate.equals(node))
           .forEach(mate -> network.send(mate, new Message.Relay(leader, mate, message)));
@@ -135,7 +138,7 @@ final class Reception {
       if (!site.reachable) {
         changed |= set(site, isBack(site, nowMs), nowMs);
       } else if (contactMs < owingSinceMs + SiteView.OVERDUE_MS) {
-        site.unproven = listenedMs - owingSinceMs > GRACE_MS;
+        site.unproven = listenedMs - owingSinceMs > PROVEN_WITHIN_MS;
       } else if (site.unproven) {
         site.unproven = false;
         site.progressMs = nowMs;
@@ -181,30 +184,57 @@ final class Reception {
 
   private void take(SiteView site, String leader, Reports reports, long nowMs) {
     SiteView.Fit fit = site.fit(reports);
-    site.hear(reports, topology.timeOf(reports.closedBeat()), nowMs);
+    boolean gateway = uplinks.isGatewayOf(site);
+    boolean wasAsked = site.askedMs < Time.FOREVER;
+    if (!gateway || fit != SiteView.Fit.OUT_OF_ORDER) {
+      site.hear(reports, topology.timeOf(reports.closedBeat()), nowMs);
+    }
+    if (!gateway && !reports.answers()) {
+      site.askedMs = Math.min(site.askedMs, nowMs);
+    }
     if (fit == SiteView.Fit.OUT_OF_ORDER) {
       uplinks.resubscribe(site, false, nowMs);
     } else if (fit != SiteView.Fit.REPEAT) {
-      if (fit == SiteView.Fit.FRESH_START) {
-        docket.judges().forEach(judge -> judge.board().forget(site));
-      }
-      for (Statement statement :
-          uplinks.isGatewayOf(site)
-              ? share(leader, reports, site.askedMs == Time.FOREVER)
-              : reports.statements()) {
-        if (statement instanceof Statement.Survey survey) {
-          planner.take(site, survey);
-        } else {
-          docket.take(site, statement);
-        }
-      }
-      site.advance(reports);
-      gaps.note(site, reports, nowMs);
-      uplinks.reply(site, nowMs);
+      accept(site, leader, reports, fit == SiteView.Fit.FRESH_START, nowMs);
+    } else if (gateway && wasAsked && reports.answers()) {
+      share(
+          leader,
+          new Reports(
+              Reports.Kind.STREAM,
+              site.cursor,
+              site.cursor,
+              site.closedBeat,
+              0,
+              site.catalog,
+              true,
+              List.of()),
+          true);
     }
   }
 
-  /** Passes the teammates their shares, and returns this coordinator's own. */
+  private void accept(SiteView site, String leader, Reports reports, boolean afresh, long nowMs) {
+    if (afresh) {
+      docket.judges().forEach(judge -> judge.board().forget(site));
+    }
+    for (Statement statement :
+        uplinks.isGatewayOf(site)
+            ? share(leader, reports, site.askedMs == Time.FOREVER)
+            : reports.statements()) {
+      if (statement instanceof Statement.Survey survey) {
+        planner.take(site, survey);
+      } else {
+        docket.take(site, statement);
+      }
+    }
+    site.advance(reports);
+    gaps.note(site, reports, nowMs);
+    uplinks.reply(site, nowMs);
+  }
+
+  /**
+   * Passes the teammates their shares, and returns this coordinator's own. In a share, {@code
+   * answers} tells whether the site owes the gateway nothing.
+   */
   private List<Statement> share(String leader, Reports reports, boolean answered) {
     if (team.size() == 1) {
       return reports.statements();

@@ -28,11 +28,15 @@ final class Roles {
 
   private static final long SLOW_SILENCE_MS = 2_500;
 
+  /** If more sites than this are late at once, the fault is likely not theirs. */
+  private static final int MOST_OVERDUE = 8;
+
   private record Heard(Pulse pulse, long atMs) {}
 
   private final String node;
   private final Network network;
   private final int beatMs;
+  private final boolean hasGateways;
   private final List<String> teammates;
   private final List<String> leads;
   private final String lead;
@@ -52,6 +56,7 @@ final class Roles {
     this.node = node;
     this.network = network;
     this.beatMs = topology.beatMs();
+    this.hasGateways = topology.coordinators().size() > topology.teams().size();
     List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
     this.lead = team.get(0);
     this.teammates = isLead() ? team.subList(1, team.size()) : List.of(lead);
@@ -81,9 +86,9 @@ final class Roles {
     return unreachable;
   }
 
-  /** The sites that the active team is waiting for. */
+  /** The sites that the active team was waiting for, unless a failed gateway may be the reason. */
   List<String> overdue() {
-    return overdue;
+    return hasGateways ? List.of() : overdue;
   }
 
   /** Since when the active team has heard every other site. */
@@ -110,6 +115,10 @@ final class Roles {
 
   void receive(String from, Pulse pulse, long nowMs) {
     heard.put(from, new Heard(pulse, nowMs));
+    if (isLead() && leads.contains(from) && role != Role.ACTIVE && !pulse.overdue().isEmpty()) {
+      // The active team is missing a site, and needs to know at once that it is not cut off itself.
+      pulsedLeadsMs = Time.DAWN;
+    }
     epoch = role == Role.ACTIVE ? epoch : Math.max(epoch, pulse.epoch());
     if (!isLead()) {
       contactMs = pulse.contactMs();
@@ -126,19 +135,18 @@ final class Roles {
     }
   }
 
-  /** Has the next poll pulse to the other leads, who are waiting for proof of contact. */
-  void pulseSoon(long nowMs) {
-    pulsedLeadsMs = Math.min(pulsedLeadsMs, nowMs - SLOW_PULSE_MS + FAST_PULSE_MS);
-  }
-
   /** Takes the role that is due, and pulses what this coordinator knows of the sites. */
   void poll(long listenedMs, long nowMs, List<SiteView> sites) {
     boolean warm = true;
     long allHeardMs = nowMs;
+    List<String> late = new ArrayList<>();
     List<String> silent = new ArrayList<>();
     for (SiteView site : sites) {
       if (site.reachable) {
         warm &= site.hasCursor();
+        if (site.isOverdue(beatMs, nowMs) && late.size() < MOST_OVERDUE) {
+          late.add(site.name);
+        }
         allHeardMs = Math.min(allHeardMs, site.heardMs);
       } else {
         silent.add(site.name);
@@ -161,12 +169,8 @@ final class Roles {
       news |= !unreachable.equals(silent);
       unreachable = silent;
       if (before == Role.ACTIVE) {
-        overdue =
-            sites.stream()
-                .filter(
-                    site -> site.reachable && teammates.isEmpty() && site.isOverdue(beatMs, nowMs))
-                .map(site -> site.name)
-                .toList();
+        news |= overdue.isEmpty() && !late.isEmpty();
+        overdue = late;
       }
       heardMs = allHeardMs;
     }
@@ -210,6 +214,7 @@ final class Roles {
       }
     }
     if (2 * inContact <= leads.size()) {
+      watchingSinceMs = listenedMs;
       return role == Role.ACTIVE ? Role.STANDBY : role;
     }
     long silenceMs = listenedMs - Math.max(activeSeenMs, watchingSinceMs);

@@ -39,7 +39,7 @@ final class SiteView {
   /** Unlike {@link #progressMs}, this is never moved forward to give the site a fresh start. */
   long heardMs = Time.DAWN;
 
-  /** Whether its grace ran out while this team could not tell which of the two was cut off. */
+  /** Whether it fell silent while this team was itself out of contact. */
   boolean unproven;
 
   /** Whether it was lost again soon after its last return, and when it was last late since. */

@@ -139,8 +139,10 @@ final class Uplinks {
   }
 
   /** Answers a leader's hello. If the answer is lost, its reports keep to the path they have. */
-  void greet(SiteView site, String leader, long nowMs) {
-    uplinks.get(site.index).subscribe(node, List.of(leader), nowMs);
+  void greet(SiteView site, String leader) {
+    uplinks
+        .get(site.index)
+        .send(node, leader, new Subscribe(pace, site.cursor, ledger.settledBeat(site.name)));
   }
 
   /** Asks for the reports from the site's cursor on, unless that was only just done. */

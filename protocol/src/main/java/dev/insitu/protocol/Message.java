@@ -75,7 +75,8 @@ public sealed interface Message {
    * @param warm whether it has every reachable site's claims
    * @param contactMs when the sender's team last heard from another, in cluster time
    * @param heardMs since when the active team has heard every site that it does not list
-   * @param overdue the sites that are late, which whoever takes over need not wait for as long
+   * @param overdue sites that are late: other leads reply at once, and whoever takes over waits
+   *     less for them
    * @param unreachable the sites that the active team can't hear
    */
   record Pulse(

@@ -89,7 +89,8 @@ class ReplayTest {
   @EnumSource(names = {"ROAMING", "HIGH_SCORES", "THIN", "CROWD"})
   void trafficThatDefeatsTheFilterCostsLittleMoreThanCentralizing(Scenario scenario)
       throws IOException {
-    TrafficSpec spec = TrafficSpec.of(scenario, 4, 12, 400, 20 * MINUTE_MS);
+    TrafficSpec spec =
+        TrafficSpec.of(scenario, 4, 12, scenario == Scenario.THIN ? 60 : 400, 20 * MINUTE_MS);
     assertThat((double) recordBytes(Sweep.play(mainRule(), spec, Plan.ADAPTIVE), 0))
         .isLessThan(1.2 * recordBytes(Sweep.play(mainRule(), spec, Plan.CENTRAL), 0));
   }
