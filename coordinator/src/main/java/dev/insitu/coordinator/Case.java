@@ -25,6 +25,9 @@ final class Case {
   /** When it last waited for nothing that was up to this coordinator. */
   long unblockedMs;
 
+  /** Whether some end waits for something other than the inquiry. */
+  boolean needsBeat;
+
   /** The pull that is under way. */
   @Nullable Inquiry inquiry;
 
@@ -37,7 +40,7 @@ final class Case {
     if (inquiry == null
         || !inquiry.want.urgent()
         || waiting == null
-        || !raised.isEmpty()
+        || needsBeat
         || !inquiry.isUnderWay(nowMs)) {
       return false;
     }

@@ -52,6 +52,9 @@ final class Hearing {
 
   Inquiry.@Nullable Want want;
 
+  /** Whether some end waits for something other than that pull. */
+  boolean needsBeat;
+
   /** Without proposals, the hearing only finds out what is open. */
   Hearing(
       Lane lane,
@@ -79,6 +82,7 @@ final class Hearing {
         (found = nextOpen(reachable, new Span(fromMs, ends.lastMs()), true)) != null; ) {
       if (proposals == null) {
         waiting = new Span(found.firstMs(), ends.lastMs());
+        needsBeat = true;
         return;
       }
       long endMs = found.firstMs();
@@ -92,7 +96,9 @@ final class Hearing {
         continue;
       }
       waiting = new Span(endMs, ends.lastMs()).hull(waiting);
-      if (!complete && !isCertain(all.window(endMs), endMs)) {
+      if (complete || isCertain(all.window(endMs), endMs)) {
+        needsBeat = true;
+      } else {
         fromMs = doubt(found, ends) + 1;
       }
       // A pull also cuts the claims beyond its span, so the far future can wait for the answer.

@@ -47,8 +47,12 @@ final class Inspection {
         .anyMatch(sighting -> sighting.savedBeat() > standpoint.asOfBeat());
   }
 
-  /** The finding, or null while events are still being pulled. */
-  @Nullable Finding advance(Standpoint standpoint, Uplinks uplinks) {
+  /**
+   * The finding, or null while events are still being pulled. A part of the window is enough if it
+   * makes the hit certain and has an event that is sought.
+   */
+  @Nullable Finding advance(
+      Standpoint standpoint, Uplinks uplinks, java.util.function.Predicate<Sighting> sought) {
     Windows windows = windows();
     List<Sighting> counted = standpoint.counted(windows.known());
     boolean complete = windows.amongReachable().isComplete(endMs);
@@ -57,7 +61,7 @@ final class Inspection {
     }
     if (complete || inquiry != null) {
       double probability = member.evaluator().probability(Standpoint.events(counted));
-      if (complete || probability >= Hearing.CERTAIN) {
+      if (complete || (probability >= Hearing.CERTAIN && counted.stream().anyMatch(sought))) {
         return new Finding(
             counted,
             probability,

@@ -71,7 +71,8 @@ final class Judge {
   /** Has the cases judged again that wait for a beat, or for a pull that may be lost. */
   void wakeWaiting(long nowMs) {
     for (Case open : board.cases()) {
-      if (open.waiting != null && (open.inquiry == null || !open.inquiry.isUnderWay(nowMs))) {
+      if (open.waiting != null
+          && (open.needsBeat || open.inquiry == null || !open.inquiry.isUnderWay(nowMs))) {
         board.wake(open);
       }
     }
@@ -135,6 +136,7 @@ final class Judge {
       Span pending = hearing.pending(own);
       open.parked = pending == null ? open.parked : pending.hull(open.parked);
       open.waiting = hearing.waiting == null ? open.waiting : hearing.waiting.hull(open.waiting);
+      open.needsBeat |= hearing.needsBeat || !open.raised.isEmpty();
       want = hearing.want == null ? want : hearing.want.and(want);
       quietUntilMs = Math.min(quietUntilMs, hearing.quietUntil(standpoint.nowMs()));
     }
@@ -170,6 +172,7 @@ final class Judge {
     }
     Span ends = Objects.requireNonNull(open.fresh == null ? held : open.fresh.hull(held));
     open.fresh = null;
+    open.needsBeat = false;
     open.waiting = null;
     open.parked = null;
     open.raised.removeIf(

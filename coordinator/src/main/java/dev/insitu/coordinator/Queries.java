@@ -113,7 +113,7 @@ final class Queries {
             entry -> {
               Inspection inspection = entry.getValue().inspection();
               Standpoint standpoint = standpoints.apply(inspection.board);
-              Inspection.Finding finding = inspection.advance(standpoint, uplinks);
+              Inspection.Finding finding = inspection.advance(standpoint, uplinks, any -> true);
               if (finding == null || standpoint.asOfMs() < entry.getValue().sinceMs()) {
                 return Math.abs(standpoint.nowMs() - entry.getValue().sinceMs()) > GIVE_UP_MS;
               }

@@ -24,7 +24,7 @@ final class Reception {
   /** Other teams confirm their contact within this long of a site falling silent, if they can. */
   private static final long PROVEN_WITHIN_MS = 500;
 
-  private static final long STEADY_MS = 2_000;
+  private static final long STEADY_MS = 1_200;
 
   private static final int MOST_EARLY = 256;
 
@@ -137,7 +137,8 @@ final class Reception {
       long owingSinceMs = site.owingSinceMs(topology.beatMs());
       if (!site.reachable) {
         changed |= set(site, isBack(site, nowMs), nowMs);
-      } else if (contactMs < owingSinceMs + SiteView.OVERDUE_MS) {
+      } else if (contactMs
+          < Math.max(owingSinceMs + SiteView.OVERDUE_MS, listenedMs - PROVEN_WITHIN_MS)) {
         site.unproven = listenedMs - owingSinceMs > PROVEN_WITHIN_MS;
       } else if (site.unproven) {
         site.unproven = false;
@@ -176,7 +177,7 @@ final class Reception {
 
   private static boolean set(SiteView site, boolean reachable, long nowMs) {
     boolean changed = site.reachable != reachable;
-    site.flaps = changed && !reachable ? nowMs - site.returnedMs < 5 * STEADY_MS : site.flaps;
+    site.flaps = changed && !reachable ? nowMs - site.returnedMs < 4 * STEADY_MS : site.flaps;
     site.reachable = reachable;
     site.returnedMs = changed ? nowMs : site.returnedMs;
     return changed;

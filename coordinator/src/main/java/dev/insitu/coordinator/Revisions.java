@@ -78,7 +78,9 @@ final class Revisions {
       task.unheard.removeAll(back);
       return;
     }
-    Inspection.Finding finding = task.inspection.advance(standpoint, uplinks);
+    Inspection.Finding finding =
+        task.inspection.advance(
+            standpoint, uplinks, sighting -> back.contains(sighting.site().name));
     if (finding == null || finding.missesKnownEvent() || !task.inspection.isHit(finding)) {
       return;
     }

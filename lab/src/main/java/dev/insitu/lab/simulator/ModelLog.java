@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ModelLog {
   // The coordinators' log on the wire, for each follower, as measured on Ratis.
-  private static final int IDLE_BYTES_PER_SECOND = 1_700;
+  private static final int IDLE_BYTES_PER_SECOND = 1_180;
   private static final int IDLE_FRAMES_PER_SECOND = 10;
-  private static final int ENTRY_OVERHEAD_BYTES = 700;
+  private static final int ENTRY_OVERHEAD_BYTES = 340;
 
   private static final long LEAST_ELECTION_MS = 250;
   private static final long MOST_ELECTION_MS = 500;
