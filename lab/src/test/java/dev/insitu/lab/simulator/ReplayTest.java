@@ -110,6 +110,7 @@ class ReplayTest {
                 .withFrauds(0.002, 40_000),
             Plan.ADAPTIVE);
 
-    assertThat(recordBytes(outcome, 29)).isLessThan(outcome.minutes().get(0).recordBytes / 10);
+    // In the first minute the common step is pushed, and with it most of all events.
+    assertThat(recordBytes(outcome, 1) / 29).isLessThan(outcome.minutes().get(0).recordBytes / 2);
   }
 }
