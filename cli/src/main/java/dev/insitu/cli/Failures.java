@@ -21,6 +21,9 @@ final class Failures {
   /** The arguments, or a file that they name, are at fault. */
   static final int BAD_INPUT = 2;
 
+  /** The command did its work, and found a site unreachable or a test failing. */
+  static final int FOUND_WANTING = 3;
+
   private Failures() {}
 
   static int reportMisuse(ParameterException misuse, String[] arguments) {

@@ -13,6 +13,11 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       DemoCommand.class,
+      StatusCommand.class,
+      AlertsCommand.class,
+      SendCommand.class,
+      RulesCommand.class,
+      ExplainCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
       DeployCommand.class,

@@ -6,13 +6,19 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** The {@code --rules} option, for any command to mix in. */
 final class RulesFile {
+  private static final Pattern DECLARATION = Pattern.compile("(?im)^\\s*CREATE\\s+STREAM\\b");
+
   @Option(
       names = "--rules",
       required = true,
@@ -21,8 +27,43 @@ final class RulesFile {
   private Path file;
 
   Script parse() throws IOException {
+    return parse(file);
+  }
+
+  static Script parse(Path file) throws IOException {
+    return parse(file, Script::parse);
+  }
+
+  static Script examples() throws IOException {
+    try (InputStream text = RulesFile.class.getResourceAsStream("/examples/rules.sql")) {
+      return Script.parse(new String(text.readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+
+  /** The rules of a file that declares its streams, or else its one rule on a cluster's. */
+  static List<Rule> rulesFor(List<Schema> streams, Path file) throws IOException {
+    return parse(
+        file,
+        text ->
+            DECLARATION.matcher(text).find()
+                ? Script.parse(text).rules()
+                : List.of(Script.parseRule(text, streams)));
+  }
+
+  static Rule named(List<Rule> rules, String name) {
+    return rules.stream()
+        .filter(rule -> rule.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "there is no rule named %s; choose from %s"
+                        .formatted(name, rules.stream().map(Rule::name).toList())));
+  }
+
+  private static <T> T parse(Path file, Function<String, T> parser) throws IOException {
     try {
-      return Script.parse(Files.readString(file));
+      return parser.apply(Files.readString(file));
     } catch (RuleException mistake) {
       throw new ConfigException(file, mistake);
     }

@@ -19,8 +19,6 @@ import java.util.TreeMap;
 
 /** The cluster's rules and the lanes that filter for them, as the replicated log has them. */
 final class Rulebook {
-  private static final int MOST_RULES_IN_A_LANE = 16;
-
   private final List<Schema> streams;
   private final Map<String, Ledger.Versioned> current = new LinkedHashMap<>();
   private final Map<String, List<Rule>> versions = new HashMap<>();
@@ -54,18 +52,8 @@ final class Rulebook {
       return;
     }
     plan = found.plan();
-    List<List<Rule>> groups = new ArrayList<>();
-    for (String text : found.rules()) {
-      Rule rule = Script.parseRule(text, streams);
-      groups.stream()
-          .filter(
-              group ->
-                  group.size() < MOST_RULES_IN_A_LANE
-                      && group.stream().allMatch(other -> Lane.canShare(rule, other)))
-          .findFirst()
-          .ifPresentOrElse(
-              group -> group.add(rule), () -> groups.add(new ArrayList<>(List.of(rule))));
-    }
+    List<List<Rule>> groups =
+        Lane.group(found.rules().stream().map(text -> Script.parseRule(text, streams)).toList());
     groups.forEach(
         group -> open(group.stream().map(rule -> enter(rule, Time.DAWN)).toList(), Time.DAWN));
     publish();

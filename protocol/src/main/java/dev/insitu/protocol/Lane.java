@@ -7,6 +7,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ public final class Lane {
 
   /** What the allowances of all sites may weigh together under the adaptive plan. */
   private static final double ALLOWANCES = 0.25;
+
+  private static final int MOST_RULES = 16;
 
   private final LaneSpec spec;
   private final List<Member> members;
@@ -80,6 +83,22 @@ public final class Lane {
         Evaluator.of(rule),
         Filter.of(rule),
         member.filter());
+  }
+
+  /** Deals rules into lanes, each to the first that it can share. */
+  public static List<List<Rule>> group(List<Rule> rules) {
+    List<List<Rule>> groups = new ArrayList<>();
+    for (Rule rule : rules) {
+      groups.stream()
+          .filter(
+              group ->
+                  group.size() < MOST_RULES
+                      && group.stream().allMatch(other -> canShare(rule, other)))
+          .findFirst()
+          .ifPresentOrElse(
+              group -> group.add(rule), () -> groups.add(new ArrayList<>(List.of(rule))));
+    }
+    return groups;
   }
 
   /** Whether two rules are alike enough to gain from sharing a lane. */

@@ -111,7 +111,7 @@ public final class Trace implements Iterator<Event>, Closeable {
   private Event parse() {
     String column = "time";
     try {
-      long timeMs = Cells.wholeNumber(rows.field(timeField));
+      long timeMs = Cells.time(rows.field(timeField));
       Value[] values = new Value[valueFields.length];
       for (int i = 0; i < values.length; i++) {
         column = columns.get(i).name();

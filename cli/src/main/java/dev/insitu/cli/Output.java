@@ -1,0 +1,98 @@
+package dev.insitu.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.insitu.node.console.Explanation;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code --json} option, and the ways to print a result, for any command to mix in. */
+final class Output {
+  static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private static final DateTimeFormatter CLOCK =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
+  private static final int TITLE_WIDTH = 13;
+  private static final int TEXT_WIDTH = 84;
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(names = "--json", description = "Prints JSON, one value a line, in place of text.")
+  private boolean json;
+
+  /** Prints the value for a script, or else lets the text for a person be printed. */
+  void result(Object value, Runnable forPeople) {
+    if (json) {
+      out().println(JSON.valueToTree(value).toString());
+    } else {
+      forPeople.run();
+    }
+    out().flush();
+  }
+
+  /** Events are written by strangers, so their control characters never reach a terminal. */
+  void line(String text) {
+    out().println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
+  }
+
+  void note(String text) {
+    command.commandLine().getErr().println(text);
+  }
+
+  /** The first row is the heading. */
+  void table(List<List<String>> rows) {
+    int[] widths = new int[rows.get(0).size()];
+    for (List<String> row : rows) {
+      for (int i = 0; i < widths.length; i++) {
+        widths[i] = Math.max(widths[i], row.get(i).length());
+      }
+    }
+    for (List<String> row : rows) {
+      StringBuilder text = new StringBuilder();
+      for (int i = 0; i < widths.length; i++) {
+        text.append(row.get(i)).append(" ".repeat(widths[i] - row.get(i).length() + 2));
+      }
+      line(text.toString().stripTrailing());
+    }
+  }
+
+  void paragraphs(List<Explanation.Paragraph> paragraphs) {
+    for (Explanation.Paragraph paragraph : paragraphs) {
+      line("");
+      StringBuilder text = margin(paragraph.title());
+      for (String word : paragraph.text().split(" ")) {
+        if (text.length() + word.length() >= TITLE_WIDTH + TEXT_WIDTH) {
+          line(text.toString());
+          text = margin("");
+        }
+        text.append(' ').append(word);
+      }
+      line(text.toString());
+    }
+  }
+
+  static String time(long epochMs) {
+    return CLOCK.format(Instant.ofEpochMilli(epochMs));
+  }
+
+  /** Whether the reader has gone, as after {@code | head}. */
+  boolean isClosed() {
+    return out().checkError() || System.out.checkError();
+  }
+
+  private static StringBuilder margin(String title) {
+    return new StringBuilder(title).append(" ".repeat(TITLE_WIDTH - title.length()));
+  }
+
+  private PrintWriter out() {
+    return command.commandLine().getOut();
+  }
+}

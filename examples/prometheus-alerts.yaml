@@ -1,0 +1,75 @@
+# Alerting rules for Prometheus. They assume one scrape job named insitu, whose targets carry a
+# label "group": the node's site, or "coordinators".
+groups:
+  - name: insitu
+    rules:
+      - alert: InsituNobodyJudges
+        expr: sum(insitu_coordinator_active) == 0 or absent(insitu_coordinator_active)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No team of coordinators is active, so no alerts are raised. Sites go on saving.
+
+      - alert: InsituSiteUnreachable
+        expr: max(insitu_unreachable_sites) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} sites can't be heard, and rules are pending. 'insitu status' names them."
+
+      - alert: InsituSiteAboutToLeaveAGap
+        expr: max(insitu_unreachable_sites) > 0
+        for: 45m
+        labels: {severity: page}
+        annotations:
+          summary: After an hour, an unreachable site's oldest matches become a gap.
+
+      - alert: InsituGroupWithoutLeader
+        expr: sum by (group) (insitu_log_leading) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }} has no leader, and saves nothing."
+
+      - alert: InsituNodeDown
+        expr: up{job="insitu"} == 0 or insitu_log_caught_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve. Its group may not survive another failure."
+
+      - alert: InsituLogFailed
+        expr: insitu_log_failed == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} can't use its log. Check its disk; /ready gives the reason."
+
+      - alert: InsituElectionsRepeat
+        expr: max by (group) (changes(insitu_log_term[10m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} keeps electing leaders, as when its disks or links stall."
+
+      - alert: InsituSiteFull
+        expr: insitu_site_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses events until some expire. Give it more memory."
+
+      - alert: InsituSavesAreSlow
+        expr: |
+          histogram_quantile(0.99, sum by (group, le) (
+            rate(insitu_http_request_duration_seconds_bucket{route=~"POST /v1/streams/.*"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} takes over 250 ms to acknowledge one batch in a hundred."
+
+      - alert: InsituEventsAreRefused
+        expr: |
+          sum by (group, status) (
+            rate(insitu_http_requests_total{route=~"POST /v1/streams/.*", status=~"4.."}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} answers batches with {{ $labels.status }}. No rule sees those events."
