@@ -65,8 +65,7 @@ final class DemoCommand implements Callable<Integer> {
       ClusterSpec spec = new ClusterSpec(sites, rules, Plan.ADAPTIVE);
       screen.introduce(spec);
       LocalCluster cluster = LocalCluster.up(folder, spec, screen::note);
-      List<LocalNode> nodes = cluster.nodes();
-      screen.begin(nodes.get(nodes.size() - 1).url(), cluster.token());
+      screen.begin(cluster.node("c0").url(), cluster.token());
       screen.note("warming up; alerts and bytes are shown once the sites keep pace");
       new Demo(cluster, screen).play(rate, seconds == null ? Long.MAX_VALUE : seconds * 1000);
     } catch (InterruptedException | InterruptedIOException controlC) {

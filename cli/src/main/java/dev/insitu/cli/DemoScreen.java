@@ -59,8 +59,10 @@ final class DemoScreen implements Demo.Audience {
     print(
         """
 
-        To read the alert log yourself:
-          curl -H 'Authorization: Bearer %s' %s/v1/alerts
+        Open the console: @|bold,underline %2$s/#token=%1$s|@
+
+        Or read the alert log yourself:
+          curl -H 'Authorization: Bearer %1$s' %2$s/v1/alerts
 
         The bar for @|bold Insitu|@ is every byte between sites and coordinators, counted outside them.
         @|bold Centralizing|@ is the same calls run through the same compression, with only the

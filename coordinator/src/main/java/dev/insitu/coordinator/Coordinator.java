@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import java.util.OptionalLong;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Pulse.Role;
@@ -49,6 +50,9 @@ public final class Coordinator {
    * A rule, and the sites that it covers and that can't be heard. It is pending if there are any.
    */
   public record RuleStatus(String name, List<String> unreachable) {}
+
+  /** Whether a site can be heard, and the last instant that it has reported on. */
+  public record Contact(String site, boolean reachable, OptionalLong closedMs) {}
 
   /** Sizes, for monitoring. */
   public record Stats(long keys, long openKeys, int unreachableSites) {}
@@ -159,6 +163,15 @@ public final class Coordinator {
   public CompletableFuture<List<PendingWindow>> pending(
       String key, PendingWindow.Cursor after, int limit, long nowMs) {
     return queries.pending(key, after, limit, nowMs);
+  }
+
+  /** The sites that this coordinator is its team's gateway for. */
+  public List<Contact> contacts() {
+    return sites.stream()
+        .filter(uplinks::isGatewayOf)
+        .map(site -> new Contact(site.name, site.reachable,
+            site.hasCursor() ? OptionalLong.of(topology.timeOf(site.closedBeat)) : OptionalLong.empty()))
+        .toList();
   }
 
   public Stats stats() {

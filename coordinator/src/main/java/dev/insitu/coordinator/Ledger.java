@@ -64,6 +64,11 @@ public final class Ledger {
     return rulebook.rules();
   }
 
+  /** The version that raised an alert, even if it has since been replaced or deleted. */
+  public Rule ruleOf(Command.Alert alert) {
+    return rulebook.rule(alert.rule(), alert.version());
+  }
+
   Message.Catalog catalog() {
     return rulebook.catalog();
   }

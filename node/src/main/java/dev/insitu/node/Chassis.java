@@ -150,7 +150,7 @@ final class Chassis implements AutoCloseable {
             });
   }
 
-  /** The wall clock is read only once, at the start; this one never steps. */
+  /** The wall clock counts only once, at the start; this one never steps. */
   long steadyMs() {
     return (System.nanoTime() - originNanos) / 1_000_000;
   }

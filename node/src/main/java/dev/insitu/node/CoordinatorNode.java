@@ -2,6 +2,8 @@ package dev.insitu.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.insitu.node.console.Observatory;
+import dev.insitu.node.console.Explanation;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.Ledger;
 import dev.insitu.node.config.Connections;
@@ -39,6 +41,7 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
   private final Chassis chassis;
   private final LongPolls longPolls = new LongPolls();
   private final RuleChanges ruleChanges;
+  private final Observatory observatory;
   private Coordinator coordinator;
   private boolean active;
 
@@ -51,6 +54,7 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
     this.chassis = chassis;
     coordinator = newCoordinator();
     ruleChanges = new RuleChanges(chassis, this::ledger);
+    observatory = new Observatory(chassis.config().name(), chassis.config().topology(), chassis.links(), () -> active, () -> coordinator.contacts());
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge("insitu_coordinator_active", "1 if its team judges", () -> active ? 1 : 0);
     metrics.coreCounter(
@@ -132,7 +136,11 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
 
   @Override
   public void receive(String from, Message message) {
-    coordinator.receive(from, message, chassis.nowMs());
+    if (message instanceof Message.ForPeople shown) {
+      observatory.receive(from, shown, chassis.nowMs());
+    } else {
+      coordinator.receive(from, message, chassis.nowMs());
+    }
   }
 
   @Override
@@ -150,6 +158,7 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
     chassis.clock().lead(active, steadyMs());
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
+    observatory.poll(chassis.nowMs());
     longPolls.wake(coordinator.ledger().size(), steadyMs());
   }
 
@@ -212,6 +221,22 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
   public CompletableFuture<List<PendingWindow>> pending(
       String key, PendingWindow.Cursor after, int limit) {
     return askActiveTeam(() -> coordinator.pending(key, after, limit, chassis.nowMs()));
+  }
+
+  @Override
+  public CompletableFuture<Standing> overview(long sinceMs) {
+    return askActiveTeam(
+        () -> observatory.ask(sinceMs, chassis.nowMs()).thenApply(view -> new Standing(coordinator.ledger().size(), view)));
+  }
+
+  @Override
+  public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
+    return askAndWait(() -> completedFuture(coordinator.ledger().ruleOf(alert)));
+  }
+
+  @Override
+  public Explanation explain(Rule rule) {
+    return Explanation.of(rule, List.of(rule), chassis.config().plan(), ruleChanges.sitesFor(rule));
   }
 
   private <T> CompletableFuture<T> askActiveTeam(Supplier<CompletableFuture<T>> question) {

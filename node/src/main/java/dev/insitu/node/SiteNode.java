@@ -3,6 +3,9 @@ package dev.insitu.node;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import dev.insitu.node.config.KafkaSettings;
+import dev.insitu.node.console.Stethoscope;
+import dev.insitu.node.link.LinkCounters;
+import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.Connector;
 import dev.insitu.node.connect.KafkaSource;
@@ -39,6 +42,7 @@ final class SiteNode implements Role, SiteApi {
   private static final long CACHE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
   private final Chassis chassis;
+  private final Stethoscope stethoscope;
   private final Site site;
   private final SaveQueue saves;
   private boolean leading;
@@ -50,12 +54,14 @@ final class SiteNode implements Role, SiteApi {
   SiteNode(Chassis chassis) {
     this.chassis = chassis;
     NodeConfig config = chassis.config();
+    LinkCounters distant = chassis.links().distant();
+    stethoscope = new Stethoscope(chassis.links(), () -> distant.get(Count.SENT_BYTES) + distant.get(Count.RECEIVED_BYTES));
     site =
         new Site(
             config.name(),
             config.topology(),
             streams(),
-            chassis.links(),
+            stethoscope,
             entry -> chassis.log().appendAsLeader(entry));
     saves = new SaveQueue(this::append, chassis::steadyMs);
     NodeMetrics metrics = chassis.metrics();
@@ -111,6 +117,7 @@ final class SiteNode implements Role, SiteApi {
   public void poll() {
     if (chassis.clock().isSet() && chassis.log().isCaughtUp()) {
       site.poll(chassis.savingMs());
+      stethoscope.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
       summedColumns =
           streams().stream()

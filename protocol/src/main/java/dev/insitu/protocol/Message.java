@@ -107,6 +107,33 @@ public sealed interface Message {
 
   record PendingAnswer(long id, List<PendingWindow> windows) implements Message {}
 
+  // For the console and the command line.
+
+  /** Only people read these, so the cores of sites and coordinators never see them. */
+  sealed interface ForPeople extends Message {}
+
+  /**
+   * A site's recent rates, from its leader.
+   *
+   * @param bytesPerMinute both ways on its links to all coordinators, with TLS
+   * @param centralBytesPerMinute an estimate of what pushing every relevant event would take
+   * @param clockOffsetMs how far the leader's wall clock is ahead of cluster time
+   */
+  record Vitals(
+      long eventsPerMinute, long bytesPerMinute, long centralBytesPerMinute, long clockOffsetMs)
+      implements ForPeople {
+    public static final Vitals NONE = new Vitals(Overview.UNKNOWN, 0, 0, 0);
+
+    public boolean isKnown() {
+      return eventsPerMinute != Overview.UNKNOWN;
+    }
+  }
+
+  /** Asks a gateway for its sites, and for their traffic after an instant. */
+  record OverviewQuery(long id, long sinceMs) implements ForPeople {}
+
+  record OverviewAnswer(long id, Overview part) implements ForPeople {}
+
   // Between any two nodes.
 
   /** Asks for cluster time. It carries a reading of the sender's own steady clock. */

@@ -142,6 +142,19 @@ public final class Site {
     return columns;
   }
 
+  /** The rules that are in force, or about to be. */
+  public List<Rule> rules() {
+    return (state == null ? List.<LaneCache>of() : state.lanes()).stream()
+        .flatMap(cache -> cache.lane().members().stream())
+        .filter(member -> member.untilMs() > nowMs)
+        .map(Lane.Member::rule)
+        .toList();
+  }
+
+  public long savedEvents() {
+    return state == null ? 0 : state.store().nextSeq();
+  }
+
   public long heldEvents() {
     return state == null ? 0 : state.store().nextSeq() - state.store().firstSeq();
   }

@@ -1,5 +1,6 @@
 package dev.insitu.lab.bench;
 
+import dev.insitu.site.CentralCost;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.TrafficSpec;

@@ -1,5 +1,7 @@
 package dev.insitu.node.http;
 
+import dev.insitu.node.console.Observatory;
+import dev.insitu.node.console.Explanation;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
@@ -15,6 +17,9 @@ public interface CoordinatorApi extends NodeApi {
   /** The version that was created or deleted, and the first window end that the change affects. */
   record RuleChange(int version, long fromMs) {}
 
+  /** How many records the alert log has, and how the sites are doing. */
+  record Standing(long records, Observatory.View view) {}
+
   /**
    * The first records of the alert log from an offset on. If there are none, it waits up to so long
    * for one.
@@ -26,6 +31,14 @@ public interface CoordinatorApi extends NodeApi {
   CompletableFuture<RuleChange> putRule(Rule rule);
 
   CompletableFuture<RuleChange> deleteRule(String name);
+
+  /** How the rule would be watched if it were put now. */
+  Explanation explain(Rule rule);
+
+  CompletableFuture<Rule> ruleOf(Command.Alert alert);
+
+  /** Has the samples of traffic after this instant. */
+  CompletableFuture<Standing> overview(long sinceMs);
 
   CompletableFuture<KeyStatus> keyStatus(String rule, String key);
 

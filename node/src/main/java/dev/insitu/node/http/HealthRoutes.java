@@ -2,6 +2,7 @@ package dev.insitu.node.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.insitu.rules.Schema;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +21,7 @@ final class HealthRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/ready", Route.Access.ANYONE, this::ready),
+        new Route("GET", "/v1/streams", Route.Access.TOKEN, this::streams),
         new Route("GET", "/metrics", Route.Access.READ, this::metrics));
   }
 
@@ -34,6 +36,11 @@ final class HealthRoutes {
   private CompletableFuture<Reply> ready(Request request) {
     requireServing(node);
     return completedFuture(Reply.json(json -> json.writeBooleanField("ready", true)));
+  }
+
+  private CompletableFuture<Reply> streams(Request request) {
+    record Declared(List<Schema> streams) {}
+    return completedFuture(Reply.of(new Declared(node.streams())));
   }
 
   private CompletableFuture<Reply> metrics(Request request) {

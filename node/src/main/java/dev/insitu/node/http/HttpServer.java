@@ -54,6 +54,7 @@ public final class HttpServer implements AutoCloseable {
     List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
     routes.addAll(new RuleRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator).routes());
+    routes.addAll(new ConsoleRoutes(coordinator).routes());
     return new HttpServer(settings, coordinator, routes);
   }
 

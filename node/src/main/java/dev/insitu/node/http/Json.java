@@ -1,5 +1,7 @@
 package dev.insitu.node.http;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.rules.Event;
@@ -15,6 +17,12 @@ final class Json {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private Json() {}
+
+  /** Is loaded on first use, as most nodes never need it. */
+  private static final class Mapper {
+    static final ObjectMapper SNAKE_CASE =
+        new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  }
 
   /** Writes the fields of an object that is already open. */
   interface Fields {
@@ -32,6 +40,14 @@ final class Json {
       throw new UncheckedIOException(impossibleInMemory);
     }
     return bytes.toByteArray();
+  }
+
+  static byte[] of(Record value) {
+    try {
+      return Mapper.SNAKE_CASE.writeValueAsBytes(value);
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
   }
 
   /** How many bytes an {@link #object} has so far. */

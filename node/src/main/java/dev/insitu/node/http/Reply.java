@@ -19,6 +19,11 @@ sealed interface Reply {
     return new Whole(200, mediaType, body, Map.of());
   }
 
+  /** A record as a JSON object with the same fields. */
+  static Reply of(Record value) {
+    return ok("application/json", Json.of(value));
+  }
+
   static Reply json(Json.Fields fields) {
     return ok("application/json", Json.object(fields));
   }

@@ -23,6 +23,7 @@ final class RuleRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/v1/rules", Route.Access.READ, this::list),
+        new Route("POST", "/v1/explain", Route.Access.TOKEN, this::explain),
         new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put),
         new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete),
         new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus));
@@ -56,6 +57,10 @@ final class RuleRoutes {
       throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
     }
     return coordinator.putRule(rule).thenApply(change -> changed(name, change));
+  }
+
+  private CompletableFuture<Reply> explain(Request request) {
+    return CompletableFuture.completedFuture(Reply.of(coordinator.explain(parse(request.body()))));
   }
 
   private Rule parse(byte[] text) {

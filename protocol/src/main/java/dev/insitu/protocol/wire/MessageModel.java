@@ -2,6 +2,7 @@ package dev.insitu.protocol.wire;
 
 import static dev.insitu.protocol.wire.WireException.require;
 
+import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
@@ -25,7 +26,8 @@ final class MessageModel {
           new Message.KeyQuery(0, "", ""),
           new Message.KeyAnswer(0, new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of())),
           new Message.PendingQuery(0, "", PendingWindow.Cursor.START, 0),
-          new Message.PendingAnswer(0, List.of()));
+          new Message.PendingAnswer(0, List.of()),
+ Message.Vitals.NONE, new Message.OverviewQuery(0, 0), new Message.OverviewAnswer(0, new Overview(List.of(), List.of())));
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -36,6 +38,7 @@ final class MessageModel {
   private final Lazy<RequestModel> requests;
   private final Lazy<ControlModel> control;
   private final Lazy<QueryModel> queries;
+  private final Lazy<OverviewModel> overviews;
 
   MessageModel(Coder coder, RecordMeter meter, int beatMs) {
     this.kinds = new VariantModel<>(coder, BLANKS, RELAYED + 1);
@@ -44,6 +47,7 @@ final class MessageModel {
     this.requests = new Lazy<>(() -> new RequestModel(coder, meter));
     this.control = new Lazy<>(() -> new ControlModel(coder));
     this.queries = new Lazy<>(() -> new QueryModel(coder, meter));
+    this.overviews = new Lazy<>(() -> new OverviewModel(coder));
   }
 
   Message code(Message given) {
@@ -74,6 +78,8 @@ final class MessageModel {
       return control.get().code(subscribe);
     } else if (given instanceof Message.Catalog catalog) {
       return control.get().code(catalog);
+    } else if (given instanceof Message.ForPeople shown) {
+      return overviews.get().code(shown);
     } else if (given instanceof Message.Hello) {
       return given;
     }

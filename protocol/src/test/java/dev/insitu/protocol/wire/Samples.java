@@ -1,5 +1,6 @@
 package dev.insitu.protocol.wire;
 
+import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.LaneSpec;
@@ -33,8 +34,20 @@ final class Samples {
     return random.nextInt(8) == 0 ? new Message.Relay(text(), text(), direct()) : direct();
   }
 
+  private Message forPeople() {
+    Supplier<Message.Vitals> vitals = () -> new Message.Vitals(number(), number(), number(), time());
+    return switch (random.nextInt(3)) {
+      case 0 -> vitals.get();
+      case 1 -> new Message.OverviewQuery(number(), time());
+      default -> new Message.OverviewAnswer(number(), new Overview(
+          few(() -> new Overview.Site(text(), flag(), number(), vitals.get())),
+          few(() -> new Overview.Sample(time(), number(), number(), number()))));
+    };
+  }
+
   private Message direct() {
-    return switch (random.nextInt(16)) {
+    return switch (random.nextInt(17)) {
+      case 16 -> forPeople();
       case 0 -> new Message.Hello();
       case 1 -> new Message.Subscribe(oneOf(Message.Subscribe.Pace.values()), number(), number());
       case 2 -> catalog();

@@ -1,4 +1,4 @@
-package dev.insitu.lab.bench;
+package dev.insitu.site;
 
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
@@ -8,7 +8,6 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
-import dev.insitu.site.SavedEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,7 +21,7 @@ import java.util.stream.IntStream;
  * columns that rules read, a beat at a time through our own link encoding. It errs in the
  * centralizer's favour, as it counts no headers, TLS, heartbeats or alerts.
  */
-final class CentralCost {
+public final class CentralCost {
   private static final int BEAT_MS = Topology.DEFAULT_BEAT_MS;
 
   private final List<Rule> rules;
@@ -30,18 +29,24 @@ final class CentralCost {
   private final Map<String, Link> links = new HashMap<>();
   private long bytes;
 
-  CentralCost(List<Rule> rules) {
+  public CentralCost(List<Rule> rules) {
     this.rules = rules;
     this.evaluators = rules.stream().map(Evaluator::of).toList();
   }
 
-  synchronized void add(List<SavedEvent> events) {
+  public synchronized void add(List<SavedEvent> events) {
     for (SavedEvent saved : events) {
       links.computeIfAbsent(saved.event().site(), unused -> new Link()).add(saved);
     }
   }
 
-  synchronized long bytes() {
+  /** Returns the bytes so far, with those of the beats that are still open. */
+  public synchronized long flush() {
+    links.values().stream().filter(link -> !link.pushes.isEmpty()).forEach(Link::flush);
+    return bytes;
+  }
+
+  public synchronized long bytes() {
     return bytes;
   }
 

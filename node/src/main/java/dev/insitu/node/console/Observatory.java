@@ -1,0 +1,167 @@
+package dev.insitu.node.console;
+
+import dev.insitu.coordinator.Coordinator.Contact;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Vitals;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Overview;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * A coordinator's part in the {@link Overview}. It keeps the vitals of the sites that it is the
+ * gateway for, and gathers the parts from the active team when a client asks, and only then. All
+ * calls must come from the core thread.
+ */
+public final class Observatory {
+  private static final long SAMPLE_EVERY_MS = 5_000;
+  private static final int MOST_SAMPLES = 720;
+  private static final long GIVE_UP_MS = 2_000;
+  private static final int MOST_OPEN = 256;
+
+  /** A standby hears each site a few times a minute; older vitals mean that this team is spare. */
+  private static final long STALE_MS = 150_000;
+
+  /** The whole overview, and the team that gave it. */
+  public record View(String team, Overview overview) {}
+
+  private record Heard(Vitals vitals, long atMs) {}
+
+  private record Asked(CompletableFuture<View> view, Map<String, Overview> parts, long atMs) {}
+
+  private final String node;
+  private final Topology topology;
+  private final Network network;
+  private final BooleanSupplier active;
+  private final Supplier<List<Contact>> ownSites;
+  private final Map<String, Heard> heard = new HashMap<>();
+  private final ArrayDeque<Overview.Sample> samples = new ArrayDeque<>();
+  private final Map<Long, Asked> open = new HashMap<>();
+  private long sampledMs;
+  private long lastId;
+
+  public Observatory(
+      String node,
+      Topology topology,
+      Network network,
+      BooleanSupplier active,
+      Supplier<List<Contact>> ownSites) {
+    this.node = node;
+    this.topology = topology;
+    this.network = network;
+    this.active = active;
+    this.ownSites = ownSites;
+  }
+
+  /** The sites, and the samples of traffic after an instant. It fails if no team answers. */
+  public CompletableFuture<View> ask(long sinceMs, long nowMs) {
+    if (open.size() >= MOST_OPEN) {
+      return CompletableFuture.failedFuture(new IllegalStateException("too many are asking"));
+    }
+    lastId = Math.max(lastId + 1, nowMs);
+    Asked asked = new Asked(new CompletableFuture<>(), new HashMap<>(), nowMs);
+    open.put(lastId, asked);
+    Message.OverviewQuery query = new Message.OverviewQuery(lastId, sinceMs);
+    for (String other : active.getAsBoolean() ? teamOf(node).members() : topology.coordinators()) {
+      send(other, query, nowMs);
+    }
+    return asked.view;
+  }
+
+  public void receive(String from, Message.ForPeople message, long nowMs) {
+    int site = Topology.indexOf(topology.sites(), from);
+    if (site >= 0) {
+      if (message instanceof Vitals vitals) {
+        heard.put(topology.sites().get(site).name(), new Heard(vitals, nowMs));
+      }
+    } else if (message instanceof Message.OverviewQuery query && active.getAsBoolean()) {
+      List<Overview.Sample> later =
+          samples.stream().filter(sample -> sample.timeMs() > query.sinceMs()).toList();
+      send(from, new Message.OverviewAnswer(query.id(), new Overview(sites(nowMs), later)), nowMs);
+    } else if (message instanceof Message.OverviewAnswer answer && open.containsKey(answer.id())) {
+      Asked asked = open.get(answer.id());
+      asked.parts.put(from, answer.part());
+      Topology.Group team = teamOf(from);
+      if (asked.parts.keySet().containsAll(team.members())) {
+        open.remove(answer.id());
+        List<Overview> parts = team.members().stream().map(asked.parts::get).toList();
+        asked.view.complete(new View(team.name(), join(parts)));
+      }
+    }
+  }
+
+  public void poll(long nowMs) {
+    open.values()
+        .removeIf(
+            asked ->
+                Math.abs(nowMs - asked.atMs) > GIVE_UP_MS
+                    && asked.view.completeExceptionally(new IllegalStateException("no answer")));
+    long dueMs = nowMs - Math.floorMod(nowMs, SAMPLE_EVERY_MS);
+    if (dueMs != sampledMs) {
+      sampledMs = dueMs;
+      heard.values().removeIf(last -> nowMs - last.atMs > STALE_MS);
+      samples.removeIf(sample -> sample.timeMs() >= dueMs);
+      sample(dueMs);
+    }
+  }
+
+  private void sample(long timeMs) {
+    sites(timeMs).stream()
+        .filter(site -> site.reachable() && site.vitals().isKnown())
+        .map(Overview.Site::vitals)
+        .map(
+            it ->
+                new Overview.Sample(
+                    timeMs, it.eventsPerMinute(), it.bytesPerMinute(), it.centralBytesPerMinute()))
+        .reduce(Overview.Sample::plus)
+        .ifPresent(samples::add);
+    if (samples.size() > MOST_SAMPLES) {
+      samples.remove();
+    }
+  }
+
+  private List<Overview.Site> sites(long nowMs) {
+    return ownSites.get().stream()
+        .map(
+            contact ->
+                new Overview.Site(
+                    contact.site(),
+                    contact.reachable(),
+                    contact.closedMs().isPresent()
+                        ? Math.max(0, nowMs - contact.closedMs().getAsLong())
+                        : Overview.UNKNOWN,
+                    heard.getOrDefault(contact.site(), new Heard(Vitals.NONE, 0)).vitals))
+        .toList();
+  }
+
+  private Overview join(List<Overview> parts) {
+    Map<String, Overview.Site> sites = new HashMap<>();
+    Map<Long, Overview.Sample> traffic = new TreeMap<>();
+    for (Overview part : parts) {
+      part.sites().forEach(site -> sites.put(site.name(), site));
+      part.traffic().forEach(it -> traffic.merge(it.timeMs(), it, Overview.Sample::plus));
+    }
+    return new Overview(
+        topology.sites().stream().map(site -> sites.get(site.name())).toList(),
+        List.copyOf(traffic.values()));
+  }
+
+  private Topology.Group teamOf(String coordinator) {
+    return topology.teams().get(Topology.indexOf(topology.teams(), coordinator));
+  }
+
+  private void send(String to, Message.ForPeople message, long nowMs) {
+    if (to.equals(node)) {
+      receive(node, message, nowMs);
+    } else {
+      network.send(to, message);
+    }
+  }
+}

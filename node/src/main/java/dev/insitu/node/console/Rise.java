@@ -1,0 +1,40 @@
+package dev.insitu.node.console;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Command.Exhibit;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * How a match's probability rose, worked out anew from its alert's evidence alone. The evidence may
+ * be only some of the window's events, so each step is a lower bound.
+ *
+ * @param complete whether the evidence accounts for all of the alert's probability
+ */
+public record Rise(Rule rule, List<Step> steps, boolean complete) {
+  private static final double TOLERANCE = 1e-9;
+
+  /** The probability on the evidence up to this exhibit. */
+  public record Step(Exhibit exhibit, double probability) {}
+
+  public static Rise of(Rule rule, Command.Alert alert) {
+    Evaluator evaluator = Evaluator.of(rule);
+    List<Exhibit> exhibits = new ArrayList<>(alert.evidence());
+    exhibits.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
+    List<Event> seen = new ArrayList<>();
+    List<Step> steps = new ArrayList<>();
+    double probability = 0;
+    for (Exhibit exhibit : exhibits) {
+      if (evaluator.isRelevant(exhibit.event())) {
+        seen.add(exhibit.event());
+        probability = evaluator.probability(seen);
+      }
+      steps.add(new Step(exhibit, probability));
+    }
+    return new Rise(rule, steps, alert.probability() - probability <= TOLERANCE);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.insitu.node.console;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.rules.Rule;
+import dev.insitu.site.CentralCost;
+import dev.insitu.site.SavedEvent;
+import dev.insitu.site.Site;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * Takes a site's {@link Message.Vitals} now and then, and sends them right behind the next reports
+ * to each team, where they need no packet of their own. All calls must come from the core thread.
+ */
+public final class Stethoscope implements Network {
+  /** A new leader measures this often, so that a new cluster soon has something to show. */
+  private static final long SHORTEST_PERIOD_MS = 5_000;
+
+  private static final long LONGEST_PERIOD_MS = 60_000;
+
+  /** The period grows to this share of the time that the member has led. */
+  private static final double SHARE_OF_TENURE = 0.1;
+
+  /** The first half of a sample only teaches the encoder, as a link's past would have. */
+  private static final int SAMPLE = 2_000;
+
+  private record Reading(long steadyMs, long events, long bytes) {}
+
+  private final Network links;
+  private final LongSupplier distantBytes;
+  private final Set<String> told = new HashSet<>();
+  private Message.Vitals vitals = Message.Vitals.NONE;
+  private Reading last = new Reading(0, 0, 0);
+  private long leadingSinceMs;
+
+  public Stethoscope(Network links, LongSupplier distantBytes) {
+    this.links = links;
+    this.distantBytes = distantBytes;
+  }
+
+  @Override
+  public void send(String node, Message message) {
+    links.send(node, message);
+    if (message instanceof Message.Reports && vitals.isKnown() && told.add(node)) {
+      links.send(node, vitals);
+    }
+  }
+
+  @Override
+  public boolean isCongested(String node) {
+    return links.isCongested(node);
+  }
+
+  /** The offset is how far this machine's wall clock is ahead of cluster time. */
+  public void poll(Site site, boolean leading, long steadyMs, long clockOffsetMs) {
+    Reading now = new Reading(steadyMs, site.savedEvents(), distantBytes.getAsLong());
+    long elapsedMs = steadyMs - last.steadyMs;
+    if (!leading || last.steadyMs == 0) {
+      leadingSinceMs = steadyMs;
+      vitals = Message.Vitals.NONE;
+      last = now;
+    } else if (elapsedMs >= periodMs(steadyMs)) {
+      long eventsPerMinute = Math.max(0, now.events - last.events) * 60_000 / elapsedMs;
+      vitals =
+          new Message.Vitals(
+              eventsPerMinute,
+              (now.bytes - last.bytes) * 60_000 / elapsedMs,
+              Math.round(eventsPerMinute * centralBytesPerEvent(site, last.events, now.events)),
+              clockOffsetMs);
+      told.clear();
+      last = now;
+    }
+  }
+
+  private double periodMs(long steadyMs) {
+    double grownMs = SHARE_OF_TENURE * (steadyMs - leadingSinceMs);
+    return Math.max(SHORTEST_PERIOD_MS, Math.min(LONGEST_PERIOD_MS, grownMs));
+  }
+
+  private static double centralBytesPerEvent(Site site, long fromSeq, long untilSeq) {
+    long firstSeq = Math.max(fromSeq, untilSeq - SAMPLE);
+    long middleSeq = (firstSeq + untilSeq) / 2;
+    Map<String, List<Rule>> rulesByStream =
+        site.rules().stream().collect(Collectors.groupingBy(rule -> rule.stream().name()));
+    long bytes = 0;
+    for (Map.Entry<String, List<Rule>> stream : rulesByStream.entrySet()) {
+      List<SavedEvent> sample = site.read(stream.getKey(), firstSeq, SAMPLE);
+      CentralCost cost = new CentralCost(stream.getValue());
+      cost.add(sample.stream().filter(saved -> saved.seq() < middleSeq).toList());
+      bytes -= cost.flush();
+      cost.add(sample.stream().filter(saved -> saved.seq() >= middleSeq).toList());
+      bytes += cost.flush();
+    }
+    return bytes / (double) Math.max(1, untilSeq - middleSeq);
+  }
+}

@@ -1,0 +1,59 @@
+// The latest records of the alert log, newest first.
+
+import { get, whileSeen } from "./api.js";
+import { byId, clock, html, percent, show, some, span } from "./dom.js";
+import { showEvidence } from "./evidence.js";
+
+const MOST_SHOWN = 200;
+const LONG_POLL_MS = 25_000;
+const LEAST_GAP_MS = 250;
+
+export function followAlerts(records, streams) {
+  const list = byId("alerts");
+  let next = Math.max(0, records - MOST_SHOWN);
+
+  function open(record, button) {
+    list.querySelector("[aria-current]")?.removeAttribute("aria-current");
+    button.ariaCurrent = "true";
+    showEvidence(record, streams);
+  }
+
+  whileSeen(LEAST_GAP_MS, async () => {
+    const page = await get(`v1/alerts?from=${next}&wait=${LONG_POLL_MS}`);
+    next = page.next;
+    for (const record of page.records.slice(-MOST_SHOWN)) {
+      list.prepend(html("li", {}, record.type === "gap" ? gapRow(record) : alertRow(record, open)));
+    }
+    while (list.children.length > MOST_SHOWN) list.lastChild.remove();
+    show(byId("alert-count"), next > MOST_SHOWN ? `last ${MOST_SHOWN} of ${next.toLocaleString()}` : next);
+    // What a person is reading stays put, so only the first alert opens by itself.
+    if (!byId("evidence").hasChildNodes()) list.querySelector("button")?.click();
+  });
+}
+
+function alertRow(alert, open) {
+  const remarks = [
+    alert.rule,
+    alert.type === "revision" && "revised",
+    alert.unheard.length > 0 && `without ${some(alert.unheard)}`,
+  ];
+  return html(
+    "button",
+    { class: "row", onclick: (event) => open(alert, event.currentTarget) },
+    span("key", alert.key),
+    span("", percent(alert.probability)),
+    span("note", remarks.filter(Boolean).join(" · ")),
+    span("note", clock(alert.end)),
+  );
+}
+
+function gapRow(gap) {
+  const when = (ms) => new Date(ms).toLocaleString();
+  return html(
+    "div",
+    { class: "row" },
+    span("bad", `Gap at ${gap.site}`),
+    span("note", clock(gap.raised_at)),
+    span("note", `Matches from ${when(gap.from)} to ${when(gap.until)} may be missing.`),
+  );
+}

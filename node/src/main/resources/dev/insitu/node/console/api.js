@@ -1,0 +1,47 @@
+// Speaks to the coordinator that served the page.
+
+const RETRY_MS = 1000;
+const CALL_LIMIT_MS = 40_000;
+
+export const token = {
+  get: () => sessionStorage.getItem("token"),
+  set: (text) => sessionStorage.setItem("token", text),
+};
+
+/** Resolves to the answer, or rejects with the fields of a problem document. */
+export async function call(method, path, body) {
+  const response = await fetch(path, {
+    method,
+    body,
+    headers: { Authorization: `Bearer ${token.get()}` },
+    signal: AbortSignal.timeout(CALL_LIMIT_MS),
+  }).catch(() => Promise.reject({ status: 0, detail: "this coordinator does not answer" }));
+  const answer = JSON.parse(await response.text(), keepLongNumbers);
+  return response.ok ? answer : Promise.reject(answer);
+}
+
+export const get = (path) => call("GET", path);
+
+/** An INT has 64 bits, and a double would show one beyond 53 of them wrongly. */
+function keepLongNumbers(name, value, context) {
+  return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? context.source : value;
+}
+
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
+/** Repeats a task for ever, but only while someone can see the page. */
+export async function whileSeen(everyMs, task, onProblem = () => {}) {
+  for (;;) {
+    while (document.hidden) {
+      await new Promise((seen) => document.addEventListener("visibilitychange", seen, { once: true }));
+    }
+    try {
+      await task();
+      await pause(everyMs);
+    } catch (problem) {
+      if (problem instanceof Error) reportError(problem);
+      onProblem(problem);
+      await pause(RETRY_MS);
+    }
+  }
+}

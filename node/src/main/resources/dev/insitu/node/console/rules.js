@@ -1,0 +1,113 @@
+// The rules' status, the windows that wait for a site, and the editor.
+
+import { call } from "./api.js";
+import { byId, clock, html, percent, show, some, span } from "./dom.js";
+
+const CHECK_AFTER_MS = 250;
+
+const editor = byId("rule-text");
+let rules = [];
+let checked;
+let timer;
+
+/** Null means that the status is not known now; an old "live" must not be left standing. */
+export function showRules(latest) {
+  rules = latest ?? rules.map((rule) => ({ ...rule, status: "unknown", unreachable: [] }));
+  const cells = (rule) => [
+    span("", rule.name, span("note", ` v${rule.version}`)),
+    span(`pill ${rule.status}`, rule.status),
+    rule.unreachable.length > 0 && span("note", `can't hear ${some(rule.unreachable)}`),
+  ];
+  show(byId("rule-states"), rules.map((rule) => html("li", { class: "row" }, cells(rule))));
+  show(byId("rule-list"), rules.map((rule) =>
+    html("li", {}, html("button", { class: "row", onclick: () => edit(rule.text) }, cells(rule)))));
+  showActions();
+}
+
+export function showPending({ windows, next }) {
+  show(byId("pending-count"), windows.length > 0 && `${next ? "first " : ""}${windows.length}`);
+  show(byId("pending"), windows.map((pending) => html("li", { class: "row" },
+    span("key", pending.key),
+    span("", `≥ ${percent(pending.at_least)}`),
+    span("note", `${pending.rule} · waits for ${some(pending.waiting_for)}`),
+    span("note", clock(pending.end)))));
+}
+
+export function openEditor(streams) {
+  show(byId("streams"), streams.map(declaration).join("\n\n"));
+  editor.addEventListener("input", changed);
+  byId("new-rule").addEventListener("click", () => edit(template(streams[0])));
+  byId("save-rule").addEventListener("click", () => change("PUT", "applies", editor.value));
+  byId("delete-rule").addEventListener("click", () => {
+    if (confirm(`Delete ${checked.rule}? Its alerts stay.`)) change("DELETE", "no longer applies");
+  });
+  edit(template(streams[0]));
+}
+
+const declaration = ({ name, columns }) =>
+  [name, ...columns.map((column) => `  ${column.name} ${column.type.replace("_", " ")}`)].join("\n");
+
+function template({ name, columns }) {
+  const key = columns.find((column) => !column.type.startsWith("UNCERTAIN")) ?? columns[0];
+  return `CREATE RULE my_rule ON ${name}
+PARTITION BY ${key.name} WITHIN 10 MINUTES
+HAVING COUNT(*) >= 1000
+WITH PROBABILITY >= 0.9
+QUIET 10 MINUTES;`;
+}
+
+function edit(text) {
+  editor.value = text;
+  changed();
+}
+
+function changed() {
+  checked = undefined;
+  show(byId("rule-marks"), `${editor.value}\n`);
+  show(byId("rule-outcome"));
+  showActions();
+  clearTimeout(timer);
+  timer = setTimeout(check, CHECK_AFTER_MS);
+}
+
+async function check() {
+  const text = editor.value;
+  const answer = await call("POST", "v1/explain", text).catch((problem) => ({ problem }));
+  if (text !== editor.value) return;
+  checked = answer.problem ? undefined : answer;
+  show(byId("derived"), (answer.words ?? []).flatMap((part) => [html("dt", {}, part.title), html("dd", {}, part.text)]));
+  showProblem(answer.problem);
+  showActions();
+}
+
+function showProblem(problem) {
+  editor.ariaInvalid = problem?.status === 400;
+  if (!problem?.line) return show(byId("rule-problem"), problem?.detail ?? false);
+  const lines = `${editor.value} \n`.split(/(?<=\n)/);
+  const line = [...(lines[problem.line - 1] ?? "")];
+  const before = lines.slice(0, problem.line - 1).join("") + line.slice(0, problem.column - 1).join("");
+  const rest = lines.join("").slice(before.length);
+  const [word] = rest.match(/^(\w+|[^])?/u);
+  show(byId("rule-marks"), before, html("mark", {}, word), rest.slice(word.length));
+  show(byId("rule-problem"),
+    html("p", {}, `Line ${problem.line}, column ${problem.column}: ${problem.reason}`),
+    html("p", { class: "note" }, problem.hint));
+}
+
+function showActions() {
+  const exists = rules.some((rule) => rule.name === checked?.rule);
+  byId("save-rule").disabled = !checked;
+  show(byId("save-rule"), exists ? `Replace ${checked.rule}` : "Create rule");
+  byId("delete-rule").hidden = !exists;
+}
+
+async function change(method, effect, text) {
+  try {
+    const done = await call(method, `v1/rules/${encodeURIComponent(checked.rule)}`, text);
+    const from = done.effective_at > 0 ? clock(done.effective_at) : "the start";
+    showProblem(undefined);
+    show(byId("rule-outcome"), `Version ${done.version} ${effect} from ${from}.`);
+  } catch (problem) {
+    showProblem(problem);
+  }
+}
