@@ -86,15 +86,21 @@
         </plugins>
       </build>
     </profile>
-    <!-- Tests run a real broker, which a build of the program need not download. -->
+    <!-- Tests run a real broker and a browser, which a build of the program need not download. -->
     <profile>
-      <id>broker</id>
+      <id>test-tools</id>
       <activation>
         <property>
           <name>!insitu.build</name>
         </property>
       </activation>
       <dependencies>
+        <dependency>
+          <groupId>com.microsoft.playwright</groupId>
+          <artifactId>playwright</artifactId>
+          <version>1.64.0</version>
+          <scope>test</scope>
+        </dependency>
         <dependency>
           <groupId>org.apache.kafka</groupId>
           <artifactId>kafka_2.13</artifactId>

@@ -64,7 +64,8 @@ final class DemoScreen implements Demo.Audience {
         Or read the alert log yourself:
           curl -H 'Authorization: Bearer %1$s' %2$s/v1/alerts
 
-        The bar for @|bold Insitu|@ is every byte between sites and coordinators, counted outside them.
+        The bar for @|bold Insitu|@ is every byte between places, counted outside the nodes. Unlike the
+        console's chart of the sites' links, it has the coordinators' own traffic too.
         @|bold Centralizing|@ is the same calls run through the same compression, with only the
         columns that the rules read, and with no charge for headers, TLS or heartbeats.
         Every phone is new to its site at first, so Insitu gets cheaper as it runs. Ctrl-C stops.

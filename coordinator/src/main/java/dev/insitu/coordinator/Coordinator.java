@@ -1,6 +1,5 @@
 package dev.insitu.coordinator;
 
-import java.util.OptionalLong;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Pulse.Role;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -169,8 +169,14 @@ public final class Coordinator {
   public List<Contact> contacts() {
     return sites.stream()
         .filter(uplinks::isGatewayOf)
-        .map(site -> new Contact(site.name, site.reachable,
-            site.hasCursor() ? OptionalLong.of(topology.timeOf(site.closedBeat)) : OptionalLong.empty()))
+        .map(
+            site ->
+                new Contact(
+                    site.name,
+                    site.reachable,
+                    site.hasCursor()
+                        ? OptionalLong.of(topology.timeOf(site.closedBeat))
+                        : OptionalLong.empty()))
         .toList();
   }
 

@@ -2,8 +2,6 @@ package dev.insitu.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.insitu.node.console.Observatory;
-import dev.insitu.node.console.Explanation;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.Ledger;
 import dev.insitu.node.config.Connections;
@@ -11,6 +9,8 @@ import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.Connector;
 import dev.insitu.node.connect.KafkaSink;
 import dev.insitu.node.connect.Webhook;
+import dev.insitu.node.console.Explanation;
+import dev.insitu.node.console.Observatory;
 import dev.insitu.node.http.CoordinatorApi;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
@@ -54,7 +54,13 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
     this.chassis = chassis;
     coordinator = newCoordinator();
     ruleChanges = new RuleChanges(chassis, this::ledger);
-    observatory = new Observatory(chassis.config().name(), chassis.config().topology(), chassis.links(), () -> active, () -> coordinator.contacts());
+    observatory =
+        new Observatory(
+            chassis.config().name(),
+            chassis.config().topology(),
+            chassis.links(),
+            () -> active,
+            () -> coordinator.contacts());
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge("insitu_coordinator_active", "1 if its team judges", () -> active ? 1 : 0);
     metrics.coreCounter(
@@ -226,7 +232,10 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
   @Override
   public CompletableFuture<Standing> overview(long sinceMs) {
     return askActiveTeam(
-        () -> observatory.ask(sinceMs, chassis.nowMs()).thenApply(view -> new Standing(coordinator.ledger().size(), view)));
+        () ->
+            observatory
+                .ask(sinceMs, chassis.nowMs())
+                .thenApply(view -> new Standing(coordinator.ledger().size(), view)));
   }
 
   @Override

@@ -3,12 +3,10 @@ package dev.insitu.node;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import dev.insitu.node.config.KafkaSettings;
-import dev.insitu.node.console.Stethoscope;
-import dev.insitu.node.link.LinkCounters;
-import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.Connector;
 import dev.insitu.node.connect.KafkaSource;
+import dev.insitu.node.console.Stethoscope;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.SiteApi;
@@ -54,8 +52,7 @@ final class SiteNode implements Role, SiteApi {
   SiteNode(Chassis chassis) {
     this.chassis = chassis;
     NodeConfig config = chassis.config();
-    LinkCounters distant = chassis.links().distant();
-    stethoscope = new Stethoscope(chassis.links(), () -> distant.get(Count.SENT_BYTES) + distant.get(Count.RECEIVED_BYTES));
+    stethoscope = new Stethoscope(chassis.links(), chassis.links().distant());
     site =
         new Site(
             config.name(),

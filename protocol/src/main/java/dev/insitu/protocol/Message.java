@@ -115,7 +115,8 @@ public sealed interface Message {
   /**
    * A site's recent rates, from its leader.
    *
-   * @param bytesPerMinute both ways on its links to all coordinators, with TLS
+   * @param bytesPerMinute both ways on its links to all coordinators, with TLS and estimated
+   *     headers
    * @param centralBytesPerMinute an estimate of what pushing every relevant event would take
    * @param clockOffsetMs how far the leader's wall clock is ahead of cluster time
    */

@@ -144,11 +144,12 @@ public final class Site {
 
   /** The rules that are in force, or about to be. */
   public List<Rule> rules() {
-    return (state == null ? List.<LaneCache>of() : state.lanes()).stream()
-        .flatMap(cache -> cache.lane().members().stream())
-        .filter(member -> member.untilMs() > nowMs)
-        .map(Lane.Member::rule)
-        .toList();
+    return (state == null ? List.<LaneCache>of() : state.lanes())
+        .stream()
+            .flatMap(cache -> cache.lane().members().stream())
+            .filter(member -> member.untilMs() > nowMs)
+            .map(Lane.Member::rule)
+            .toList();
   }
 
   public long savedEvents() {

@@ -1,11 +1,11 @@
 package dev.insitu.lab.bench;
 
-import dev.insitu.site.CentralCost;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
+import dev.insitu.site.CentralCost;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 

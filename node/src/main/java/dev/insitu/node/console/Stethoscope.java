@@ -1,5 +1,7 @@
 package dev.insitu.node.console;
 
+import dev.insitu.node.link.LinkCounters;
+import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.rules.Rule;
@@ -10,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -29,18 +30,21 @@ public final class Stethoscope implements Network {
   /** The first half of a sample only teaches the encoder, as a link's past would have. */
   private static final int SAMPLE = 2_000;
 
+  /** The TCP/IP headers of a packet and of its acknowledgement: most of a quiet site's bytes. */
+  private static final int HEADER_BYTES = 2 * 52;
+
   private record Reading(long steadyMs, long events, long bytes) {}
 
   private final Network links;
-  private final LongSupplier distantBytes;
+  private final LinkCounters distant;
   private final Set<String> told = new HashSet<>();
   private Message.Vitals vitals = Message.Vitals.NONE;
   private Reading last = new Reading(0, 0, 0);
   private long leadingSinceMs;
 
-  public Stethoscope(Network links, LongSupplier distantBytes) {
+  public Stethoscope(Network links, LinkCounters distant) {
     this.links = links;
-    this.distantBytes = distantBytes;
+    this.distant = distant;
   }
 
   @Override
@@ -58,7 +62,7 @@ public final class Stethoscope implements Network {
 
   /** The offset is how far this machine's wall clock is ahead of cluster time. */
   public void poll(Site site, boolean leading, long steadyMs, long clockOffsetMs) {
-    Reading now = new Reading(steadyMs, site.savedEvents(), distantBytes.getAsLong());
+    Reading now = new Reading(steadyMs, site.savedEvents(), distantBytes());
     long elapsedMs = steadyMs - last.steadyMs;
     if (!leading || last.steadyMs == 0) {
       leadingSinceMs = steadyMs;
@@ -75,6 +79,12 @@ public final class Stethoscope implements Network {
       told.clear();
       last = now;
     }
+  }
+
+  private long distantBytes() {
+    return distant.get(Count.SENT_BYTES)
+        + distant.get(Count.RECEIVED_BYTES)
+        + HEADER_BYTES * distant.get(Count.FRAMES);
   }
 
   private double periodMs(long steadyMs) {

@@ -47,8 +47,8 @@ final class ConsoleRoutes {
     return List.of(
         new Route("GET", "/", Route.Access.ANYONE, request -> file(Asset.PAGE)),
         new Route("GET", "/console/{file}", Route.Access.ANYONE, it -> file(it.arguments().get(0))),
-        new Route("GET", "/v1/overview", Route.Access.TOKEN, this::overview),
-        new Route("GET", "/v1/alerts/{offset}/rise", Route.Access.TOKEN, this::rise));
+        new Route("GET", "/v1/overview", Route.Access.READ, this::overview),
+        new Route("GET", "/v1/alerts/{offset}/rise", Route.Access.READ, this::rise));
   }
 
   private CompletableFuture<Reply> file(String name) {
@@ -85,7 +85,11 @@ final class ConsoleRoutes {
       Message.Vitals vitals = site.vitals();
       if (vitals.isKnown()) {
         json.writeNumberField("clock_offset_ms", vitals.clockOffsetMs());
-        writeRates(json, vitals.eventsPerMinute(), vitals.bytesPerMinute(), vitals.centralBytesPerMinute());
+        writeRates(
+            json,
+            vitals.eventsPerMinute(),
+            vitals.bytesPerMinute(),
+            vitals.centralBytesPerMinute());
       }
       json.writeEndObject();
     }
@@ -94,7 +98,8 @@ final class ConsoleRoutes {
     for (Overview.Sample sample : view.overview().traffic()) {
       json.writeStartObject();
       json.writeNumberField("time", sample.timeMs());
-      writeRates(json, sample.eventsPerMinute(), sample.bytesPerMinute(), sample.centralBytesPerMinute());
+      writeRates(
+          json, sample.eventsPerMinute(), sample.bytesPerMinute(), sample.centralBytesPerMinute());
       json.writeEndObject();
     }
     json.writeEndArray();

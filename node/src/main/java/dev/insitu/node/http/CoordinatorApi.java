@@ -1,7 +1,7 @@
 package dev.insitu.node.http;
 
-import dev.insitu.node.console.Observatory;
 import dev.insitu.node.console.Explanation;
+import dev.insitu.node.console.Observatory;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;

@@ -21,7 +21,7 @@ final class HealthRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/ready", Route.Access.ANYONE, this::ready),
-        new Route("GET", "/v1/streams", Route.Access.TOKEN, this::streams),
+        new Route("GET", "/v1/streams", Route.Access.ANY_TOKEN, this::streams),
         new Route("GET", "/metrics", Route.Access.READ, this::metrics));
   }
 

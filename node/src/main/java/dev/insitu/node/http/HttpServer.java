@@ -121,6 +121,10 @@ public final class HttpServer implements AutoCloseable {
         .addLast(new HttpConnection(shared, connections <= limit));
   }
 
+  List<Route> routes() {
+    return shared.router().routes();
+  }
+
   public InetSocketAddress address() {
     return address;
   }

@@ -7,9 +7,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** A method and a path, in whose pattern a part in braces stands for any one segment. */
 record Route(String method, String pattern, Access access, Handler handler) {
-  /** Who may call it: anyone, or the bearer of a token with the right of that name. */
+  /** Who may call it: anyone, the bearer of any token, or of one with the right of that name. */
   enum Access {
     ANYONE,
+    ANY_TOKEN,
     INGEST,
     READ,
     ADMINISTER

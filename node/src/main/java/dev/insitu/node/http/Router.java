@@ -25,6 +25,10 @@ final class Router {
     this.tokens = tokens;
   }
 
+  List<Route> routes() {
+    return routes;
+  }
+
   /** The request's route, or else a {@link Problem}. */
   Match route(HttpRequest head) {
     List<String> segments;
@@ -45,7 +49,9 @@ final class Router {
     for (Route route : routes) {
       Optional<List<String>> arguments = route.match(segments);
       if (arguments.isPresent() && route.method().equals(head.method().name())) {
-        if (route.access() != Route.Access.ANYONE) {
+        if (route.access() == Route.Access.ANY_TOKEN) {
+          rightsOf(head);
+        } else if (route.access() != Route.Access.ANYONE) {
           require(Right.valueOf(route.access().name()), head);
         }
         return new Match(route, arguments.get(), query);

@@ -23,7 +23,7 @@ final class RuleRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/v1/rules", Route.Access.READ, this::list),
-        new Route("POST", "/v1/explain", Route.Access.TOKEN, this::explain),
+        new Route("POST", "/v1/explain", Route.Access.READ, this::explain),
         new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put),
         new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete),
         new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus));

@@ -1,0 +1,382 @@
+openapi: 3.1.0
+info:
+  title: Insitu
+  version: 0.1.0
+  description: >-
+    Events go to any member of a site; alerts, rules and verdicts come from any coordinator. An
+    operation's tags name the nodes that serve it, and its security the right that its token needs.
+    Times are epoch milliseconds in cluster time.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+tags: [{name: site}, {name: coordinator}]
+
+paths:
+  /ready:
+    get:
+      summary: Whether the node has caught up and serves
+      tags: [site, coordinator]
+      security: []
+      responses:
+        "200":
+          description: It serves.
+          content:
+            application/json:
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      summary: Prometheus metrics
+      tags: [site, coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {description: No label holds a key., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/streams:
+    get:
+      summary: The declared streams
+      tags: [site, coordinator]
+      security: [{token: []}]
+      responses:
+        "200":
+          description: Their names and columns.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Streams"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/streams/{stream}/events:
+    parameters: [{name: stream, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Save a batch, whole or not at all
+      tags: [site]
+      security: [{token: [ingest]}]
+      parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
+        - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}
+        - {name: Sent-At, in: header, schema: {type: integer}, description: That clock's reading.}
+      requestBody: {required: true, content: {application/x-ndjson: {}, text/csv: {}}}
+      responses:
+        "200":
+          description: Two members have it on disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: Read saved events
+      tags: [site]
+      security: [{token: [read]}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/limit"}]
+      responses:
+        "200":
+          description: A page. Only an empty one is the end.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts:
+    get:
+      summary: Read or follow the alert log
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
+        - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
+      responses:
+        "200":
+          description: A page, or one server-sent event for each record.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Records"}}
+            text/event-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/{offset}/rise:
+    get:
+      summary: How an alert's probability rose, computed from its evidence
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      responses:
+        "200":
+          description: A lower bound after each event of the evidence.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rise"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules:
+    get:
+      summary: The rules in force, and the sites that they can't hear
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: All rules.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      summary: Create or replace a rule
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody: {$ref: "#/components/requestBodies/Rule"}
+      responses:
+        "200": {$ref: "#/components/responses/Change"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Delete a rule
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200": {$ref: "#/components/responses/Change"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/keys/{key}:
+    get:
+      summary: The verdict on one key's last window
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: key, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The verdict.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/explain:
+    post:
+      summary: Check a rule and derive its filter, changing nothing
+      tags: [coordinator]
+      security: [{token: [read]}]
+      requestBody: {$ref: "#/components/requestBodies/Rule"}
+      responses:
+        "200":
+          description: The rule has no mistakes. The numbers are weights, of which a hit needs 1.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/pending:
+    get:
+      summary: Windows that wait for an unreachable site
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - {name: key, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: string}, description: The last page's next.}
+      responses:
+        "200":
+          description: A page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pending"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/overview:
+    get:
+      summary: Each site's reachability, lag and clock, and the last hour's traffic
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters: [{name: since, in: query, schema: {type: integer}, description: Only later traffic.}]
+      responses:
+        "200":
+          description: What the active team knows. A figure that is not known yet is left out.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /:
+    get:
+      summary: The web console
+      tags: [coordinator]
+      security: []
+      responses: {"200": {description: Its page., content: {text/html: {}}}}
+  /console/{file}:
+    get:
+      summary: The console's files, and this document as openapi.yaml
+      tags: [coordinator]
+      security: []
+      parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: The file.}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    from: {name: from, in: query, schema: {type: integer, minimum: 0}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1}}
+    name: {name: name, in: path, required: true, schema: {type: string}}
+  requestBodies:
+    Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
+  responses:
+    Change:
+      description: The change applies to the windows that end from effective_at on.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, version, effective_at]
+            properties: {name: {type: string}, version: {type: integer}, effective_at: {type: integer}}
+    Problem:
+      description: An RFC 9457 document. After 429 or 503, try again once Retry-After has passed.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [type, title, status, detail]
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string}
+              line: {type: integer}
+              column: {type: integer}
+              reason: {type: string}
+              hint: {type: string}
+  schemas:
+    Names: {type: array, items: {type: string}}
+    Streams:
+      type: object
+      required: [streams]
+      properties:
+        streams:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              columns:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    name: {type: string}
+                    type: {enum: [TEXT, INT, UNCERTAIN_BOOLEAN, UNCERTAIN_TEXT, UNCERTAIN_INT]}
+    Receipt:
+      type: object
+      required: [site, first, count, saved_at, shift]
+      properties:
+        site: {type: string}
+        first: {type: integer}
+        count: {type: integer}
+        saved_at: {type: integer}
+        shift: {type: integer}
+    Event:
+      type: object
+      description: The stream's columns are further properties.
+      required: [seq, time]
+      properties: {site: {type: string}, seq: {type: integer}, saved_at: {type: integer}, time: {type: integer}}
+      additionalProperties: true
+    Events:
+      type: object
+      required: [events, next]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {type: integer}
+    Records:
+      type: object
+      required: [records, next]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        next: {type: integer}
+    Record:
+      type: object
+      description: A gap has site, from and until; an alert or a revision has the others.
+      required: [offset, type, raised_at]
+      properties:
+        offset: {type: integer}
+        type: {enum: [alert, revision, gap]}
+        raised_at: {type: integer}
+        id: {type: string}
+        rule: {type: string}
+        version: {type: integer}
+        key: {type: string}
+        end: {type: integer}
+        probability: {type: number}
+        as_of: {type: integer}
+        unheard: {$ref: "#/components/schemas/Names"}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        site: {type: string}
+        from: {type: integer}
+        until: {type: integer}
+    Rise:
+      type: object
+      required: [text, stream, threshold, complete, steps]
+      properties:
+        text: {type: string, description: The version of the rule that raised the alert.}
+        stream: {type: string}
+        threshold: {type: number}
+        complete: {type: boolean, description: Whether the evidence accounts for all of the probability.}
+        steps:
+          type: array
+          items:
+            type: object
+            properties: {site: {type: string}, seq: {type: integer}, time: {type: integer}, probability: {type: number}}
+    Rules:
+      type: object
+      required: [rules]
+      properties:
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, status, unreachable, version, text]
+            properties:
+              name: {type: string}
+              status: {enum: [live, pending]}
+              unreachable: {$ref: "#/components/schemas/Names"}
+              version: {type: integer}
+              text: {type: string}
+    Verdict:
+      type: object
+      required: [status, probability, unheard]
+      properties:
+        status: {enum: [match, clear, pending]}
+        probability: {type: number}
+        unheard: {$ref: "#/components/schemas/Names"}
+    Explanation:
+      type: object
+      required: [rule, filters, words]
+      properties:
+        rule: {type: string}
+        sites: {type: integer}
+        filters: {$ref: "#/components/schemas/Names"}
+        shares_with: {$ref: "#/components/schemas/Names"}
+        columns_sent: {$ref: "#/components/schemas/Names"}
+        heaviest_event: {type: number}
+        allowance: {type: number}
+        first_claim: {type: number}
+        words:
+          type: array
+          items: {type: object, properties: {title: {type: string}, text: {type: string}}}
+    Pending:
+      type: object
+      required: [windows]
+      properties:
+        next: {type: string}
+        windows:
+          type: array
+          items:
+            type: object
+            required: [rule, key, end, at_least, waiting_for]
+            properties:
+              rule: {type: string}
+              key: {type: string}
+              end: {type: integer}
+              at_least: {type: number}
+              waiting_for: {$ref: "#/components/schemas/Names"}
+    Overview:
+      type: object
+      required: [active, records, sites, traffic]
+      properties:
+        active: {type: string, description: The location of the coordinators that judge.}
+        records: {type: integer, description: The length of the alert log.}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [name, reachable]
+            properties:
+              name: {type: string}
+              reachable: {type: boolean}
+              lag_ms: {type: integer}
+              clock_offset_ms: {type: integer}
+              events_per_minute: {type: integer}
+              bytes_per_minute: {type: integer}
+              central_bytes_per_minute: {type: integer}
+        traffic:
+          type: array
+          items:
+            type: object
+            properties:
+              time: {type: integer}
+              events_per_minute: {type: integer}
+              bytes_per_minute: {type: integer}
+              central_bytes_per_minute: {type: integer}

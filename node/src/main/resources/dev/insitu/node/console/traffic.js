@@ -4,7 +4,7 @@ import { byId, byteRate, clock, show } from "./dom.js";
 import uPlot from "./uPlot.esm.js";
 
 const KEPT_MS = 3_600_000;
-const HEIGHT = 150;
+const HEIGHT = 130;
 
 let samples = [];
 let plot;

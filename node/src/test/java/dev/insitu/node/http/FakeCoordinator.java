@@ -3,23 +3,24 @@ package dev.insitu.node.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.insitu.node.console.Observatory;
 import dev.insitu.node.console.Explanation;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Overview;
-import dev.insitu.protocol.Message;
-import dev.insitu.rules.Script;
+import dev.insitu.node.console.Observatory;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Plan;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A coordinator that serves what a test gives it, and names the asked key as unheard. */
 final class FakeCoordinator extends FakeNode implements CoordinatorApi {
-  static final String TWO_PREMIUM_CALLS = "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
+  static final String TWO_PREMIUM_CALLS =
+      "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
 
   final List<PendingWindow> windows = new CopyOnWriteArrayList<>();
   final List<Long> readOffsets = new CopyOnWriteArrayList<>();
@@ -71,10 +72,12 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
 
   @Override
   public CompletableFuture<Standing> overview(long sinceMs) {
-    Overview overview = new Overview(
-        List.of(new Overview.Site("s0", true, 300, new Message.Vitals(60, 10, 400, -5)),
-            new Overview.Site("s1", false, Overview.UNKNOWN, Message.Vitals.NONE)),
-        List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)));
+    Overview overview =
+        new Overview(
+            List.of(
+                new Overview.Site("s0", true, 300, new Message.Vitals(60, 10, 400, -5)),
+                new Overview.Site("s1", false, Overview.UNKNOWN, Message.Vitals.NONE)),
+            List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)));
     return completedFuture(new Standing(log.size(), new Observatory.View("west", overview)));
   }
 

@@ -2,9 +2,9 @@ package dev.insitu.protocol.wire;
 
 import static dev.insitu.protocol.wire.WireException.require;
 
-import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import java.util.List;
 
@@ -27,7 +27,9 @@ final class MessageModel {
           new Message.KeyAnswer(0, new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of())),
           new Message.PendingQuery(0, "", PendingWindow.Cursor.START, 0),
           new Message.PendingAnswer(0, List.of()),
- Message.Vitals.NONE, new Message.OverviewQuery(0, 0), new Message.OverviewAnswer(0, new Overview(List.of(), List.of())));
+          Message.Vitals.NONE,
+          new Message.OverviewQuery(0, 0),
+          new Message.OverviewAnswer(0, new Overview(List.of(), List.of())));
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;

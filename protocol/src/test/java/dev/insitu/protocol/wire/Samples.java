@@ -1,11 +1,11 @@
 package dev.insitu.protocol.wire;
 
-import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
@@ -35,13 +35,17 @@ final class Samples {
   }
 
   private Message forPeople() {
-    Supplier<Message.Vitals> vitals = () -> new Message.Vitals(number(), number(), number(), time());
+    Supplier<Message.Vitals> vitals =
+        () -> new Message.Vitals(number(), number(), number(), time());
     return switch (random.nextInt(3)) {
       case 0 -> vitals.get();
       case 1 -> new Message.OverviewQuery(number(), time());
-      default -> new Message.OverviewAnswer(number(), new Overview(
-          few(() -> new Overview.Site(text(), flag(), number(), vitals.get())),
-          few(() -> new Overview.Sample(time(), number(), number(), number()))));
+      default ->
+          new Message.OverviewAnswer(
+              number(),
+              new Overview(
+                  few(() -> new Overview.Site(text(), flag(), number(), vitals.get())),
+                  few(() -> new Overview.Sample(time(), number(), number(), number()))));
     };
   }
 

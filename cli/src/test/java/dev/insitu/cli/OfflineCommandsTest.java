@@ -1,0 +1,77 @@
+package dev.insitu.cli;
+
+import static dev.insitu.cli.Run.insitu;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OfflineCommandsTest {
+  private static final Path EXAMPLES = Path.of("../examples").toAbsolutePath();
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rules", "wangiri", "sim_box"})
+  void theExamplesPassTheirTests(String name) {
+    Run run = insitu("rules", "test", EXAMPLES.resolve(name + ".test.yaml"));
+
+    assertThat(run.exitCode()).as(run.toString()).isZero();
+    assertThat(run.out()).startsWith("ok");
+  }
+
+  @Test
+  void aFailingTestShowsBothSides() throws IOException {
+    Run run = insitu("rules", "test", wangiriTestWith("0.855", "0.86"));
+
+    assertThat(run.exitCode()).isEqualTo(Failures.FOUND_WANTING);
+    assertThat(run.out())
+        .contains("missing:    key \"+23277\", end 420000, probability 0.8600")
+        .contains("unexpected: key \"+23277\", end 420000, probability 0.8550");
+  }
+
+  @Test
+  void aMistakeInATestIsPlaced() throws IOException {
+    Run misspelt = insitu("rules", "test", wangiriTestWith("alerts:", "alrets:"));
+    Run badCell = insitu("rules", "test", wangiriTestWith("95,0.9", "95,9"));
+
+    assertThat(misspelt.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(misspelt.err()).contains("there is no setting named alrets");
+    assertThat(badCell.err()).contains("line 5 of its events: '9' is not a probability");
+  }
+
+  @Test
+  void aMistakeInARuleIsPlaced() throws IOException {
+    String text = Files.readString(EXAMPLES.resolve("sim_box.sql"));
+    Path file =
+        Files.writeString(folder.resolve("bad.sql"), text.replace("BY device", "BY devise"));
+
+    Run run = insitu("rules", "check", file);
+
+    assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(run.err()).contains("bad.sql:11:14: ").contains("hint: ");
+  }
+
+  @Test
+  void explainSharesLessThanAHitAmongTheSites() throws IOException {
+    JsonNode explained = insitu("explain", "premium_roaming", "--sites", 100, "--json").json();
+
+    assertThat(explained.at("/filters/0").asText()).contains("SUM(duration)", "1920.8");
+    assertThat(explained.at("/shares_with/0").asText()).isEqualTo("probe_then_pump");
+    assertThat(100 * explained.get("allowance").asDouble()).isStrictlyBetween(0.0, 1.0);
+    assertThat(insitu("explain", "nothing").err()).contains("choose from [premium_roaming");
+  }
+
+  private Path wangiriTestWith(String original, String replacement) throws IOException {
+    String text =
+        Files.readString(EXAMPLES.resolve("wangiri.test.yaml"))
+            .replace("wangiri.sql", EXAMPLES.resolve("wangiri.sql").toString());
+    return Files.writeString(folder.resolve("test.yaml"), text.replace(original, replacement));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.insitu.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What analysts and operators do. Starting a cluster takes long, so these share one. */
+@Timeout(300)
+class RunningClusterTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    cluster = TestCluster.up(folder);
+  }
+
+  @AfterEach
+  void heal() throws Exception {
+    cluster.processes().heal("s2");
+    TestCluster.await(() -> cluster.attempt("status").exitCode() == 0);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.processes().down();
+  }
+
+  @Test
+  void theConsoleShowsAFraudACutAndANewRule() throws Exception {
+    Optional<Path> chromium = ConsoleTour.findChromium();
+    String excuse = "The console is not tested: put chromium on the PATH, or name it in CHROMIUM.";
+    if (chromium.isEmpty()) {
+      System.err.println(excuse);
+    }
+    assumeTrue(chromium.isPresent(), excuse);
+    try (ConsoleTour tour = new ConsoleTour(cluster, chromium.get())) {
+      tour.signIn();
+      tour.followAFraudToItsEvidence();
+      tour.seeMarkupAsText();
+      tour.seeACutSite();
+      tour.createARuleAfterAMistake();
+      tour.seeFourHundredSites();
+      assertThat(tour.complaints()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRuleReplacedDuringACutGivesTheReferencesAlertsForEachVersion() throws Exception {
+    new RuleReplacement(cluster).run();
+  }
+
+  @Test
+  void statusHasEverySitesVitals() throws Exception {
+    TestCluster.await(
+        () ->
+            cluster.attempt("status", "--json").json().findValues("clock_offset_ms").size()
+                == TestCluster.SITES);
+    JsonNode status = cluster.attempt("status", "--json").json();
+
+    assertThat(status.findValues("bytes_per_minute"))
+        .hasSize(TestCluster.SITES)
+        .allMatch(bytes -> bytes.asLong() > 0);
+    assertThat(cluster.attempt("status").out()).contains("s2", "premium_roaming");
+  }
+
+  @Test
+  void sendNamesTheLineOfABadEvent() throws IOException {
+    Path file =
+        cluster.file(
+            "bad.csv",
+            """
+            site,caller,callee,duration,premium,abroad,remark
+            s0,a,b,1,0.5,false,"a column that
+            the stream lacks"
+            s1,a,b,1,0.5,false,
+            s1,a,b,1,1.5,false,
+            """);
+
+    Run run = cluster.attempt("send", file);
+
+    assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(run.err()).contains("bad.csv, line 5: premium", "1 events were saved");
+  }
+
+  @Test
+  void theExampleAlertingRulesNameMetricsThatExist() throws IOException {
+    JsonNode rules =
+        new YAMLMapper().readTree(Path.of("../examples/prometheus-alerts.yaml").toFile());
+    List<String> names =
+        Pattern.compile("insitu_\\w+")
+            .matcher(String.join(" ", rules.findValuesAsText("expr")))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    assertThat(names).isNotEmpty();
+    assertThat(metricsOf("s0a") + metricsOf("c0")).contains(names);
+  }
+
+  private static String metricsOf(String node) throws IOException {
+    URLConnection call =
+        new URL(cluster.processes().node(node).url() + "/metrics").openConnection();
+    call.setRequestProperty("Authorization", "Bearer " + cluster.processes().token());
+    try (InputStream text = call.getInputStream()) {
+      return new String(text.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.insitu.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.lab.cluster.ClusterSpec;
+import dev.insitu.lab.cluster.LocalCluster;
+import dev.insitu.protocol.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Real processes with the example rules, driven through the command line. */
+record TestCluster(Path folder, LocalCluster processes) {
+  static final int SITES = 3;
+  static final long PATIENCE_MS = 60_000;
+  static final Path RULES = Path.of("../examples/rules.sql");
+
+  static TestCluster up(Path folder) throws IOException {
+    ClusterSpec shape = new ClusterSpec(SITES, RULES, Plan.ADAPTIVE);
+    return new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
+  }
+
+  Run attempt(Object... arguments) {
+    return Run.insitu(Stream.concat(Stream.of(arguments), Stream.of("--dir", folder)).toArray());
+  }
+
+  Run run(Object... arguments) {
+    Run run = attempt(arguments);
+    assertThat(run.exitCode()).as(run.err()).isZero();
+    return run;
+  }
+
+  Path file(String name, String content) throws IOException {
+    return Files.writeString(folder.resolve(name), content);
+  }
+
+  List<JsonNode> alerts(String rule) throws IOException {
+    List<JsonNode> records = new ArrayList<>();
+    for (String line : run("alerts", "--rule", rule, "--json").out().lines().toList()) {
+      records.add(Output.JSON.readTree(line));
+    }
+    return records;
+  }
+
+  /** Waits until the condition holds, or patience ends. The caller asserts what must be so. */
+  static void await(Callable<Boolean> condition) throws Exception {
+    long limitNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MS);
+    while (!condition.call() && System.nanoTime() < limitNanos) {
+      Thread.sleep(250);
+    }
+  }
+}
