@@ -42,7 +42,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     ClusterSpec spec =
         new ClusterSpec(
             sites, rules.checked(), plan, coordinators, beatMs, roundTripMs, siteMegabits);
-    LocalCluster.up(folder.path, spec, System.err::println);
+    LocalCluster cluster = LocalCluster.up(folder.path, spec, System.err::println);
+    System.err.printf(
+        "the console is at %s/, and takes the token in that file%n", cluster.node("c0").url());
     return 0;
   }
 }

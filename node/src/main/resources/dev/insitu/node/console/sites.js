@@ -13,7 +13,7 @@ const signed = (ms) => (ms > 0 ? "+" : "") + figure(ms);
 const LENSES = {
   Reach: {
     shade: (site) => (site.reachable ? "good" : "poor"),
-    text: (site) => (site.reachable ? "heard" : "cut off"),
+    text: (site) => (site.reachable ? "heard" : "unheard"),
     legend: { good: "reachable", poor: "unreachable" },
   },
   Lag: {
