@@ -111,8 +111,9 @@ public record Explanation(
   private String allowanceOfEach(String key, Lane lane) {
     String meaning =
         allowance >= heaviestEvent
-            ? "That is room for at least %,d events.".formatted((long) (allowance / heaviestEvent))
-            : "That is %s%% of the heaviest event."
+            ? "A site's part is room for at least %,d events."
+                .formatted((long) (allowance / heaviestEvent))
+            : "A site's part is %s%% of the heaviest event."
                 .formatted(rounded(100 * allowance / heaviestEvent));
     return "Each of %,d sites may hold %s for any %s without a word; together that is at most %s. %s"
         .formatted(sites, rounded(allowance), key, rounded(lane.allowances()), meaning);
