@@ -3,6 +3,7 @@ package dev.insitu.cli;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Roster;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.io.IOException;
@@ -49,11 +50,8 @@ final class ExplainCommand implements Callable<Integer> {
     Rule rule = RulesFile.named(script.rules(), name);
     List<Rule> lane =
         Lane.group(script.rules()).stream().filter(it -> it.contains(rule)).findAny().orElseThrow();
-    List<String> siteNames =
-        rule.sites().isEmpty()
-            ? IntStream.range(0, sites).mapToObj(site -> "s" + site).toList()
-            : rule.sites();
-    Explanation explanation = Explanation.of(rule, lane, plan, siteNames);
+    List<String> names = IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
+    Explanation explanation = Explanation.of(rule, lane, plan, new Roster(names, sites));
     output.result(
         explanation,
         () -> {

@@ -245,7 +245,9 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
 
   @Override
   public Explanation explain(Rule rule) {
-    return Explanation.of(rule, List.of(rule), chassis.config().plan(), ruleChanges.sitesFor(rule));
+    ruleChanges.checkSites(rule);
+    NodeConfig config = chassis.config();
+    return Explanation.of(rule, List.of(rule), config.plan(), config.topology().roster());
   }
 
   private <T> CompletableFuture<T> askActiveTeam(Supplier<CompletableFuture<T>> question) {

@@ -36,8 +36,8 @@ final class RuleChanges {
         .orElseThrow(() -> Problem.notFound("there is no rule named " + name));
   }
 
-  /** The cluster's sites, unless the rule names another. */
-  List<String> sitesFor(Rule rule) {
+  /** Refuses a rule that names a site which the cluster lacks. */
+  void checkSites(Rule rule) {
     List<String> sites =
         chassis.config().topology().sites().stream().map(Topology.Group::name).toList();
     for (String site : rule.sites()) {
@@ -46,12 +46,11 @@ final class RuleChanges {
             "AT SITES names " + site + ", which is not a site of this cluster");
       }
     }
-    return sites;
   }
 
   /** Putting the rule that is already in force changes nothing, and answers with its version. */
   CompletableFuture<RuleChange> put(Rule rule) {
-    sitesFor(rule);
+    checkSites(rule);
     return readLatest(begun -> new Command.PutRule(rule.text(), chassis.nowMs() + NOTICE_MS))
         .thenCompose(this::append)
         .thenCompose(appended -> readLatest(after -> find(after, rule.name())))

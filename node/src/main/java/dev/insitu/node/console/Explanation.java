@@ -4,8 +4,8 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import java.math.BigDecimal;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * How a rule is watched, in words and numbers. The numbers are weights, of which a hit needs 1, and
  * come from the same {@link Lane} that sites filter with.
  *
- * @param sites how many the rule covers
+ * @param sites how many the allowances are shared among, with any room kept for more
  * @param filters the derived ones; the first is in use until traffic shows a lighter one
  * @param sharesWith the other rules of its lane
  * @param columnsSent what a pushed event carries, besides its time
@@ -37,22 +37,20 @@ public record Explanation(
   public record Paragraph(String title, String text) {}
 
   /** Explains one of the rules that share a lane, in a cluster with these sites. */
-  public static Explanation of(Rule rule, List<Rule> laneRules, Plan plan, List<String> siteNames) {
+  public static Explanation of(Rule rule, List<Rule> laneRules, Plan plan, Roster roster) {
     List<LaneSpec.Member> members =
         laneRules.stream().map(it -> new LaneSpec.Member(it.text(), 1, 0, Time.FOREVER)).toList();
     Lane lane =
         new Lane(new LaneSpec(0, plan, Time.DAWN, Time.FOREVER, members), List.of(rule.stream()));
-    List<Topology.Group> groups =
-        siteNames.stream().map(name -> new Topology.Group(name, List.of())).toList();
     Explanation numbers =
         new Explanation(
             rule.name(),
-            (int) siteNames.stream().filter(rule::covers).count(),
+            rule.sites().isEmpty() ? roster.shares() : rule.sites().size(),
             Filter.of(rule).stream().map(Filter::describe).toList(),
             laneRules.stream().map(Rule::name).filter(name -> !name.equals(rule.name())).toList(),
             columnsSent(rule, lane),
             lane.heaviest(),
-            Level.weight(lane.allowance(new Topology(groups, List.of(), Topology.DEFAULT_BEAT_MS))),
+            Level.weight(lane.allowance(roster, roster.seats().get(0))),
             plan == Plan.ADAPTIVE ? Level.weight(lane.firstClaim()) : 0,
             List.of());
     return numbers.inWords(rule, lane);
@@ -115,7 +113,7 @@ public record Explanation(
                 .formatted((long) (allowance / heaviestEvent))
             : "A site's part is %s%% of the heaviest event."
                 .formatted(rounded(100 * allowance / heaviestEvent));
-    return "Each of %,d sites may hold %s for any %s without a word; together that is at most %s. %s"
+    return "Each of up to %,d sites may hold %s for any %s without a word; together that is at most %s. %s"
         .formatted(sites, rounded(allowance), key, rounded(lane.allowances()), meaning);
   }
 

@@ -7,6 +7,8 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,15 +144,14 @@ public final class Observatory {
   }
 
   private Overview join(List<Overview> parts) {
-    Map<String, Overview.Site> sites = new HashMap<>();
+    List<Overview.Site> sites = new ArrayList<>();
     Map<Long, Overview.Sample> traffic = new TreeMap<>();
     for (Overview part : parts) {
-      part.sites().forEach(site -> sites.put(site.name(), site));
+      sites.addAll(part.sites());
       part.traffic().forEach(it -> traffic.merge(it.timeMs(), it, Overview.Sample::plus));
     }
-    return new Overview(
-        topology.sites().stream().map(site -> sites.get(site.name())).toList(),
-        List.copyOf(traffic.values()));
+    sites.sort(Comparator.comparingInt(site -> topology.roster().seatOf(site.name())));
+    return new Overview(sites, List.copyOf(traffic.values()));
   }
 
   private Topology.Group teamOf(String coordinator) {

@@ -11,6 +11,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Roster;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.List;
@@ -62,7 +63,7 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
 
   @Override
   public Explanation explain(Rule rule) {
-    return Explanation.of(rule, List.of(rule), Plan.ADAPTIVE, List.of("s0", "s1"));
+    return Explanation.of(rule, List.of(rule), Plan.ADAPTIVE, new Roster(List.of("s0", "s1"), 2));
   }
 
   @Override

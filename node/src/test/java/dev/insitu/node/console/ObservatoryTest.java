@@ -1,0 +1,99 @@
+package dev.insitu.node.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.Coordinator.Contact;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Overview;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.Topology.Group;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ObservatoryTest {
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Group("s0", List.of("s0a")), new Group("s1", List.of("s1a"))),
+          List.of(new Group("west", List.of("c0", "c1")), new Group("east", List.of("c2"))),
+          Topology.DEFAULT_BEAT_MS);
+
+  private final Map<String, Observatory> nodes = new HashMap<>();
+  private final Set<String> active = new HashSet<>(Set.of("c0", "c1"));
+  private final List<String> addressees = new ArrayList<>();
+  private long nowMs = 10_000;
+
+  ObservatoryTest() {
+    add("c0", new Contact("s0", true, OptionalLong.of(9_500)));
+    add("c1", new Contact("s1", true, OptionalLong.empty()));
+    add("c2");
+    nodes.get("c0").receive("s0a", new Message.Vitals(100, 10, 600, 7), nowMs);
+    nodes.get("c1").receive("s1a", new Message.Vitals(200, 20, 1200, -7), nowMs);
+    pass(0);
+  }
+
+  @Test
+  void anyCoordinatorJoinsThePartsOfTheActiveTeam() {
+    pass(5_000);
+
+    Observatory.View view = nodes.get("c2").ask(10_000, nowMs).getNow(null);
+
+    assertThat(view.team()).isEqualTo("west");
+    assertThat(view.overview().sites())
+        .extracting(Overview.Site::lagMs)
+        .containsExactly(5_500L, Overview.UNKNOWN);
+    assertThat(view.overview().traffic())
+        .containsExactly(new Overview.Sample(15_000, 300, 30, 1800));
+  }
+
+  @Test
+  void nothingIsSentUnaskedAndTheActiveTeamKeepsItsOwnQuestionsAtHome() {
+    pass(60_000);
+    assertThat(addressees).isEmpty();
+
+    assertThat(nodes.get("c0").ask(0, nowMs)).isCompleted();
+    assertThat(addressees).containsExactly("c1", "c0");
+  }
+
+  @Test
+  void halfAnAnswerIsNone() {
+    active.remove("c1");
+
+    CompletableFuture<Observatory.View> view = nodes.get("c2").ask(0, nowMs);
+    pass(5_000);
+
+    assertThat(view).isCompletedExceptionally();
+  }
+
+  private void pass(long ms) {
+    nowMs += ms;
+    nodes.values().forEach(node -> node.poll(nowMs));
+  }
+
+  private void add(String name, Contact... sites) {
+    Network network =
+        new Network() {
+          @Override
+          public void send(String to, Message message) {
+            addressees.add(to);
+            nodes.get(to).receive(name, (Message.ForPeople) message, nowMs);
+          }
+
+          @Override
+          public boolean isCongested(String to) {
+            return false;
+          }
+        };
+    nodes.put(
+        name,
+        new Observatory(
+            name, TOPOLOGY, network, () -> active.contains(name), () -> List.of(sites)));
+  }
+}

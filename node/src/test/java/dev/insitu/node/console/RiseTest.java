@@ -1,0 +1,49 @@
+package dev.insitu.node.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Command.Exhibit;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RiseTest {
+  private static final Rule TWO_CALLS =
+      Script.parse(
+              """
+              CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+              CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE
+              WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5""")
+          .rules()
+          .get(0);
+
+  @Test
+  void followsTheEvidenceInTimeOrder() {
+    Rise rise = riseOf(call(3), call(1), call(2));
+
+    assertThat(rise.steps()).extracting(step -> step.exhibit().seq()).containsExactly(1L, 2L, 3L);
+    assertThat(rise.steps()).extracting(Rise.Step::probability).containsExactly(0.0, 0.25, 0.5);
+    assertThat(rise.complete()).isTrue();
+  }
+
+  @Test
+  void admitsThatSomeEventsAreMissing() {
+    assertThat(riseOf(call(1), call(3)).complete()).isFalse();
+  }
+
+  private static Rise riseOf(Exhibit... evidence) {
+    return Rise.of(
+        TWO_CALLS,
+        new Command.Alert(
+            false, "two", 1, "calls", "a", 3, 0.5, 3, 3, List.of(), List.of(evidence)));
+  }
+
+  private static Exhibit call(long timeMs) {
+    return new Exhibit(
+        timeMs, new Event(timeMs, "s0", List.of(new Value.Text("a"), new Value.Chance(0.5))));
+  }
+}
