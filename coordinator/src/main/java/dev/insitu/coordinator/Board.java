@@ -4,11 +4,8 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -21,20 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What this coordinator knows in one lane: each key's dossier, and which keys need judging. */
 final class Board {
-  /** Every dossier sheds what has expired once in this time. */
-  private static final long SWEEP_MS = 300_000;
-
-  private static final int INTERNED = 1024;
 
   private final List<SiteView> sites;
   private final List<SiteView> covered;
   private final @Nullable Steps[] allowances;
   private final boolean[] spoke;
-  private final Map<String, Dossier> dossiers = new Object2ObjectOpenHashMap<>();
-  private final ArrayDeque<Dossier> sweep = new ArrayDeque<>();
-
-  /** Claims made at about the same time are equal, and so are all old ones: share them. */
-  private final @Nullable Terms[] interned = new Terms[INTERNED];
+  private final Dossiers dossiers;
 
   /** The keys that a higher allowance at some site could bring within reach of a hit. */
   private final Set<Dossier> notable = new LinkedHashSet<>();
@@ -43,13 +32,13 @@ final class Board {
   private final Set<Case> due = new LinkedHashSet<>();
   private Lane lane;
   private long allowanceRoseFromMs = Time.FOREVER;
-  private double sweepCredit;
 
   Board(Lane lane, List<SiteView> sites) {
     this.lane = lane;
     this.sites = sites;
     this.covered = sites.stream().filter(site -> lane.covers(site.name)).toList();
     this.allowances = new Steps[sites.size()];
+    this.dossiers = new Dossiers(sites.size());
     this.spoke = new boolean[sites.size()];
   }
 
@@ -89,13 +78,11 @@ final class Board {
   }
 
   @Nullable Case caseOf(String key) {
-    return cases.get(dossiers.get(key));
+    return cases.get(dossiers.peek(key));
   }
 
-  /** The key's dossier, or a blank one that is not kept. */
   Dossier peek(String key) {
-    Dossier dossier = dossiers.get(key);
-    return dossier == null ? new Dossier(key) : dossier;
+    return dossiers.peek(key);
   }
 
   void take(SiteView site, Statement statement) {
@@ -110,14 +97,14 @@ final class Board {
     } else if (statement instanceof Statement.Push push) {
       Event event = lane.restore(site.name, push);
       int relevance = lane.relevance(event);
-      Dossier dossier = dossier(push.key());
+      Dossier dossier = dossiers.open(push.key());
       dossier.add(
           new Sighting(
               event, site, push.savedBeat(), push.seq(), relevance, lane.weight(event, relevance)));
       reopen(dossier, new Span(event.time(), event.time() + lane.withinMs() - 1));
     } else if (statement instanceof Statement.OfKey change) {
-      Dossier dossier = dossier(change.key());
-      dossier.setTerms(site.index, intern(dossier.termsOf(site.index).after(change)));
+      Dossier dossier = dossiers.open(change.key());
+      dossier.setTerms(site.index, dossier.termsOf(site.index).after(change));
       if (change instanceof Statement.Claim claim) {
         reopen(dossier, new Span(claim.fromMs(), Time.FOREVER));
       } else if (change instanceof Statement.Lift lift) {
@@ -128,6 +115,8 @@ final class Board {
         Case open = cases.get(dossier);
         open.answeredBy(site);
         due.add(open);
+      } else {
+        dossiers.settle(dossier, notable.contains(dossier));
       }
     }
   }
@@ -136,7 +125,7 @@ final class Board {
   void forget(SiteView site) {
     allowances[site.index] = null;
     if (spoke[site.index]) {
-      sweep.forEach(dossier -> dossier.forget(site));
+      dossiers.forget(site);
     }
     spoke[site.index] = false;
   }
@@ -196,48 +185,26 @@ final class Board {
 
   void close(Case decided) {
     cases.remove(decided.dossier);
+    dossiers.settle(decided.dossier, notable.contains(decided.dossier));
   }
 
   /** Does its share, for the time that has passed, of forgetting what no judged window can hold. */
   void sweep(long elapsedMs, long nowMs) {
-    sweepCredit =
-        Math.min(
-            sweepCredit + (double) sweep.size() * elapsedMs / SWEEP_MS, sweep.size() / 64.0 + 1);
-    for (; sweepCredit >= 1 && !sweep.isEmpty(); sweepCredit--) {
-      Dossier dossier = sweep.remove();
-      boolean blank = dossier.forgetBefore(nowMs - Time.KEPT_MS - lane.withinMs(), this::intern);
-      if (notable.contains(dossier) && isPlainlyClear(dossier, new Span(Time.DAWN, Time.FOREVER))) {
-        notable.remove(dossier);
-      }
-      if (blank && !cases.containsKey(dossier)) {
-        dossiers.remove(dossier.key);
-      } else {
-        sweep.add(dossier);
-      }
-    }
+    dossiers.sweep(
+        elapsedMs,
+        nowMs - Time.KEPT_MS - lane.withinMs(),
+        dossier -> {
+          if (notable.contains(dossier)
+              && isPlainlyClear(dossier, new Span(Time.DAWN, Time.FOREVER))) {
+            notable.remove(dossier);
+          }
+          return notable.contains(dossier) || cases.containsKey(dossier);
+        });
   }
 
   private void reopen(Dossier dossier, Span ends) {
     Case open = cases.computeIfAbsent(dossier, Case::new);
     open.fresh = ends.hull(open.fresh);
     due.add(open);
-  }
-
-  private Dossier dossier(String key) {
-    Dossier dossier = dossiers.get(key);
-    if (dossier == null) {
-      dossier = new Dossier(key);
-      dossiers.put(key, dossier);
-      sweep.add(dossier);
-    }
-    return dossier;
-  }
-
-  private Terms intern(Terms terms) {
-    int slot = Math.floorMod(terms.hashCode(), INTERNED - 3);
-    if (!terms.equals(interned[slot])) {
-      interned[slot] = terms;
-    }
-    return Objects.requireNonNull(interned[slot]);
   }
 }

@@ -5,14 +5,17 @@ import dev.insitu.protocol.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
-/** All that the sites have said of one key in one lane. Most keys have only a claim or two. */
+/** All that the sites have said of one key in one lane. */
 final class Dossier {
   private static final char[] NO_SITES = {};
   private static final Terms[] NO_TERMS = {};
 
   final String key;
+
+  /** Whether it is waiting for its turn in the sweep. */
+  boolean swept;
+
   private char[] sites = NO_SITES;
   private Terms[] terms = NO_TERMS;
   private List<Sighting> sightings = List.of();
@@ -72,14 +75,17 @@ final class Dossier {
     }
   }
 
-  /** Drops what lies before an instant, and returns whether nothing is left. */
-  boolean forgetBefore(long timeMs, UnaryOperator<Terms> intern) {
+  boolean isBlank() {
+    return sites.length == 0 && sightings.isEmpty();
+  }
+
+  void forgetBefore(long timeMs) {
     int kept = 0;
     for (int party = 0; party < sites.length; party++) {
       Terms rest = terms[party].forgetBefore(timeMs);
       if (!rest.equals(Terms.SILENT)) {
         sites[kept] = sites[party];
-        terms[kept++] = intern.apply(rest);
+        terms[kept++] = rest;
       }
     }
     if (kept < sites.length) {
@@ -92,7 +98,6 @@ final class Dossier {
     } else {
       sightings.subList(0, expired).clear();
     }
-    return kept == 0 && sightings.isEmpty();
   }
 
   /** The most that the pushed events and the claims in a span weigh together. */

@@ -30,8 +30,11 @@ final class Planner {
   /** Whatever is open this long after its beat was closed waits for an unreachable site. */
   private static final long SETTLE_MARGIN_MS = 30_000;
 
-  /** Another filter must weigh the traffic this much lighter to be worth a new lane. */
-  private static final double WORTHWHILE = 1.0 / 3;
+  /** Other filters must weigh the lane's traffic this much lighter to be worth a new lane. */
+  private static final double WORTHWHILE = 1.0 / 4;
+
+  /** While the mean event weighs less than this, so few are pushed that there is little to gain. */
+  private static final double HEAVY = 1.0 / 500;
 
   /** Time for the sites to open a new lane before it takes over. */
   private static final long NOTICE_MS = 10_000;
@@ -99,6 +102,8 @@ final class Planner {
     }
     List<Integer> chosen = new ArrayList<>();
     int offset = 0;
+    double now = 0;
+    double then = 0;
     for (Lane.Member member : lane.members()) {
       int first = offset;
       IntToDoubleFunction weight =
@@ -115,13 +120,12 @@ final class Planner {
               .boxed()
               .min(Comparator.comparingDouble(weight::applyAsDouble))
               .orElseThrow();
-      chosen.add(
-          weight.applyAsDouble(lightest) < WORTHWHILE * weight.applyAsDouble(member.inUse())
-              ? lightest
-              : member.inUse());
+      chosen.add(lightest);
+      now += weight.applyAsDouble(member.inUse());
+      then += weight.applyAsDouble(lightest);
       offset += member.filters().size();
     }
-    if (!chosen.equals(lane.members().stream().map(Lane.Member::inUse).toList())) {
+    if (then < WORTHWHILE * now && now > HEAVY * Statement.Survey.EVENTS * levels.size()) {
       proposals.add(new Command.Refilter(lane.id(), chosen, nowMs + NOTICE_MS), nowMs);
     }
   }

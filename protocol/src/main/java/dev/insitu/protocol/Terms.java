@@ -1,5 +1,7 @@
 package dev.insitu.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one site has promised about one key. Together with the site's allowance they give its
  * <em>ceiling</em>, and the site keeps this invariant: for each event that it has not pushed, the
@@ -38,6 +40,16 @@ public record Terms(Steps claimed, Steps limit) {
       return restate.terms();
     }
     return this;
+  }
+
+  /** The one claim that gives these terms, if there is one. */
+  public Statement.@Nullable Claim asClaim(int lane, String key) {
+    int last = claimed.size() - 1;
+    boolean plain =
+        limit.equals(Steps.UNLIMITED)
+            && claimed.level(last) > Level.NONE
+            && (last == 0 || (last == 1 && claimed.level(0) == Level.NONE));
+    return plain ? new Statement.Claim(lane, key, claimed.start(last), claimed.level(last)) : null;
   }
 
   public Terms forgetBefore(long timeMs) {

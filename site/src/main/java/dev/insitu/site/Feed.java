@@ -4,7 +4,6 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Subscribe;
 import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
@@ -130,13 +129,8 @@ final class Feed {
   }
 
   private static Statement shortest(int lane, Trail trail) {
-    Steps claimed = trail.terms.claimed();
-    int last = claimed.size() - 1;
-    Statement.Claim claim =
-        new Statement.Claim(lane, trail.key, claimed.start(last), claimed.level(last));
-    return Terms.SILENT.after(claim).equals(trail.terms)
-        ? claim
-        : new Statement.Restate(lane, trail.key, trail.terms);
+    Statement claim = trail.terms.asClaim(lane, trail.key);
+    return claim != null ? claim : new Statement.Restate(lane, trail.key, trail.terms);
   }
 
   private Reports nextPart(Snapshot taken) {
