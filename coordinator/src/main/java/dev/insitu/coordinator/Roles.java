@@ -115,8 +115,13 @@ final class Roles {
 
   void receive(String from, Pulse pulse, long nowMs) {
     heard.put(from, new Heard(pulse, nowMs));
-    if (isLead() && leads.contains(from) && role != Role.ACTIVE && !pulse.overdue().isEmpty()) {
-      // The active team is missing a site, and needs to know at once that it is not cut off itself.
+    if (isLead()
+        && leads.contains(from)
+        && role != Role.ACTIVE
+        && pulse.role() == Role.ACTIVE
+        && (hasGateways || !pulse.overdue().isEmpty())) {
+      // The active team is missing a site, or a gateway may be without its lead knowing yet. It
+      // needs to hear at once that it is not cut off itself.
       pulsedLeadsMs = Time.DAWN;
     }
     epoch = role == Role.ACTIVE ? epoch : Math.max(epoch, pulse.epoch());
@@ -124,6 +129,7 @@ final class Roles {
       contactMs = pulse.contactMs();
     } else if (leads.contains(from)) {
       contactMs = nowMs;
+      pulsedTeamMs = Time.DAWN;
     }
     if (isLead()
         ? leads.contains(from) && pulse.role() == Role.ACTIVE && role != Role.ACTIVE
