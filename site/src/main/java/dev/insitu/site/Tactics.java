@@ -42,6 +42,9 @@ final class Tactics {
   /** Besides that, a quiet site may overspend by one window of one key. */
   private static final double LEEWAY = 48 * EVENT;
 
+  /** A new leader's first reports hold the pulls that waited for it, and few events to pay them. */
+  private static final long SETTLING_MS = 5_000;
+
   private static final long SHORTEST_PUSHING_MS = 3 * HORIZON_MS;
   private static final long LONGEST_PUSHING_MS = 24 * HORIZON_MS;
 
@@ -103,7 +106,9 @@ final class Tactics {
 
     if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {
       change(Mode.CLAIMING, nowMs);
-    } else if (mode != Mode.PUSHING && -credit > OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY) {
+    } else if (mode != Mode.PUSHING
+        && nowMs - startedMs >= SETTLING_MS
+        && -credit > OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY) {
       giveUp(nowMs);
     }
   }
