@@ -114,7 +114,16 @@ final class Roles {
   }
 
   void receive(String from, Pulse pulse, long nowMs) {
-    heard.put(from, new Heard(pulse, nowMs));
+    Heard last = heard.put(from, new Heard(pulse, nowMs));
+    if (isLead()
+        && leads.contains(from)
+        && last != null
+        && last.pulse().role() == Role.ACTIVE
+        && pulse.role() == Role.SPARE
+        && !pulse.fit()) {
+      // It has lost a teammate and given up, so there is no need to wait for its silence.
+      activeSeenMs = Math.min(activeSeenMs, nowMs - FAST_SILENCE_MS);
+    }
     if (isLead()
         && leads.contains(from)
         && role != Role.ACTIVE
