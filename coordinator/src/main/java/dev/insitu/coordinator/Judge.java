@@ -235,7 +235,9 @@ final class Judge {
 
   /** Asks all but the newest of a crowd of claimants to make room. */
   private void tidy(Dossier dossier, long nowMs) {
-    if (dossier.parties() < CROWD || tidiedMs.containsKey(dossier.key)) {
+    if (Boolean.getBoolean("noTidying")
+        || dossier.parties() < CROWD
+        || tidiedMs.containsKey(dossier.key)) {
       return;
     }
     IntList claimants = new IntArrayList();

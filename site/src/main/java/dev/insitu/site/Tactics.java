@@ -72,7 +72,8 @@ final class Tactics {
   }
 
   Mode mode() {
-    return mode;
+    String fixed = System.getProperty("mode");
+    return fixed == null ? mode : Mode.valueOf(fixed);
   }
 
   /** What pushing everything would have cost lately. */
