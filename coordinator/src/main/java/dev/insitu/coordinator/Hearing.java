@@ -27,10 +27,10 @@ final class Hearing {
   /**
    * A lowered ceiling is held for so many windows: the hysteresis that keeps a storm from flapping.
    */
-  private static final int HELD_WINDOWS = Integer.getInteger("heldWindows", 6);
+  private static final int HELD_WINDOWS = 6;
 
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
-  private static final int MARGIN_LEVELS = Integer.getInteger("marginLevels", 2);
+  private static final int MARGIN_LEVELS = 2;
 
   /**
    * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
@@ -213,8 +213,7 @@ final class Hearing {
 
     Span sure = reachable.under(Level.NONE).firstOpen(doubted);
     int level =
-        Boolean.getBoolean("watchOnly")
-                || sure != null
+        sure != null
                 || (want != null && want.level() == Level.NONE)
                 || (urgent && Inquiry.roundAfter(open.inquiry) > 0)
                 || lane.plan() != Plan.ADAPTIVE

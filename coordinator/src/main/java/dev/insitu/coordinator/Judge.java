@@ -235,9 +235,7 @@ final class Judge {
 
   /** Asks all but the newest of a crowd of claimants to make room. */
   private void tidy(Dossier dossier, long nowMs) {
-    if (Boolean.getBoolean("noTidying")
-        || dossier.parties() < CROWD
-        || tidiedMs.containsKey(dossier.key)) {
+    if (dossier.parties() < CROWD || tidiedMs.containsKey(dossier.key)) {
       return;
     }
     IntList claimants = new IntArrayList();

@@ -19,7 +19,7 @@ public final class Lane {
    * The filters that are not in use still add this much of their weight. It costs almost nothing,
    * and lets a low ceiling rule out a pattern whose pushed step is already there.
    */
-  private static final double SIDE_SHARE = 1.0 / Integer.getInteger("sideShare", 32);
+  private static final double SIDE_SHARE = 1.0 / 32;
 
   /** What the allowances of all sites may weigh together under the adaptive plan. */
   private static final double ALLOWANCES = 0.25;
@@ -103,8 +103,7 @@ public final class Lane {
 
   /** Whether two rules are alike enough to gain from sharing a lane. */
   public static boolean canShare(Rule one, Rule other) {
-    return !Boolean.getBoolean("separateLanes")
-        && one.stream().equals(other.stream())
+    return one.stream().equals(other.stream())
         && one.keyColumn() == other.keyColumn()
         && one.sites().equals(other.sites())
         && Math.max(one.withinMs(), other.withinMs())
@@ -193,7 +192,7 @@ public final class Lane {
 
   /** A site's first claim on a key: room for a few events, and for several sites side by side. */
   public int firstClaim() {
-    return Level.atMost(Math.min(1.0 / Integer.getInteger("firstClaim", 8), 8 * heaviest));
+    return Level.atMost(Math.min(1.0 / 8, 8 * heaviest));
   }
 
   /** The event's values as they cross a link. */

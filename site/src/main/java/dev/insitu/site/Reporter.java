@@ -49,7 +49,7 @@ final class Reporter {
 
   /** Whether the site says so little that a standby is worth a copy. */
   boolean isWorthCopying() {
-    return copying && !Boolean.getBoolean("noStandby");
+    return copying;
   }
 
   void receive(Message.Requests received) {

@@ -72,8 +72,7 @@ final class Tactics {
   }
 
   Mode mode() {
-    String fixed = System.getProperty("mode");
-    return fixed == null ? mode : Mode.valueOf(fixed);
+    return mode;
   }
 
   /** What pushing everything would have cost lately. */
