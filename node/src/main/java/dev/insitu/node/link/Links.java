@@ -31,7 +31,7 @@ public final class Links implements Network, AutoCloseable {
   private static final int CONNECT_LIMIT_MS = 1_400;
 
   /** So many connections are accepted beyond two for each peer. Strangers' end in the handshake. */
-  private static final int SPARE_CONNECTIONS = 256;
+  static final int SPARE_CONNECTIONS = 256;
 
   private final NodeConfig config;
   private final Executor executor;

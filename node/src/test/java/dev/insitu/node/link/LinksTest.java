@@ -2,8 +2,10 @@ package dev.insitu.node.link;
 
 import static dev.insitu.node.link.TestLinks.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.insitu.node.config.Address;
 import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.Endpoints;
 import dev.insitu.node.config.TlsFiles;
@@ -19,7 +21,10 @@ import dev.insitu.protocol.wire.LinkEncoder;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -129,6 +134,27 @@ class LinksTest {
     site.links().send("c0", new Ping(1));
     await(() -> site.links().distant().get(Count.DROPPED_MESSAGES) == 1);
     assertThat(other.received()).isEmpty();
+  }
+
+  @Test
+  void strangersGetOnlySoManyConnections() throws Exception {
+    nodes.open("s1a");
+    Address link = nodes.addresses.get("s1a").link();
+    List<Socket> strangers = new ArrayList<>();
+    try {
+      while (strangers.size() <= 2 + Links.SPARE_CONNECTIONS) {
+        strangers.add(new Socket(link.host(), link.port()));
+      }
+      assertThat(strangers.get(strangers.size() - 1).getInputStream().read()).isNegative();
+      Socket admitted = strangers.get(strangers.size() - 2);
+      admitted.setSoTimeout(100);
+      assertThatThrownBy(admitted.getInputStream()::read)
+          .isInstanceOf(SocketTimeoutException.class);
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
+    }
   }
 
   @Test
