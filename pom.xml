@@ -89,4 +89,14 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Flink is large, and only a comparison needs it. -->
+    <profile>
+      <id>benchmarks</id>
+      <modules>
+        <module>benchmarks</module>
+      </modules>
+    </profile>
+  </profiles>
 </project>

@@ -1,0 +1,78 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.LinkEncoder;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One site's link as a good centralizer would use it: each relevant event once, with only the
+ * columns that rules read, a beat at a time through our own link encoding. The first rule's key
+ * travels as the key of each push.
+ */
+public final class CentralLink {
+  private final List<Rule> rules;
+  private final List<Evaluator> evaluators;
+  private final LinkEncoder encoder = new LinkEncoder(Topology.DEFAULT_BEAT_MS);
+  private final List<Statement.Push> pushes = new ArrayList<>();
+  private long reports;
+
+  public CentralLink(List<Rule> rules) {
+    this.rules = rules;
+    this.evaluators = rules.stream().map(Evaluator::of).toList();
+  }
+
+  public void add(Event event, long beat) {
+    BitSet needed = columnsNeeded(event);
+    if (!needed.isEmpty()) {
+      needed.clear(rules.get(0).keyColumn());
+      List<Value> values =
+          IntStream.range(0, event.values().size())
+              .mapToObj(column -> needed.get(column) ? event.values().get(column) : Value.ABSENT)
+              .toList();
+      String key = rules.get(0).keyOf(event);
+      pushes.add(new Statement.Push(0, key, event.time(), beat, Statement.Push.NO_SEQ, values));
+    }
+  }
+
+  boolean isEmpty() {
+    return pushes.isEmpty();
+  }
+
+  /** The frame for all that was added since the last one. */
+  public byte[] close(long beat) {
+    pushes.sort(Comparator.comparing(Statement.Push::key));
+    Message report =
+        new Message.Reports(
+            Message.Reports.Kind.STREAM,
+            reports,
+            ++reports,
+            beat,
+            0,
+            1,
+            false,
+            List.copyOf(pushes));
+    pushes.clear();
+    return encoder.encode(report);
+  }
+
+  private BitSet columnsNeeded(Event event) {
+    BitSet needed = new BitSet();
+    for (int i = 0; i < rules.size(); i++) {
+      if (evaluators.get(i).isRelevant(event)) {
+        needed.or(evaluators.get(i).columns());
+        needed.set(rules.get(i).keyColumn());
+      }
+    }
+    return needed;
+  }
+}
