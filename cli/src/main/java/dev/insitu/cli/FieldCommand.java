@@ -54,7 +54,7 @@ final class FieldCommand {
       @Option(
               names = "--heap",
               paramLabel = "MB",
-              defaultValue = "1200",
+              defaultValue = "1800",
               description = "For a member of a site of the mean size; others get their share.")
           int heapMb)
       throws IOException, InterruptedException {

@@ -10,7 +10,7 @@ import dev.insitu.lab.history.Violation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +23,7 @@ public final class FieldReport {
   static final String PLAYED = "machines that played to the end";
   static final String CHECKED = "machines that finished their check";
   private static final long WINDOW_MS = 600_000;
-  private static final int MOST_NOTES = 40;
+  private static final int MOST_NOTES_OF_A_KIND = 6;
 
   private final Programme programme;
   private final int machines;
@@ -38,7 +38,7 @@ public final class FieldReport {
     Path copy = host.file("fetched-" + ProcessHandle.current().pid());
     for (String other : hosts) {
       if (!shelf.fetch(other, Host.FIGURES, copy)) {
-        journal.note(other + " gave no figures");
+        journal.note("no figures: " + other);
         continue;
       }
       journal.add(JsonFiles.read(copy, Journal.class));
@@ -85,10 +85,12 @@ public final class FieldReport {
     }
     journal.counts().forEach((what, count) -> text.append("%,15d %s%n".formatted(count, what)));
     text.append("records at each coordinator: ").append(journal.logEnds()).append('\n');
-    journal.notes().stream()
-        .sorted(Comparator.comparing(note -> !note.startsWith("killed")))
-        .limit(MOST_NOTES)
-        .forEach(note -> text.append(note).append('\n'));
+    Map<String, Integer> shownByKind = new HashMap<>();
+    for (String note : new TreeSet<>(journal.notes())) {
+      if (shownByKind.merge(note.split(":")[0], 1, Integer::sum) <= MOST_NOTES_OF_A_KIND) {
+        text.append(note).append('\n');
+      }
+    }
     return text + verdict();
   }
 

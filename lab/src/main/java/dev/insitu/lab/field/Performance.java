@@ -48,7 +48,7 @@ public final class Performance {
       crew.await(CompletableFuture.allOf(jobs));
       journal.count(FieldReport.PLAYED, 1);
     } catch (IOException failure) {
-      journal.note(host.name() + " gave up: " + failure.getMessage());
+      journal.note("gave up: " + host.name() + ", as " + failure.getMessage());
       throw failure;
     } finally {
       save();
