@@ -37,7 +37,8 @@ public final class CentralCost {
   /** Returns the bytes so far, with those of the beats that are still open. */
   public synchronized long flush() {
     links.forEach(
-        (site, link) -> bytes += link.isEmpty() ? 0 : link.close(beats.getOrDefault(site, 0L)).length);
+        (site, link) ->
+            bytes += link.isEmpty() ? 0 : link.close(beats.getOrDefault(site, 0L)).length);
     return bytes;
   }
 

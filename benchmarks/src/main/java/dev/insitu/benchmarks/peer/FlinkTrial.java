@@ -2,7 +2,6 @@ package dev.insitu.benchmarks.peer;
 
 import dev.insitu.lab.bench.Bench;
 import dev.insitu.lab.bench.BenchReport;
-import dev.insitu.site.CentralLink;
 import dev.insitu.lab.bench.Clock;
 import dev.insitu.lab.bench.Crew;
 import dev.insitu.lab.cluster.ClusterSpec;
@@ -18,6 +17,7 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import dev.insitu.site.CentralLink;
 import dev.insitu.site.SavedEvent;
 import java.io.BufferedReader;
 import java.io.IOException;
