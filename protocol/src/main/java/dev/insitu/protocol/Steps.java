@@ -72,6 +72,15 @@ public final class Steps {
     return highest;
   }
 
+  /** The lowest level from this instant on. */
+  public int lowestFrom(long firstMs) {
+    int lowest = Level.UNLIMITED;
+    for (int step = stepAt(firstMs); step < steps.length; step++) {
+      lowest = Math.min(lowest, level(step));
+    }
+    return lowest;
+  }
+
   public Steps set(long fromMs, long untilMs, int level) {
     return change(fromMs, untilMs, old -> level);
   }

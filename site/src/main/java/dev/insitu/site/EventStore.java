@@ -115,6 +115,14 @@ final class EventStore {
         seq, stored.savedAtMs(), decode(stored, seek(stored, position), position));
   }
 
+  /** As {@link #get}, for an event that may be of another stream. */
+  @Nullable Event eventOf(Schema stream, long seq) {
+    SavedEvent saved = get(seq);
+    return saved != null && batches.get(batchOf(seq)).stream().name().equals(stream.name())
+        ? saved.event()
+        : null;
+  }
+
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
   void scan(
       Schema stream,

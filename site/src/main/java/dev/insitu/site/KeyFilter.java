@@ -38,7 +38,12 @@ final class KeyFilter {
    * @param pushesAll whether new events are pushed even if they fit under the ceiling
    */
   record Setting(
-      Lane lane, Steps allowance, boolean mayClaim, boolean pushesAll, long nowMs, long nextSeq) {}
+      LaneCache cache,
+      Steps allowance,
+      boolean mayClaim,
+      boolean pushesAll,
+      long nowMs,
+      long nextSeq) {}
 
   private final Setting setting;
   private final Lane lane;
@@ -52,7 +57,7 @@ final class KeyFilter {
 
   KeyFilter(Setting setting, Trail trail) {
     this.setting = setting;
-    this.lane = setting.lane();
+    this.lane = setting.cache().lane();
     this.trail = trail;
     this.terms = trail.terms;
     this.checkFromMs = trail.uncheckedFromMs;
@@ -66,6 +71,7 @@ final class KeyFilter {
   void serve(Request request) {
     if (request instanceof Request.Pull pull) {
       pulled = true;
+      recall(pull.fromMs());
       limit(pull.fromMs(), withinQuota(pull), pull.level());
     } else if (request instanceof Request.Shrink shrink) {
       shrink(shrink.level());
@@ -76,6 +82,7 @@ final class KeyFilter {
 
   /** Gives up the claim on a key that has no unpushed event from now on. */
   void release() {
+    recall(Time.DAWN);
     double most = -1;
     SlidingWindow window = new SlidingWindow(0);
     for (int i = 0; i < trail.size(); i++) {
@@ -113,6 +120,7 @@ final class KeyFilter {
   }
 
   private void enforce() {
+    recall(checkFromMs - lane.withinMs());
     int first =
         trail.indexOf(Math.max(checkFromMs, setting.nowMs() - Time.KEPT_MS - lane.withinMs()));
     SlidingWindow window = null;
@@ -206,8 +214,7 @@ final class KeyFilter {
 
   private void shrink(int level) {
     long nowMs = setting.nowMs();
-    boolean visitor = trail.size() == 0 || trail.lastSeenMs - trail.timeMs(0) < lane.withinMs();
-    if (visitor && trail.lastSeenMs < nowMs - LEFT_AFTER_MS) {
+    if (hasLeft()) {
       release();
     } else {
       limit(
@@ -215,6 +222,21 @@ final class KeyFilter {
           Time.ceil(nowMs + SHRUNK_WINDOWS * lane.withinMs()),
           level);
     }
+  }
+
+  private boolean hasLeft() {
+    long quietFromMs = setting.nowMs() - LEFT_AFTER_MS;
+    recall(quietFromMs);
+    if (trail.lastSeenMs >= quietFromMs) {
+      return false;
+    }
+    recall(Time.DAWN);
+    return trail.size() == 0 || trail.lastSeenMs - trail.timeMs(0) < lane.withinMs();
+  }
+
+  /** Moves the events in the trail, so it must come before any is chosen for pushing. */
+  private void recall(long fromMs) {
+    setting.cache().recall(trail, fromMs);
   }
 
   private void limit(long fromMs, long untilMs, int level) {

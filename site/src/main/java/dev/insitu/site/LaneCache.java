@@ -1,10 +1,12 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,10 +16,21 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One lane at this site: the index of its events by key, and all that the site has promised. */
+/**
+ * One lane at this site: the index of its events by key, and all that the site has promised.
+ *
+ * <p>Every event is in the {@link KeyIndex}. Most keys need no more, since the index shows that
+ * they are under the allowance. A key gets a {@link Trail} once that is in doubt, or once anything
+ * is said of it.
+ */
 final class LaneCache {
-  /** Every trail sheds its expired events once in so many beats. */
-  private static final int SWEEP_BEATS = 512;
+  /** Every trail sheds its old events once in so many beats. */
+  private static final int SWEEP_BEATS = 256;
+
+  /** A trail keeps this much more than a window, so that an event a little late finds its own. */
+  private static final long SLACK_MS = 30_000;
+
+  private static final long SHORTEST_TABLE_MS = 60_000;
 
   /** A trail's objects, its key's header, its places in the collections, and typical terms. */
   private static final int TRAIL_BYTES = 200;
@@ -25,17 +38,26 @@ final class LaneCache {
   /** Two words, and the room that a trail keeps for growth. */
   private static final int EVENT_BYTES = 20;
 
+  private final EventStore store;
+  private final KeyIndex index;
+  private final int share;
   private final Map<String, Trail> trails = new Object2ObjectOpenHashMap<>();
   private final ArrayDeque<Trail> sweep = new ArrayDeque<>();
   private final List<Trail> unchecked = new ArrayList<>();
   private Lane lane;
   private @Nullable Steps allowance;
   private long indexed;
-  private long heldBytes;
+  private long uncheckedFromSeq = Long.MAX_VALUE;
+  private long sweptBeforeMs = Time.DAWN;
+  private long trailBytes;
   private int sweepCredit;
 
-  LaneCache(Lane lane) {
+  /** The site's {@code share} is the allowance that the lane will open with. */
+  LaneCache(Lane lane, EventStore store, int share) {
     this.lane = lane;
+    this.store = store;
+    this.share = share;
+    this.index = new KeyIndex(Math.max(SHORTEST_TABLE_MS, lane.withinMs() / 2));
   }
 
   Lane lane() {
@@ -45,6 +67,10 @@ final class LaneCache {
   /** Takes a later form of the same lane, in which it or some of its rules have ended. */
   void update(Lane later) {
     lane = later;
+  }
+
+  int share() {
+    return share;
   }
 
   /** Whether the coordinators have been told of this lane. */
@@ -62,7 +88,11 @@ final class LaneCache {
   }
 
   long heldBytes() {
-    return heldBytes;
+    return index.heldBytes() + trailBytes;
+  }
+
+  KeyIndex index() {
+    return index;
   }
 
   Collection<Trail> trails() {
@@ -74,10 +104,18 @@ final class LaneCache {
     return unchecked;
   }
 
-  /** The key's trail, or a blank one that is not kept. */
-  Trail peek(String key) {
-    Trail trail = trails.get(key);
-    return trail == null ? new Trail(key, Time.DAWN) : trail;
+  /** The number of the first event that no report has accounted for. */
+  long uncheckedFromSeq() {
+    return uncheckedFromSeq;
+  }
+
+  @Nullable Trail find(String key) {
+    return trails.get(key);
+  }
+
+  /** The key's trail, which is begun if it has none. */
+  Trail trail(String key) {
+    return trail(key, Time.DAWN);
   }
 
   void index(SavedEvent saved) {
@@ -86,17 +124,75 @@ final class LaneCache {
     if (relevance == 0) {
       return;
     }
-    Trail trail = trail(lane.keyOf(event), event.time());
+    String key = lane.keyOf(event);
+    double weight = lane.weight(event, relevance);
+    index.add(key, saved, weight);
+    indexed++;
+    uncheckedFromSeq = Math.min(uncheckedFromSeq, saved.seq());
+    Trail trail = trails.get(key);
+    if (trail == null) {
+      if (isUnderAllowance(key, event.time())) {
+        return;
+      }
+      trail = trail(key);
+    }
+    trail.add(event.time(), saved.seq(), weight);
+    trailBytes += EVENT_BYTES;
+    markUnchecked(trail, event.time());
+    // Followers do this too, so that one that takes over has no trails to fill.
+    recall(trail, saved.savedAtMs() - lane.withinMs());
+  }
+
+  /** Whether every window that holds this instant is sure to fit, for a key without terms. */
+  private boolean isUnderAllowance(String key, long timeMs) {
+    int lowest = allowance == null ? share : allowance.lowestFrom(timeMs);
+    return lowest > Level.NONE
+        && index.weightFrom(key, timeMs - lane.withinMs()) <= Level.weight(lowest);
+  }
+
+  /** Has the trail hold all of its key's events from this instant on. Positions in it may move. */
+  void recall(Trail trail, long timeMs) {
+    if (Math.max(timeMs, sweptBeforeMs) >= trail.wholeFromMs()) {
+      return;
+    }
+    long fromMs = Math.max(timeMs - SLACK_MS, sweptBeforeMs);
+    Trail earlier = new Trail(trail.key, Time.DAWN);
+    LongList candidates = index.candidates(trail.key, fromMs, trail.wholeFromMs());
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      SavedEvent saved = store.get(candidates.getLong(i));
+      if (saved != null
+          && saved.event().time() >= fromMs
+          && saved.event().time() < trail.wholeFromMs()
+          && lane.keyOf(saved.event()).equals(trail.key)) {
+        earlier.add(saved.event().time(), saved.seq(), weight(saved.event()));
+      }
+    }
+    trailBytes -= (long) EVENT_BYTES * trail.size();
+    trail.extendBack(fromMs, earlier);
+    trailBytes += (long) EVENT_BYTES * trail.size();
+  }
+
+  void markUnchecked(Trail trail, long timeMs) {
     if (trail.uncheckedFromMs == Time.FOREVER) {
       unchecked.add(trail);
     }
-    trail.add(event.time(), saved.seq(), lane.weight(event, relevance));
-    indexed++;
-    heldBytes += EVENT_BYTES;
+    trail.uncheckedFromMs = Math.min(trail.uncheckedFromMs, timeMs);
+  }
+
+  void markChecked() {
+    unchecked.forEach(trail -> trail.uncheckedFromMs = Time.FOREVER);
+    unchecked.clear();
+    uncheckedFromSeq = Long.MAX_VALUE;
   }
 
   void markPushed(SavedEvent saved) {
-    peek(lane.keyOf(saved.event())).markPushed(saved.event().time(), saved.seq());
+    Event event = saved.event();
+    Trail trail = trail(lane.keyOf(event));
+    if (!trail.markPushed(event.time(), saved.seq())) {
+      trail.add(event.time(), saved.seq(), weight(event));
+      trail.markPushed(event.time(), saved.seq());
+      trailBytes += EVENT_BYTES;
+    }
   }
 
   void apply(Statement statement, long nowMs) {
@@ -108,22 +204,19 @@ final class LaneCache {
     }
   }
 
-  void markChecked() {
-    unchecked.forEach(trail -> trail.uncheckedFromMs = Time.FOREVER);
-    unchecked.clear();
-  }
-
-  /** Does one beat's share of forgetting what no judged window can hold. */
+  /** Does one beat's share of forgetting what has expired, or can be recalled if it is needed. */
   void sweep(long nowMs) {
+    sweptBeforeMs = floorMs(nowMs);
+    index.forgetBefore(sweptBeforeMs);
     sweepCredit += sweep.size();
     for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
       Trail trail = sweep.remove();
       int before = trail.size();
-      trail.forgetBefore(floorMs(nowMs));
-      heldBytes -= (long) EVENT_BYTES * (before - trail.size());
+      trail.shed(sweptBeforeMs, nowMs - lane.withinMs() - SLACK_MS);
+      trailBytes -= (long) EVENT_BYTES * (before - trail.size());
       if (trail.isBlank()) {
         trails.remove(trail.key);
-        heldBytes -= TRAIL_BYTES + trail.key.length();
+        trailBytes -= TRAIL_BYTES + trail.key.length();
       } else {
         sweep.add(trail);
       }
@@ -135,12 +228,16 @@ final class LaneCache {
     return nowMs - Time.KEPT_MS - lane.withinMs();
   }
 
+  private double weight(Event event) {
+    return lane.weight(event, lane.relevance(event));
+  }
+
   private Trail trail(String key, long seenMs) {
     Trail trail = trails.get(key);
     if (trail == null) {
       trail = new Trail(key, seenMs);
       trails.put(key, trail);
-      heldBytes += TRAIL_BYTES + key.length();
+      trailBytes += TRAIL_BYTES + key.length();
       sweep.add(trail);
     }
     return trail;

@@ -7,9 +7,8 @@ import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +25,7 @@ final class LaneFilter {
   /** With more keys than this, a claim is given up as soon as its events have expired. */
   private static final int MANY_KEYS = 1 << 20;
 
-  /** How many keys one report checks while the allowance is being withdrawn. */
-  private static final int WITHDRAWN_PER_REPORT = 4096;
-
-  private static final int SAMPLED_KEYS = 256;
+  private static final int SAMPLED_EVENTS = 256;
 
   private final SiteState state;
   private final LaneCache cache;
@@ -43,13 +39,10 @@ final class LaneFilter {
   private long talliedBeat;
   private double unclaimed;
 
-  /** A lower allowance. It is announced only once every key has been checked against it. */
-  private record Withdrawal(Steps allowance, long fromMs, Iterator<Trail> unchecked) {}
-
   LaneFilter(SiteState state, LaneCache cache) {
     this.state = state;
     this.cache = cache;
-    this.share = cache.lane().allowance(state.topology().roster(), state.site());
+    this.share = cache.share();
     boolean silent = !cache.isOpen() || cache.allowance().at(Time.FOREVER) > Level.NONE;
     this.tactics =
         new Tactics(silent ? Tactics.Mode.SILENT : Tactics.Mode.CLAIMING, state.closedMs());
@@ -77,10 +70,13 @@ final class LaneFilter {
     Steps allowance = nextAllowance();
     KeyFilter.Setting setting =
         new KeyFilter.Setting(
-            lane, allowance, adaptive, pushing, state.closedMs(), state.store().nextSeq());
+            cache, allowance, adaptive, pushing, state.closedMs(), state.store().nextSeq());
     Function<Trail, KeyFilter> filterOf =
         trail -> keys.computeIfAbsent(trail, unused -> new KeyFilter(setting, trail));
 
+    if (withdrawal != null) {
+      withdrawal.doubtNewEvents();
+    }
     cache.unchecked().forEach(filterOf::apply);
     serve(requests, urgent, filterOf);
     visited.stream().filter(this::isIdle).forEach(trail -> filterOf.apply(trail).release());
@@ -115,12 +111,7 @@ final class LaneFilter {
     boolean has = current.at(Time.FOREVER) > Level.NONE;
     boolean wants = cache.lane().plan() != Plan.ADAPTIVE || tactics.mode() == Tactics.Mode.SILENT;
     if (withdrawal == null && has && !wants) {
-      long fromMs = Time.floor(state.closedMs() - cache.lane().withinMs() - Time.GRAIN_MS);
-      Steps lower =
-          current
-              .forgetBefore(cache.floorMs(state.closedMs()))
-              .lower(fromMs, Time.FOREVER, Level.NONE);
-      withdrawal = new Withdrawal(lower, fromMs, List.copyOf(cache.trails()).iterator());
+      withdrawal = new Withdrawal(state, cache);
     }
     if (withdrawal != null) {
       return withdrawal.allowance();
@@ -135,25 +126,18 @@ final class LaneFilter {
     if (withdrawal == null) {
       return true;
     }
-    for (int checked = 0; checked < WITHDRAWN_PER_REPORT && withdrawal.unchecked().hasNext(); ) {
-      Trail trail = withdrawal.unchecked().next();
-      if (trail.lastSeenMs >= withdrawal.fromMs()) {
-        filterOf.apply(trail).recheckFrom(withdrawal.fromMs());
-        checked++;
-      }
-    }
-    boolean done = !withdrawal.unchecked().hasNext();
+    long fromMs = withdrawal.fromMs();
+    boolean done = withdrawal.advance(trail -> filterOf.apply(trail).recheckFrom(fromMs));
     withdrawal = done ? null : withdrawal;
     return done;
   }
 
   private void serve(List<Request> requests, boolean urgent, Function<Trail, KeyFilter> filterOf) {
-    Map<String, Trail> asked = new HashMap<>();
     int pulls = 0;
     int strays = 0;
     for (Request request : requests) {
       if (request instanceof Request.OfKey ofKey) {
-        Trail trail = asked.computeIfAbsent(ofKey.key(), cache::peek);
+        Trail trail = cache.trail(ofKey.key());
         filterOf.apply(trail).serve(request);
         if (request instanceof Request.Pull pull) {
           pulls++;
@@ -179,22 +163,33 @@ final class LaneFilter {
     }
   }
 
-  /** About how many keys of the last window rely on the allowance. */
+  /**
+   * About how many keys of the last window rely on the allowance. In a sample of events, each
+   * stands for its share of its key.
+   */
   private double estimateUnclaimed() {
-    long fromMs = state.closedMs() - cache.lane().withinMs();
-    long found =
-        cache.trails().stream()
-            .limit(SAMPLED_KEYS)
-            .filter(
-                trail ->
-                    trail.lastSeenMs >= fromMs
-                        && trail.terms.claimed().at(Time.FOREVER) == Level.NONE)
-            .count();
-    return found * Math.max(1, cache.trails().size() / (double) SAMPLED_KEYS);
+    Lane lane = cache.lane();
+    long fromMs = state.closedMs() - lane.withinMs();
+    long fromSeq = Math.min(cache.index().firstSeqFrom(fromMs), state.closedSeq());
+    long stride = 1 + (state.closedSeq() - fromSeq) / SAMPLED_EVENTS;
+    double keys = 0;
+    for (long seq = fromSeq; seq < state.closedSeq(); seq += stride) {
+      Event event = state.store().eventOf(lane.stream(), seq);
+      if (event == null || lane.relevance(event) == 0) {
+        continue;
+      }
+      String key = lane.keyOf(event);
+      Trail trail = cache.find(key);
+      if (trail == null || trail.terms.claimed().at(Time.FOREVER) == Level.NONE) {
+        int events = cache.index().candidates(key, fromMs, Time.FOREVER).size();
+        keys += (double) stride / Math.max(1, events);
+      }
+    }
+    return keys;
   }
 
   private boolean isIdle(Trail trail) {
-    return trail.size() == 0
+    return trail.lastSeenMs < cache.floorMs(state.closedMs())
         && trail.terms.claimed().at(Time.FOREVER) > Level.NONE
         && (trail.lastSeenMs < state.closedMs() - IDLE_MS || cache.trails().size() > MANY_KEYS);
   }

@@ -271,7 +271,7 @@ final class SiteState {
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {
-        LaneCache cache = new LaneCache(lane);
+        LaneCache cache = new LaneCache(lane, store, lane.allowance(topology.roster(), site));
         lanes.put(spec.id(), cache);
         index(
             lane.stream(),

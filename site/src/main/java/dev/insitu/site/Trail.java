@@ -4,7 +4,10 @@ import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import java.util.Arrays;
 
-/** One key in one lane at this site: its events in time order, and the terms that cover them. */
+/**
+ * One key in one lane at this site: its terms, and in time order its pushed events and its recent
+ * ones. {@link LaneCache#recall} brings back the rest.
+ */
 final class Trail {
   private static final long PUSHED = 1L << 31;
   private static final long[] EMPTY = {};
@@ -22,6 +25,7 @@ final class Trail {
   private long[] words = EMPTY;
 
   private int size;
+  private long wholeFromMs = Time.FOREVER;
 
   Trail(String key, long seenMs) {
     this.key = key;
@@ -30,6 +34,11 @@ final class Trail {
 
   int size() {
     return size;
+  }
+
+  /** None of the key's events from this instant on is missing. */
+  long wholeFromMs() {
+    return wholeFromMs;
   }
 
   long timeMs(int index) {
@@ -74,27 +83,57 @@ final class Trail {
     words[2 * index + 1] = seq << 32 | Float.floatToRawIntBits(Math.nextUp((float) weight));
     size++;
     lastSeenMs = Math.max(lastSeenMs, timeMs);
-    uncheckedFromMs = Math.min(uncheckedFromMs, timeMs);
   }
 
-  void markPushed(long timeMs, long seq) {
+  /** Returns whether the trail holds the event. */
+  boolean markPushed(long timeMs, long seq) {
     for (int index = indexOf(timeMs); index < size && timeMs(index) == timeMs; index++) {
       if ((int) (words[2 * index + 1] >>> 32) == (int) seq) {
         words[2 * index + 1] |= PUSHED;
+        return true;
       }
     }
+    return false;
   }
 
-  void forgetBefore(long timeMs) {
-    int expired = indexOf(timeMs);
-    if (expired > 0) {
-      size -= expired;
-      words = Arrays.copyOfRange(words, 2 * expired, 2 * (expired + size));
+  /** Takes all of the key's events from this instant up to where the trail was whole. */
+  void extendBack(long fromMs, Trail earlier) {
+    int first = indexOf(fromMs);
+    int end = indexOf(wholeFromMs);
+    for (int index = first; index < end; index++) {
+      if (isPushed(index)) {
+        earlier.markPushed(timeMs(index), words[2 * index + 1] >>> 32);
+      }
     }
-    terms = terms.forgetBefore(timeMs);
+    long[] joined = Arrays.copyOf(words, 2 * (first + earlier.size + size - end));
+    System.arraycopy(earlier.words, 0, joined, 2 * first, 2 * earlier.size);
+    System.arraycopy(words, 2 * end, joined, 2 * (first + earlier.size), 2 * (size - end));
+    words = joined;
+    size = joined.length / 2;
+    wholeFromMs = fromMs;
+    lastSeenMs = Math.max(lastSeenMs, earlier.lastSeenMs);
+  }
+
+  /** Forgets all before {@code floorMs}, and the unpushed events before {@code recentMs}. */
+  void shed(long floorMs, long recentMs) {
+    int recent = indexOf(recentMs);
+    int kept = 0;
+    for (int index = indexOf(floorMs); index < recent; index++) {
+      if (isPushed(index)) {
+        System.arraycopy(words, 2 * index, words, 2 * kept++, 2);
+      }
+    }
+    System.arraycopy(words, 2 * recent, words, 2 * kept, 2 * (size - recent));
+    size -= recent - kept;
+    // A busy key keeps its array: each new one would be copied into the old generation to die.
+    if (words.length > 4 * size) {
+      words = size == 0 ? EMPTY : Arrays.copyOf(words, 2 * (size + size / 4));
+    }
+    wholeFromMs = Math.max(wholeFromMs, recentMs);
+    terms = terms.forgetBefore(floorMs);
   }
 
   boolean isBlank() {
-    return size == 0 && terms.equals(Terms.SILENT);
+    return size == 0 && uncheckedFromMs == Time.FOREVER && terms.equals(Terms.SILENT);
   }
 }

@@ -129,28 +129,42 @@ class SiteTest {
    */
   @Property(tries = 150)
   void unpushedEventsStayUnderTheCeilingThatWasAnnounced(@ForAll long seed) {
+    checkPromise(seed, new Weather(120, 1, 3, 60_000, 1));
+  }
+
+  /** Keys hover around the allowance, and events and pulls reach behind what trails hold. */
+  @Property(tries = 40)
+  void thePromiseHoldsForLightKeysAndVeryLateEvents(@ForAll long seed) {
+    checkPromise(seed, new Weather(701, 25, 12, 300_000, 0.08));
+  }
+
+  private record Weather(
+      int beats, int checkEvery, int keys, long latestMs, double highestChance) {}
+
+  private static void checkPromise(long seed, Weather weather) {
     SplittableRandom random = new SplittableRandom(seed);
     Harness harness = new Harness();
     Lane lane = new Lane(LANE, SCRIPT.streams());
-    Map<Long, Event> unpushed = new TreeMap<>();
+    TreeMap<Long, Event> unpushed = new TreeMap<>();
     Set<Long> times = new HashSet<>();
     Map<String, Terms> terms = new HashMap<>();
     Steps allowance = Steps.NONE;
-    for (int beat = 0; beat < 120; beat++) {
+    for (int beat = 0; beat < weather.beats(); beat++) {
       for (int count = random.nextInt(4); count > 0; count--) {
         Event event =
             call(
-                harness.nowMs - random.nextLong(random.nextInt(5) == 0 ? 60_000 : 400),
-                "k" + random.nextInt(3),
-                Math.pow(random.nextDouble(0.3, 1), 12));
+                harness.nowMs - random.nextLong(random.nextInt(5) == 0 ? weather.latestMs() : 400),
+                "k" + random.nextInt(weather.keys()),
+                weather.highestChance() * Math.pow(random.nextDouble(0.3, 1), 12));
         if (times.add(event.time())) {
           harness.append(harness.entry(null, event));
           unpushed.put(event.time(), event);
         }
       }
-      if (random.nextInt(6) == 0) {
+      if (random.nextInt(weather.beats() / 20) == 0) {
         harness.tell(
-            new Message.Requests(random.nextBoolean(), List.of(request(random, harness.nowMs))));
+            new Message.Requests(
+                random.nextBoolean(), List.of(request(random, weather, harness.nowMs))));
       }
       if (random.nextInt(20) == 0) {
         harness.site.onLeadership(true);
@@ -171,14 +185,13 @@ class SiteTest {
         }
       }
       harness.said.clear();
+      if (beat % weather.checkEvery() != 0) {
+        continue;
+      }
       for (Event end : unpushed.values()) {
         double weight =
-            unpushed.values().stream()
-                .filter(
-                    event ->
-                        lane.keyOf(event).equals(lane.keyOf(end))
-                            && event.time() <= end.time()
-                            && event.time() > end.time() - WITHIN_MS)
+            unpushed.subMap(end.time() - WITHIN_MS, false, end.time(), true).values().stream()
+                .filter(event -> lane.keyOf(event).equals(lane.keyOf(end)))
                 .mapToDouble(event -> lane.weight(event, 1))
                 .sum();
         assertThat(weight)
@@ -192,9 +205,9 @@ class SiteTest {
     }
   }
 
-  private static Request request(SplittableRandom random, long nowMs) {
-    String key = "k" + random.nextInt(3);
-    long fromMs = nowMs - random.nextLong(60_000);
+  private static Request request(SplittableRandom random, Weather weather, long nowMs) {
+    String key = "k" + random.nextInt(weather.keys());
+    long fromMs = nowMs - random.nextLong(weather.latestMs());
     return switch (random.nextInt(5)) {
       case 0 -> new Request.Shrink(0, key, random.nextInt(30, 45));
       case 1 -> new Request.Rest(0, key, fromMs, fromMs + 10_000);
