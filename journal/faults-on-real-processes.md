@@ -1,0 +1,126 @@
+# Faults on real processes
+
+All figures are measured, on whole local clusters: one virtual machine of 8 cores for one or two
+clusters, behind the link shaper. So they show real processes, logs and disks, but a modeled network.
+The fixes went in while the runs went on, and not every run was repeated on the last of them.
+
+## Failover
+
+`insitu bench --faults=kill|pause --aim … --trials 20 --outage 3`, with 2 sites at 5,000 events a
+second each and the three example rules. Each cell is the slowest alert in 20 trials, in
+milliseconds, for a kill and for a pause. The limit is 2,000.
+
+| round trip, beat | site leader | active coordinator | alert log's leader | median alert | longest gap in acknowledgements |
+| --- | --- | --- | --- | --- | --- |
+| 80, 500 | 1,477 / 1,306 | 1,448 / 1,422 | 1,492 / 1,438 | 470 to 520 | 548 |
+| 150, 500 | N150K / 1,897 | **2,142** / 1,677 | **2,354** / 1,849 | 630 to 700 | 551 |
+| 80, 750 | 1,292 / 1,213 | 1,590 / 1,287 | 1,751 / 1,684 | 620 to 670 | 548 |
+| 80, 1000 | 1,401 / 1,355 | 1,703 / 1,715 | 1,936 / 1,924 | 750 to 800 | 555 |
+
+With every round trip at 150 ms, one alert in each of two runs missed the limit. That is not mended.
+A longer beat costs half its extra length in the median. At 1,000 ms no margin is left even at 80 ms.
+The bench plants three frauds a second, so 20 trials sample the worst moment only thinly.
+
+The site leader's first two rows are from after the fixes under "Bugs" 3 and 4. Before them they read
+1,317 / 1,397 and 1,517 / **8,347**. A kill only 15 s after the start, with cold code, is the first
+trial of every run. It was not slow, so we built no warm-up for coordinators.
+
+## A black-box check
+
+Five sites and 600 s of traffic, with 24 faults (kills, pauses, empty and old disks) and four cuts,
+checked by a program that shares no code with ours. No promise was broken in any run that started.
+
+| traffic | seed | faults | slowest alert, ms | acknowledgements at p99, ms |
+| --- | --- | --- | --- | --- |
+| ordinary | 41001 | yes | 1,440 | 10 |
+| storm | 41002 | yes | 1,413 | 10 |
+| ordinary | 41006 | yes | 1,406 | 11 |
+| storm | 41007 | yes | 1,348 | 9 |
+L18| ordinary, 60 s | 41003 | no | 837 | 12 |
+| storm, 60 s | 41004 | no | 822 | 11 |
+| hot, 60 s | 41005 | no | 835 | 15 |
+
+The first tries of seeds 41001 to 41003 never started: see bug 1.
+
+## Bugs
+
+1. **The local cluster's ports collided with outgoing connections** on machines that draw those from
+   16,384 up, and `cluster up` then waited five minutes for a node whose peer had died. Ports now
+   start at 10,000, and any dead node ends the wait.
+2. **A leader that woke from a pause could lock itself up for 5 s.** Ratis steps down under the server's
+   lock and waits for the senders to end, while a sender waited for that lock to report the higher
+   term. If the new leader died meanwhile, the election lacked a vote: a gap of 2.6 s and alerts of
+   3.3 s, in 2 of 26 kills that followed a pause. The sender now reports without the lock. This was
+   found in Ratis's own log and mended by reading its source. No test pins the race, and the long
+   runs above do not mix pauses with kills so closely.
+3. **A new site leader often gave up filtering for half an hour.** Its cost account starts empty, and
+   its first report answers the pulls that waited, with no events to pay for them. Answers stayed
+   right, but runs sent 137 to 3,008 records per 1,000 events instead of 17. The account now gets 5 s
+   before it is believed: 15 to 18 records in the runs since.
+4. **A full line was taken for a dead path.** The coordinator subscribed again every 200 ms by another
+   path, and each time the site sent everything again down the same line. With bug 3, that made alerts
+   8 s late. A site now ignores such a subscription for up to 2 s while its line is likely to be
+   busy. LINE
+5. **A frozen disk left `/ready` true, and was waited for too long.** A site's leader held up
+   acknowledgements for 2.5 s. An active coordinator kept its role with a log that could not follow,
+   and alerts were 6.8 s late. Now 0.8 s, and alerts within 1.5 s.
+6. **A replay was one endless task on the core thread,** which starved its polls, because the log's
+   executor drained its whole queue in one go. The new watch on the core thread showed it. Each entry
+   is now a task.
+7. **The cache's size was guessed from the count of events alone.** By our arithmetic that was under
+   half the truth for keys that never recur, and would have ended in a member that can't replay its
+   own log. Keys and batches now count too.
+8. Found by reading: a site took negative values for summed columns until its first catalog; a hung
+   core stayed ready and kept leading; replication never noticed a new address; and a coordinator
+   counted silence up to now, though what came since its last poll might still be in its own queue.
+
+## Disks
+
+Each member of one site, and in a second run each coordinator, had an ext4 image of its own. Under the
+same load we filled the leader's disk for 12 s, froze the leader's and a follower's for 8 s, flipped a
+byte in a closed segment and restarted, flipped one under the running leader while a follower came back
+empty, and flipped one in the file of term and vote. After bug 5 no promise was broken: slowest alerts
+of 1,133 and 1,454 ms, and a longest gap of 834 ms.
+
+Three of these proved less than intended. The coordinators' log never outgrew its preallocated file,
+so their full disk did no harm. The running leader's damage was never noticed, presumably because it
+sent those entries from memory. And the byte in the last file hit nothing that is read.
+
+## Overload
+
+48 clients sent batches of 5,000 as fast as they could for 45 s, to a site with 384 MB heaps.
+
+| keys | saved before the 429s | estimated | heap after a collection | all three killed and ready again |
+| --- | --- | --- | --- | --- |
+| 50,000 phones | 3,410,000 events | 211 MB | 231 MB | 8.6 s |
+| never recurring | 535,000 events | 261 MB | 225 MB | 6.2 s |
+
+Every refusal was a 429 with `Retry-After`. The budget was 201 MB; batches that are on their way when
+it is reached overshoot it.
+
+STARVED
+
+## Replacing a machine
+
+Three machines, as three loopback addresses, each with a site member and a coordinator. Under about
+4,500 events a second each was killed, or frozen, and replaced in turn with `insitu replace`. The new
+nodes were ready within 5 s. All 200,000 events and 800 alerts were there, with a longest gap of 0.7 s
+and a slowest alert of 0.85 s. A rule that sums a column of cached negative values was then added, and
+alerted as if they were 0.
+
+## Planted bugs
+
+`tools/planted-bugs` plants each in a copy of the sources, and first checks that its check passes there.
+
+| bug | caught by | 60 seeds of `insitu ordeal` |
+| --- | --- | --- |
+| acknowledgement before replication | `RatisLogTest` | does not run this code |
+| no vote gate | `ForgetfulMemberTest` | does not run this code |
+| no duplicate check | `LedgerTest` | **missed** |
+| weights 5% too small | `FilterSoundnessTest` | not tried |
+| a ceiling honoured one level too high | `SiteTest` | **missed** |
+| claims missing from a snapshot | `TakeoverTest` | false alerts in 17 seeds, missed ones in 8 |
+| claims kept from the standby | `TakeoverTest` | false alerts in 3 seeds |
+
+We expected the ordeal to catch the duplicates. Presumably a standby takes over too slowly to repeat
+an alert that is on its way into the log, and the filter's bounds have more slack than one level.
