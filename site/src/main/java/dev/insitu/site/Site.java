@@ -38,7 +38,6 @@ public final class Site {
   private final Network network;
   private final Function<byte[], CompletableFuture<?>> log;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
-  private final Line line = new Line();
   private final TrimPoints trimPoints = new TrimPoints();
 
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
@@ -247,12 +246,6 @@ public final class Site {
   private void subscribe(
       SiteState state, String gateway, String via, Message.Subscribe subscription) {
     int team = Topology.indexOf(topology.teams(), gateway);
-    if (subscription.pace() == Message.Subscribe.Pace.LIVE
-        && feeds.containsKey(team)
-        && feeds.get(team).isLive()
-        && line.mayStillDeliver(subscription.next(), nowMs)) {
-      return;
-    }
     feeds.remove(team);
     if (subscription.pace() == Message.Subscribe.Pace.LIVE) {
       feeds.values().removeIf(Feed::isLive);
@@ -262,11 +255,9 @@ public final class Site {
 
     if (subscription.pace() != Message.Subscribe.Pace.OFF) {
       Consumer<Message> send =
-          message -> {
-            line.sent(message, nowMs);
-            network.send(
-                via, via.equals(gateway) ? message : new Message.Relay(node, gateway, message));
-          };
+          message ->
+              network.send(
+                  via, via.equals(gateway) ? message : new Message.Relay(node, gateway, message));
       feeds.put(team, new Feed(state, subscription, send, () -> network.isCongested(via)));
     }
   }
