@@ -31,8 +31,6 @@ final class Roles {
   /** If more sites than this are late at once, the fault is likely not theirs. */
   private static final int MOST_OVERDUE = 8;
 
-  private static final int OVERLOAD_SLACK = 8;
-
   private record Heard(Pulse pulse, long atMs) {}
 
   private final String node;
@@ -43,7 +41,6 @@ final class Roles {
   private final List<String> leads;
   private final String lead;
   private final Map<String, Heard> heard = new HashMap<>();
-  private final Patience patience = new Patience();
   private Role role = Role.SPARE;
   private long epoch;
   private long activeSeenMs = Time.DAWN;
@@ -212,19 +209,17 @@ final class Roles {
   }
 
   private Role choose(long listenedMs, boolean warm) {
-    int slack = patience.isNeeded(epoch, listenedMs) ? OVERLOAD_SLACK : 1;
     int inContact = 1;
     boolean outranked = false;
     boolean betterStandby = false;
     for (String other : otherLeads()) {
-      Pulse pulse = recent(other, slack * SLOW_SILENCE_MS, listenedMs);
+      Pulse pulse = recent(other, SLOW_SILENCE_MS, listenedMs);
       if (pulse == null) {
         continue;
       }
       inContact++;
       boolean first = leads.indexOf(other) < leads.indexOf(node);
-      if (pulse.role() == Role.ACTIVE
-          && recent(other, slack * FAST_SILENCE_MS, listenedMs) != null) {
+      if (pulse.role() == Role.ACTIVE && recent(other, FAST_SILENCE_MS, listenedMs) != null) {
         outranked |=
             role != Role.ACTIVE || pulse.epoch() > epoch || (pulse.epoch() == epoch && first);
       } else if (pulse.role() == Role.STANDBY) {
@@ -238,7 +233,7 @@ final class Roles {
       return role == Role.ACTIVE ? Role.STANDBY : role;
     }
     long silenceMs = listenedMs - Math.max(activeSeenMs, watchingSinceMs);
-    boolean due = silenceMs > (role == Role.STANDBY ? 1 : 2) * slack * FAST_SILENCE_MS;
+    boolean due = silenceMs > (role == Role.STANDBY ? 1 : 2) * FAST_SILENCE_MS;
     if (!outranked && (role == Role.ACTIVE || due)) {
       return Role.ACTIVE;
     }
