@@ -33,22 +33,12 @@ final class Outbox {
   }
 
   synchronized void offer(Message message) {
-    if (message instanceof Message.Pulse && isCongested()) {
-      overtake(message);
-    } else if (backlogBytes >= FULL_BYTES) {
+    if (backlogBytes >= FULL_BYTES) {
       counters.add(Count.DROPPED_MESSAGES, 1);
     } else {
       waiting.add(new Waiting(message, System.nanoTime()));
       backlogBytes += guessBytes(message);
     }
-  }
-
-  /** A pulse that waited behind relayed reports would be taken for a death. The newest will do. */
-  private void overtake(Message pulse) {
-    int before = waiting.size();
-    waiting.removeIf(older -> older.message() instanceof Message.Pulse);
-    waiting.addFirst(new Waiting(pulse, System.nanoTime()));
-    backlogBytes += (long) guessBytes(pulse) * (waiting.size() - before);
   }
 
   /** Takes the first messages. They count as backlog until {@link #adjust} says otherwise. */
