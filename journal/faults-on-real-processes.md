@@ -13,7 +13,7 @@ milliseconds, for a kill and for a pause. The limit is 2,000.
 | round trip, beat | site leader | active coordinator | alert log's leader | median alert | longest gap in acknowledgements |
 | --- | --- | --- | --- | --- | --- |
 | 80, 500 | 1,477 / 1,306 | 1,448 / 1,422 | 1,492 / 1,438 | 470 to 520 | 548 |
-| 150, 500 | N150K / 1,897 | **2,142** / 1,677 | **2,354** / 1,849 | 630 to 700 | 551 |
+| 150, 500 | 1,973 / 1,897 | **2,142** / 1,677 | **2,354** / 1,849 | 630 to 700 | 642 |
 | 80, 750 | 1,292 / 1,213 | 1,590 / 1,287 | 1,751 / 1,684 | 620 to 670 | 548 |
 | 80, 1000 | 1,401 / 1,355 | 1,703 / 1,715 | 1,936 / 1,924 | 750 to 800 | 555 |
 
@@ -21,7 +21,7 @@ With every round trip at 150 ms, one alert in each of two runs missed the limit.
 A longer beat costs half its extra length in the median. At 1,000 ms no margin is left even at 80 ms.
 The bench plants three frauds a second, so 20 trials sample the worst moment only thinly.
 
-The site leader's first two rows are from after the fixes under "Bugs" 3 and 4. Before them they read
+The site leader's first two rows are from after the fix of bug 3. Before them they read
 1,317 / 1,397 and 1,517 / **8,347**. A kill only 15 s after the start, with cold code, is the first
 trial of every run. It was not slow, so we built no warm-up for coordinators.
 
@@ -36,7 +36,7 @@ checked by a program that shares no code with ours. No promise was broken in any
 | storm | 41002 | yes | 1,413 | 10 |
 | ordinary | 41006 | yes | 1,406 | 11 |
 | storm | 41007 | yes | 1,348 | 9 |
-L18| ordinary, 60 s | 41003 | no | 837 | 12 |
+| ordinary, 60 s | 41003 | no | 837 | 12 |
 | storm, 60 s | 41004 | no | 822 | 11 |
 | hot, 60 s | 41005 | no | 835 | 15 |
 
@@ -50,17 +50,18 @@ The first tries of seeds 41001 to 41003 never started: see bug 1.
 2. **A leader that woke from a pause could lock itself up for 5 s.** Ratis steps down under the server's
    lock and waits for the senders to end, while a sender waited for that lock to report the higher
    term. If the new leader died meanwhile, the election lacked a vote: a gap of 2.6 s and alerts of
-   3.3 s, in 2 of 26 kills that followed a pause. The sender now reports without the lock. This was
-   found in Ratis's own log and mended by reading its source. No test pins the race, and the long
-   runs above do not mix pauses with kills so closely.
+   3.3 s, in 2 of about 30 kills that followed a pause. The sender now reports without the lock. This was
+   found in Ratis's own log and mended by reading its source. No test pins the race. MIX
 3. **A new site leader often gave up filtering for half an hour.** Its cost account starts empty, and
    its first report answers the pulls that waited, with no events to pay for them. Answers stayed
    right, but runs sent 137 to 3,008 records per 1,000 events instead of 17. The account now gets 5 s
-   before it is believed: 15 to 18 records in the runs since.
-4. **A full line was taken for a dead path.** The coordinator subscribed again every 200 ms by another
-   path, and each time the site sent everything again down the same line. With bug 3, that made alerts
-   8 s late. A site now ignores such a subscription for up to 2 s while its line is likely to be
-   busy. LINE
+   before it is believed: 15 to 35 records in the runs since.
+4. **A full line is taken for a dead path; not mended.** The coordinator subscribes again every 200 ms
+   by another path, and each time the site sends everything again down the same line. We believe that
+   this, after bug 3, made the alerts that were 8 s late. Commit 3a5966c had the site ignore such
+   subscriptions while its line was likely to be busy. Under `central` with ten pauses it gained
+   nothing (1,448 against 1,489 ms), and it raised the bytes among coordinators from 450 to 3,500 per
+   1,000 events, evidently by keeping sites on their detours. It was removed.
 5. **A frozen disk left `/ready` true, and was waited for too long.** A site's leader held up
    acknowledgements for 2.5 s. An active coordinator kept its role with a log that could not follow,
    and alerts were 6.8 s late. Now 0.8 s, and alerts within 1.5 s.
@@ -98,7 +99,22 @@ sent those entries from memory. And the byte in the last file hit nothing that i
 Every refusal was a 429 with `Retry-After`. The budget was 201 MB; batches that are on their way when
 it is reached overshoot it.
 
-STARVED
+### Too few cores: not mended
+
+Fifteen nodes and the bench, with 20,000 events a second under `central`, keep every promise on 5
+cores. On 3, and on 4 in most runs, they collapse: the coordinators take the role from each other every
+few seconds, and alerts are one to two minutes late. It goes on for a minute after the load has ended,
+while the bench reads the events back. The first such run had 96 takeovers. We guessed at three causes:
+
+| guess | remedy | takeovers | kept |
+| --- | --- | --- | --- |
+| long passes delay the pulses | another thread repeats them | 96 to 71, on 4 cores | yes, for the reasoning alone |
+| the timeout is too short | eight times as long after four takeovers in 10 s (PATIENCE) | 60 to 28, on 3 cores | no: alerts were as late |
+| pulses queue behind relayed reports | they overtake (OVERTAKE) | 43 or more, on 3 cores | no |
+
+These are single runs. The thread that uses most of such a coordinator's time is that of the links,
+which decodes and relays all reports and also carries the pulses. A thread and a connection of their
+own for pulses, and no relaying of bulk, are what we would try next.
 
 ## Replacing a machine
 
