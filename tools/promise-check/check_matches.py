@@ -1,0 +1,85 @@
+"""Promise 2: every match gets its alert in time, or is listed as pending while it must wait."""
+
+import bisect
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+from evaluator import RULES
+from faults import ALERT_MS, COORDINATORS
+
+
+class Completion(NamedTuple):
+    moment: float  # the acknowledgement that first made one of some windows a hit
+    end: int
+
+
+def completion(rule, events, ends):
+    def hit_by(moment):
+        known = [event for event in events if event.acknowledged <= moment]
+        return rule.last_hit(known, sorted({event.time for event in known} & ends))
+
+    if hit_by(math.inf) is None:
+        return None
+    moments = sorted({event.acknowledged for event in events})
+    moment = moments[bisect.bisect_left(moments, True, key=lambda m: hit_by(m) is not None)]
+    return Completion(moment, hit_by(moment))
+
+
+def matches(history):
+    """Each key's window ends, grouped by the first alert that stands for them, or by None."""
+    for name, rule in RULES.items():
+        for key, events in history.relevant[name].items():
+            if not rule.holds_on(events):
+                continue
+            alerts, groups = history.alerts.get((name, key), []), defaultdict(set)
+            for end in {event.time for event in events}:
+                groups[next((n for n, a in enumerate(alerts) if rule.stands_for(a["end"], end)), None)].add(end)
+            for number, ends in groups.items():
+                yield rule, key, events, ends, None if number is None else alerts[number]
+
+
+def check_matches(history, faults, report):
+    listings = history.answers("pending")
+    for rule, key, events, ends, alert in matches(history):
+        completed = completion(rule, events, ends)
+        if completed is None:
+            continue
+        name = f"{rule.name} {key} end={completed.end}"
+        if not report.hold("M1 every match is alerted", alert, completed.moment, lambda: name):
+            continue
+        seen = alert["seen"]
+        sites = set(history.run["sites"]) if rule.waits_for_all_sites else {
+            event.site for event in rule.window(events, completed.end) if event.sent <= seen}
+        due = faults.deadline(completed.moment, sites)
+        if due == completed.moment + ALERT_MS:
+            report.measure(f"{rule.name} alert latency with no excuse, ms", seen - completed.moment)
+        report.hold("M2 the alert comes in 2 s, or 5 s after its sites return", seen <= due, completed.moment,
+                    lambda: f"{name} took {seen - completed.moment} ms, {seen - due:.0f} too many; sites "
+                            f"{sorted(sites)}, offset {alert['offset']}, unheard {alert['unheard']}")
+        for outage in faults.outages:
+            if outage.place != COORDINATORS and outage.has_begun < seen and completed.moment < outage.may_end:
+                check_without_site(rule, key, events, ends, seen, outage, listings, faults, report)
+
+
+def check_without_site(rule, key, events, ends, seen, outage, listings, faults, report):
+    """What is owed during an outage for a match that the other sites prove by themselves."""
+    proved = completion(rule, [event for event in events if event.site != outage.place], ends)
+    if proved is None or proved.moment > outage.may_end:
+        return
+    name, window = f"{rule.name} {key} end={proved.end}", rule.window(events, proved.end)
+    due = faults.deadline(proved.moment, {event.site for event in window} - {outage.place})
+    unknowable = all(event.sent > outage.has_begun for event in window if event.site == outage.place)
+    if unknowable and not rule.waits_for_all_sites and due < outage.may_end:
+        report.hold("M4 a site that nothing shows to take part delays no alert", seen <= due, proved.moment,
+                    lambda: f"{name} took {seen - proved.moment} ms with {outage.place} away")
+    since, until = max(due, outage.has_begun + ALERT_MS), min(outage.may_end, seen - ALERT_MS)
+    for note in listings if since < until else ():
+        if since < note["asked"] and note["answered"] < until:
+            listed = any(w["rule"] == rule.name and w["key"] == key and outage.place in w["waiting_for"]
+                         for w in note["body"]["windows"])
+            report.hold("P5 a hit that waits for a site is listed as pending", listed, note["asked"],
+                        lambda: f"{note['node']} lacks {name}, proved {note['asked'] - proved.moment} ms before")
+
+
+CHECKS = [check_matches]

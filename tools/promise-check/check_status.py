@@ -1,0 +1,62 @@
+"""Promise 5: what coordinators say about rules, keys and pending windows."""
+
+from functools import cache
+
+from check_log import EXACTNESS
+from evaluator import RULES
+from faults import ALERT_MS
+
+
+def must_be_missing(note, faults):
+    return {outage.place for outage in faults.surely_out(note["asked"] - ALERT_MS, note["answered"])}
+
+
+def check_rules(history, faults, report):
+    for note in history.answers("rules"):
+        rules, missing = note["body"]["rules"], must_be_missing(note, faults)
+        said = f"{note['node']} says {[(rule['status'], rule['unreachable']) for rule in rules]}"
+        if missing:
+            report.hold("P1 rules are pending within 2 s, and name the site",
+                        len(rules) == len(RULES) and all(
+                            rule["status"] == "pending" and missing <= set(rule["unreachable"]) for rule in rules),
+                        note["asked"], lambda: f"{said} with {missing} away")
+        elif not faults.near(note["asked"]) and not faults.near(note["answered"]):
+            report.hold("P7 rules are live while nothing is wrong",
+                        [rule["status"] for rule in rules] == ["live"] * len(RULES), note["asked"], lambda: said)
+
+
+def check_keys(history, faults, report):
+    for note in history.answers("key"):
+        rule, body, asked = RULES[note["rule"]], note["body"], note["asked"]
+        said = f"{note['node']} says {body} of {rule.name} {note['key']}"
+        if must_be_missing(note, faults):
+            report.hold("P2 no key is clear while a site is away", body["status"] != "clear", asked, lambda: said)
+        # The answer has no as_of, so it can only be held between the least and the most it may cover.
+        early, late = (asked - ALERT_MS + history.lead_ms(asked),
+                       note["answered"] + ALERT_MS + history.lead_ms(asked))
+        events = history.events_of(rule.name, note["key"])
+        least = rule.probability([e for e in events if e.acknowledged < asked - ALERT_MS
+                                  and e.site not in body["unheard"] and late - rule.within_ms < e.time <= early])
+        most = rule.probability([e for e in events if e.sent <= note["answered"]
+                                 and early - rule.within_ms < e.time <= late])
+        fits = body["status"] == "pending" or (
+            (body["status"] == "match") == rule.reaches_threshold(body["probability"]))
+        report.hold("P8 a key's verdict and probability agree with its events",
+                    fits and least - EXACTNESS <= body["probability"] <= most + EXACTNESS,
+                    asked, lambda: f"{said}, not {least} to {most}")
+
+
+def check_pending_windows(history, faults, report):
+    @cache
+    def full_probability(name, key, end):
+        return RULES[name].probability(RULES[name].window(history.events_of(name, key), end))
+
+    for note in history.answers("pending"):
+        for window in note["body"]["windows"]:
+            full = full_probability(window["rule"], window["key"], window["end"])
+            report.hold("P6 a pending window's at_least is a lower bound",
+                        window["waiting_for"] and window["at_least"] <= full + EXACTNESS, note["asked"],
+                        lambda: f"{note['node']} lists {window}, whose full probability is {full}")
+
+
+CHECKS = [check_rules, check_keys, check_pending_windows]

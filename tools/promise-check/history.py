@@ -1,0 +1,94 @@
+"""A record, read back and indexed for the checks."""
+
+import bisect
+import json
+import math
+import statistics
+from collections import defaultdict
+from functools import cached_property
+
+from evaluator import RULES, Event
+
+QUICK_ANSWER_MS = 80
+
+
+def acknowledged_at(batch):
+    return batch["attempts"][-1][2]
+
+
+class History:
+    def __init__(self, run, notes):
+        self.run, self.notes = run, defaultdict(list)
+        for note in notes:
+            self.notes[note["note"]].append(note)
+        self.batches = [b for b in self.notes["batch"] if b["attempts"][-1][3] == 200]
+
+    @staticmethod
+    def read(folder):
+        notes = (json.loads(line) for path in sorted(folder.glob("*.jsonl"))
+                 for line in path.read_text().splitlines())
+        return History(json.loads((folder / "run.json").read_text()), notes)
+
+    def answers(self, kind):
+        return [note for note in self.notes[kind] if note["status"] == 200]
+
+    @cached_property
+    def saved(self):
+        """For each site, the events that it served at the end, by their numbers."""
+        owners = {site: {} for site in self.run["sites"]}
+        for batch in self.batches:
+            first, times = batch["answer"]["first"], (batch["due"], acknowledged_at(batch))
+            owners[batch["site"]].update(dict.fromkeys(range(first, first + len(batch["rows"])), times))
+        saved = {site: {} for site in owners}
+        for page in self.notes["page"]:
+            site = page["site"]
+            for seq, saved_at, *columns in page["rows"]:
+                times = owners[site].get(seq, (0, math.inf))
+                saved[site][seq] = Event(*columns, site, seq, saved_at, *times)
+        return saved
+
+    @cached_property
+    def relevant(self):
+        """For each rule and key, the relevant events."""
+        index = {name: defaultdict(list) for name in RULES}
+        for name, rule in RULES.items():
+            for events in self.saved.values():
+                for event in filter(rule.is_relevant, events.values()):
+                    index[name][rule.key(event)].append(event)
+        return index
+
+    def events_of(self, rule_name, key):
+        return self.relevant[rule_name].get(key, [])
+
+    @cached_property
+    def log(self):
+        """The alert log in order. Each record has `seen`: when any coordinator first served it."""
+        first = {}
+        for note in sorted(self.notes["record"], key=lambda note: note["seen"]):
+            first.setdefault(note["record"]["offset"], {**note["record"], "seen": note["seen"]})
+        return [first[offset] for offset in sorted(first)]
+
+    @cached_property
+    def alerts(self):
+        """For each rule and key, its alerts in the log's order."""
+        alerts = defaultdict(list)
+        for record in self.log:
+            if record["type"] == "alert":
+                alerts[record["rule"], record["key"]].append(record)
+        return dict(alerts)
+
+    @cached_property
+    def leads(self):
+        """Pairs of a second and how far cluster time was ahead of the recorder's clock in it.
+
+        A quickly answered batch pins its `saved_at` between two readings of the recorder's clock.
+        """
+        samples = defaultdict(list)
+        for batch in self.batches:
+            (_, asked, answered, _), *retries = batch["attempts"]
+            if not retries and answered - asked <= QUICK_ANSWER_MS:
+                samples[asked // 1000 * 1000].append(batch["answer"]["saved_at"] - (asked + answered) / 2)
+        return sorted((second, statistics.median(leads)) for second, leads in samples.items())
+
+    def lead_ms(self, moment_ms):
+        return self.leads[max(0, bisect.bisect(self.leads, (moment_ms, math.inf)) - 1)][1]
