@@ -27,7 +27,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path, help="the folder that record.py wrote")
     parser.add_argument("--faults", type=Path, help="a JSON list, as the README describes")
-    parser.add_argument("--examples", type=int, default=2, help="findings to show for each fault")
+    parser.add_argument("--examples", type=int, default=1, help="findings to show of each episode")
     options = parser.parse_args()
 
     gc.disable()  # Millions of events stay until the end; looking for garbage would double the time.

@@ -4,6 +4,18 @@ from collections import defaultdict
 
 import numpy as np
 
+EPISODE_GAP_S = 4
+
+
+def episodes(findings):
+    """Findings that follow each other closely, and so probably have one cause."""
+    groups = []
+    for second, detail in sorted(findings):
+        if not groups or second - groups[-1][-1][0] > EPISODE_GAP_S:
+            groups.append([])
+        groups[-1].append((second, detail))
+    return groups
+
 
 class Report:
     def __init__(self):
@@ -25,11 +37,9 @@ class Report:
         for promise, count in sorted(self.checked.items()):
             findings = self.broken.get(promise, [])
             yield f"{'BROKEN' if findings else 'kept  '} {promise}: {len(findings)} of {count}"
-            by_faults = defaultdict(list)
-            for moment_ms, detail in sorted(findings):
-                by_faults["; ".join(faults.near(moment_ms))].append(((moment_ms - start_ms) / 1000, detail))
-            for cause, found in by_faults.items():
-                yield f"    {len(found)} from {found[0][0]:.1f} to {found[-1][0]:.1f} s, near: {cause or 'no fault'}"
+            for found in episodes([((moment_ms - start_ms) / 1000, detail) for moment_ms, detail in findings]):
+                cause = "; ".join(faults.near(start_ms + found[0][0] * 1000)) or "no fault"
+                yield f"    {len(found)} from {found[0][0]:.1f} to {found[-1][0]:.1f} s, first near: {cause}"
                 yield from (f"        {second:.1f} s: {detail}" for second, detail in found[:examples])
         for name, values in self.figures.items():
             low, median, high, top = np.percentile(values, [0, 50, 99, 100], method="higher")

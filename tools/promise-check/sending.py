@@ -57,8 +57,7 @@ class SiteFeed:
         await asyncio.gather(*(self._send_all(kind, stories) for kind in SENDERS), self._pester())
         await asyncio.gather(*self.tasks)
         await sleep_until(self.run.settled_ms)
-        for member in self.members:
-            await self._read_back(member)
+        await asyncio.gather(*map(self._read_back, self.members))
 
     def _start(self, work):
         task = asyncio.create_task(work)
