@@ -1,0 +1,72 @@
+# The independent check
+
+Our own history checker shares its authors' blind spots. So `tools/promise-check` was written from
+the promises and the documents alone, without reading the code, with an evaluator of its own. Its
+`PROMISES.md` lists what it checks. The evaluator agrees with enumerated worlds, and the checker
+catches all 35 doctored records of its tests.
+
+## The setting
+
+Everything here was measured. Four sites of three members and three coordinators each had a virtual
+machine with 2 cores; the recorder had one with 4 and was never harmed. Round trips between sites and
+coordinators, and among coordinators, were 20 to 150 ms. The recorder's own links had no added delay.
+Each site got 1,500 innocent events a second, from 200,000 callers to 300,000 numbers in all, each
+with a score above 0. Beside them came six planted stories a second and a hot number every 45 s.
+Each coordinator was asked for its pending windows and for one key twice a second. Times below count
+from the start of the faults, which lasted ten minutes in each run.
+
+| | run 1, commit 4acb0e2 | run 2, commit b0f180f |
+| --- | --- | --- |
+| faults | 36, mostly one at a time | 38, often overlapping |
+| events saved | 4.24 million | 3.93 million |
+| acknowledged batches lost, changed or doubled | 0 of 82,800 | 0 of 76,800 |
+| acknowledgement p99, worst site, no member down | 26 ms | 70 ms |
+| longest pause in saving for one failed member | 620 ms | 601 ms |
+| records with a wrong probability, or doubled | 0 of 2,761 | 0 of 1,843 |
+| matches with no alert by the end | 0 of 2,735 | **481 of 2,255** |
+| alerts that were late | **702**, after up to 71 s | **1,399**, after up to 444 s |
+| sites wrongly named as unheard | **1** | **706** |
+| revisions that were owed and missing | 0 of 22 | **94 of 158** |
+| corrected times over 250 ms off | **6,612 of 51,951** | **1,129 of 48,162** |
+
+The faults were power loss with unsynced writes dropped (a member, a site, all coordinators, and in
+run 2 everything), kills, pauses, empty and old disks, slow disks, clock steps of 4 to 12 s while
+running and before restarts, and cuts: whole, one-way, flapping, partial, and of a coordinator.
+
+Neither run lost an event or gave a wrong probability. Both broke other promises.
+
+## What was broken
+
+1. **A takeover stopped all alerts, and for longer as the run went on.** With one coordinator lost,
+   the log was silent for 3.5 s at 32 s, 4.9 s at 80 s, 14 s at 292 s and 21 s at 360 s of run 1. In
+   run 2 one was silent from 70 s until the successor was killed at 134 s. The successor logs that it
+   judges, while its own `/ready` says that no team does. That the delay grows with the number of
+   keys is a guess.
+2. **One takeover never finished.** After a pause of the judge at 537 s of run 2, the successor was
+   still in that state more than four minutes later, with no fault in force. The other two answered
+   that they were ready and all rules live. About 330 of the missed matches are from around then.
+3. **Sites that were back stayed unheard.** Two sites were cut off from 120 to 135 s of run 2, and
+   the judge was killed at 134 s. Their links were up within 2 s, but they were called unreachable
+   until 368 s and 479 s.
+4. **About 150 matches were missed before that final stall** in run 2, while later ones were alerted.
+   Many had events that came very late. Their cause was not isolated from 1 to 3.
+5. **A coordinator's core stalled for a minute** in run 2, in tasks of over 2 s. Its log names the
+   counting of probabilities and the listing of pending windows, so the recorder's polling may have
+   set it off.
+6. **A restarted member kept a clock 300 to 590 ms ahead** for the rest of run 1. Run 2 did not show
+   that. There, a site that lost power while cut off, and came back with its wall clocks changed, saved times
+   16 s behind the others until the cut ended.
+7. **A successor forgot what had been known.** It alerted, with a site unheard, on windows in which an
+   earlier alert shows that site's event: 2 in run 1 and 10 in run 2. During takeovers, the list of
+   pending windows was served without the windows that were waiting.
+8. **A rule named the second of two cut sites after about 4.5 s**, once, during the stall of 1.
+
+## The check's own faults
+
+- The first check of run 1 began before the last member was read back, and reported that members
+  differ. On the whole record they don't.
+- In run 2 old disks were copied back without a sync, so the later power loss damaged two of them.
+  Both nodes noticed and rebuilt their logs.
+- For three minutes of run 2, thread dumps were taken of a coordinator whenever it knew of no judge. That
+  may have lengthened stalls between 335 and 480 s.
+- One long stall is counted under several promises, and once for each outage that it overlaps.
