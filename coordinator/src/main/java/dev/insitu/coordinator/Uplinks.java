@@ -15,8 +15,9 @@ import java.util.List;
  */
 final class Uplinks {
 
-  private static final long PROBE_EVERY_MS = 200;
-  private static final long UNREACHABLE_PROBE_EVERY_MS = 400;
+  /** Longer than a detour's round trip: a new probe would undo one that is about to succeed. */
+  private static final long PROBE_EVERY_MS = 400;
+
   private static final long RESUBSCRIBE_EVERY_MS = 200;
   private static final long LAZY_RESUBSCRIBE_MS = 90_000;
 
@@ -207,7 +208,7 @@ final class Uplinks {
           uplink.subscribe(node, uplink.members, nowMs);
         }
       } else if (site.isOverdue(topology.beatMs(), nowMs)) {
-        if (sinceMs >= (site.reachable ? PROBE_EVERY_MS : UNREACHABLE_PROBE_EVERY_MS)) {
+        if (sinceMs >= (uplink.probes == 0 ? SiteView.OVERDUE_MS : PROBE_EVERY_MS)) {
           uplink.probe(nowMs);
         }
       }

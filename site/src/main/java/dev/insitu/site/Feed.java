@@ -66,8 +66,14 @@ final class Feed {
       if (snapshot == null && !state.backlog().reaches(next)) {
         snapshot = takeSnapshot();
       }
-      send.accept(snapshot != null ? nextPart(snapshot) : nextStretch());
+      Reports reports = snapshot != null ? nextPart(snapshot) : nextStretch();
+      send.accept(reports);
       greeted = true;
+      if (!isLive() && reports.statements().size() > Reporter.NOTES_PER_REPORT / 2) {
+        // Bulk for a standby must leave the site's link free for the live feed most of the time.
+        dueMs = nowMs + state.topology().beatMs();
+        return;
+      }
     }
     dueMs = nowMs + LAZY_MS;
   }
