@@ -27,10 +27,10 @@ final class Hearing {
   /**
    * A lowered ceiling is held for so many windows: the hysteresis that keeps a storm from flapping.
    */
-  private static final int HELD_WINDOWS = 6;
+  private static final int HELD_WINDOWS = 1;
 
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
-  private static final int MARGIN_LEVELS = 2;
+  private static final int MARGIN_LEVELS = 1;
 
   /**
    * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
@@ -226,7 +226,8 @@ final class Hearing {
     } else if (sure != null && sure.firstMs() + rule.quietMs() > lastMs) {
       lastMs = sure.firstMs();
     } else if (level > Level.NONE) {
-      lastMs += HELD_WINDOWS * rule.withinMs();
+      // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
+      lastMs += rule.withinMs();
     }
     if (!urgent && sure == null && (level == Level.NONE || reachable.hasUnlimited())) {
       // No window ends there yet. It is enough to hear of any event that would end one.

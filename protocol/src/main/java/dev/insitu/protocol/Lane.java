@@ -190,6 +190,15 @@ public final class Lane {
     return roster.hasShare(site) ? Level.atMost(allowances() / shares) : Level.NONE;
   }
 
+  /**
+   * Whether a site starts with this allowance. One that holds only a sliver of a heavy event spares
+   * few claims, yet makes every pull a broadcast; it is taken up later if the traffic shows that it
+   * pays.
+   */
+  public boolean startsSilent(int allowance) {
+    return plan() != Plan.ADAPTIVE || Level.weight(allowance) >= heaviest / 128;
+  }
+
   /** A site's first claim on a key: room for a few events, and for several sites side by side. */
   public int firstClaim() {
     return Level.atMost(Math.min(1.0 / 8, 8 * heaviest));

@@ -43,7 +43,10 @@ final class LaneFilter {
     this.state = state;
     this.cache = cache;
     this.share = cache.share();
-    boolean silent = !cache.isOpen() || cache.allowance().at(Time.FOREVER) > Level.NONE;
+    boolean silent =
+        cache.isOpen()
+            ? cache.allowance().at(Time.FOREVER) > Level.NONE
+            : cache.lane().startsSilent(share);
     this.tactics =
         new Tactics(silent ? Tactics.Mode.SILENT : Tactics.Mode.CLAIMING, state.closedMs());
     this.surveyor = new Surveyor(state.closedMs());
@@ -105,7 +108,8 @@ final class LaneFilter {
   /** The allowance that this report's keys are held against. */
   private Steps nextAllowance() {
     if (!cache.isOpen()) {
-      return Steps.NONE.set(Time.DAWN, Time.FOREVER, share);
+      return Steps.NONE.set(
+          Time.DAWN, Time.FOREVER, cache.lane().startsSilent(share) ? share : Level.NONE);
     }
     Steps current = cache.allowance();
     boolean has = current.at(Time.FOREVER) > Level.NONE;
