@@ -35,8 +35,17 @@ final class RulesCommand {
           @Nullable String name)
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    List<Rule> rules = RulesFile.rulesFor(streams(coordinators), file);
-    for (Rule rule : name == null ? rules : List.of(RulesFile.named(rules, name))) {
+    List<Schema> streams = streams(coordinators);
+    List<Rule> all = RulesFile.rulesFor(streams, file);
+    List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
+    for (Rule rule : rules) {
+      if (!streams.contains(rule.stream())) {
+        throw new IllegalArgumentException(
+            "the cluster has no stream %s with the columns that %s declares; streams are fixed when it starts"
+                .formatted(rule.stream().name(), file));
+      }
+    }
+    for (Rule rule : rules) {
       report(output, "applies", coordinators.call("PUT", path(rule.name()), rule.text()));
     }
   }

@@ -82,6 +82,14 @@ class RunningClusterTest {
   }
 
   @Test
+  void aFileOfRulesCanBePutAgainButNotOnAnotherStream() {
+    assertThat(cluster.run("rules", "put", TestCluster.RULES).out())
+        .contains("version 1 of hot_number applies from the start");
+    assertThat(cluster.attempt("rules", "put", "../examples/wangiri.sql").err())
+        .contains("no stream border_calls");
+  }
+
+  @Test
   void sendNamesTheLineOfABadEvent() throws IOException {
     Path file =
         cluster.file(

@@ -33,8 +33,8 @@ export const clock = (ms) => new Date(ms).toLocaleTimeString([], { hourCycle: "h
 
 export const preciseClock = (ms) => `${clock(ms)}.${String(ms % 1000).padStart(3, "0")}`;
 
-/** Only what is certain reads as 100%. */
-export const percent = (chance) => `${Math.min(100 * chance, chance < 1 ? 99.9 : 100).toFixed(1)}%`;
+/** Rounds down, so that a near miss never reads as its threshold. */
+export const percent = (chance) => `${(Math.floor(chance * 1000 + 1e-6) / 10).toFixed(1)}%`;
 
 export function duration(ms) {
   const size = Math.abs(ms);
