@@ -52,7 +52,7 @@ final class LaneCache {
   private long trailBytes;
   private int sweepCredit;
 
-  /** The site's {@code share} is the allowance that the lane will open with. */
+  /** The site's {@code share} is its allowance whenever it has one. */
   LaneCache(Lane lane, EventStore store, int share) {
     this.lane = lane;
     this.store = store;
@@ -71,6 +71,11 @@ final class LaneCache {
 
   int share() {
     return share;
+  }
+
+  /** The allowance that the lane opens with. */
+  int firstAllowance() {
+    return lane.startsSilent(share) ? share : Level.NONE;
   }
 
   /** Whether the coordinators have been told of this lane. */
@@ -145,7 +150,7 @@ final class LaneCache {
 
   /** Whether every window that holds this instant is sure to fit, for a key without terms. */
   private boolean isUnderAllowance(String key, long timeMs) {
-    int lowest = allowance == null ? share : allowance.lowestFrom(timeMs);
+    int lowest = allowance == null ? firstAllowance() : allowance.lowestFrom(timeMs);
     return lowest > Level.NONE
         && index.weightFrom(key, timeMs - lane.withinMs()) <= Level.weight(lowest);
   }

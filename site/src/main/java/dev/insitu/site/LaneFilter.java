@@ -108,8 +108,7 @@ final class LaneFilter {
   /** The allowance that this report's keys are held against. */
   private Steps nextAllowance() {
     if (!cache.isOpen()) {
-      return Steps.NONE.set(
-          Time.DAWN, Time.FOREVER, cache.lane().startsSilent(share) ? share : Level.NONE);
+      return Steps.NONE.set(Time.DAWN, Time.FOREVER, cache.firstAllowance());
     }
     Steps current = cache.allowance();
     boolean has = current.at(Time.FOREVER) > Level.NONE;
