@@ -35,7 +35,7 @@ public final class Coordinator {
   private static final long PASS_EVERY_MS = 20;
 
   /** The events that one pass may look at: some tens of milliseconds of work. */
-  private static final long PASS_EFFORT = 400_000;
+  private static final long PASS_EFFORT = 60_000;
 
   /** A longer time between polls means that this process was paused, or its clock stepped. */
   private static final long PAUSE_MS = 350;
@@ -44,7 +44,7 @@ public final class Coordinator {
   private static final long STATUS_STALE_MS = 1_800;
 
   private static final long FORGET_AS_SPARE_MS = 60_000;
-  private static final long TALLY_EVERY_MS = 600_000;
+  private static final long TALLY_EVERY_MS = 120_000;
 
   /**
    * A rule, and the sites that it covers and that can't be heard. It is pending if there are any.
@@ -83,6 +83,9 @@ public final class Coordinator {
   private long talliedMs = Time.DAWN;
   private long wokenBeat;
   private long judgedBeat;
+
+  /** Whether the last pass left cases due. */
+  private boolean behind;
 
   /** The rules and the plan count only if the log has none yet. */
   public Coordinator(
@@ -218,7 +221,10 @@ public final class Coordinator {
       docket
           .inspect(query.rule(), query.key(), nowMs)
           .ifPresent(inspection -> queries.begin(from, query.id(), inspection, nowMs));
-    } else if (isActive() && message instanceof Message.PendingQuery query) {
+    } else if (isActive()
+        && isReady()
+        && !behind
+        && message instanceof Message.PendingQuery query) {
       send(from, new Message.PendingAnswer(query.id(), docket.pending(query, ledger, nowMs)));
     }
   }
@@ -341,10 +347,11 @@ public final class Coordinator {
     }
     boolean gathering =
         isActive() && closedBeat < beat && nowMs - topology.timeOf(beat) < GATHER_MS;
-    if (gathering || nowMs - passedMs < PASS_EVERY_MS) {
+    if (!behind && (gathering || nowMs - passedMs < PASS_EVERY_MS)) {
       return;
     }
     passedMs = nowMs;
+    behind = false;
     boolean news = reception.takeReconnected() || closedBeat != judgedBeat || beat != wokenBeat;
     judgedBeat = closedBeat;
     wokenBeat = beat;
@@ -360,6 +367,7 @@ public final class Coordinator {
       if (judge.board().hasDue()) {
         judge.work(
             standpointOf.apply(judge.board()), isActive(), new Windows.Effort(), PASS_EFFORT);
+        behind |= judge.board().hasDue();
       }
     }
     if (isActive()) {

@@ -37,6 +37,11 @@ final class Hearing {
    */
   private static final double LEAST_USEFUL = 1.0 / 4096;
 
+  /**
+   * The probability of a window with more events than this is too dear to work out for each end.
+   */
+  private static final int COSTLY = 256;
+
   private final Lane lane;
   private final Lane.Member member;
   private final Rule rule;
@@ -114,7 +119,7 @@ final class Hearing {
     return found == null ? null : new Span(found.firstMs(), ends.lastMs());
   }
 
-  /** The known ends of windows that may be hits and have no alert. */
+  /** The known ends of windows that may be hits and have no alert; of a hot key, only the first. */
   List<Long> openEnds(Span ends, int limit) {
     List<Long> found = new ArrayList<>();
     for (Span next;
@@ -122,6 +127,9 @@ final class Hearing {
         ends = new Span(next.lastMs() + 1, ends.lastMs())) {
       if (Sighting.endsWindow(all.window(next.firstMs()), next.firstMs())) {
         found.add(next.firstMs());
+        if (all.window(next.firstMs()).size() > COSTLY) {
+          break;
+        }
       }
     }
     return found;

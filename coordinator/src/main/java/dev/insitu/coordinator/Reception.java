@@ -184,8 +184,8 @@ final class Reception {
   }
 
   private void take(SiteView site, String leader, Reports reports, long nowMs) {
-    SiteView.Fit fit = site.fit(reports);
     boolean gateway = uplinks.isGatewayOf(site);
+    SiteView.Fit fit = site.fit(reports, gateway);
     boolean wasAsked = site.askedMs < Time.FOREVER;
     if (!gateway || fit != SiteView.Fit.OUT_OF_ORDER) {
       site.hear(reports, topology.timeOf(reports.closedBeat()), nowMs);
@@ -197,7 +197,7 @@ final class Reception {
       uplinks.resubscribe(site, false, nowMs);
     } else if (fit != SiteView.Fit.REPEAT) {
       accept(site, leader, reports, fit == SiteView.Fit.FRESH_START, nowMs);
-    } else if (gateway && wasAsked && reports.answers()) {
+    } else if (gateway && wasAsked && reports.answers() && site.hasCursor()) {
       share(
           leader,
           new Reports(

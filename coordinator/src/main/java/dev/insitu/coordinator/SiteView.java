@@ -64,6 +64,11 @@ final class SiteView {
     this.name = name;
   }
 
+  /** Where a subscription should carry on. */
+  long wanted() {
+    return snapshotNext == NO_CURSOR ? cursor : Message.Subscribe.SNAPSHOT - snapshotPart;
+  }
+
   boolean hasCursor() {
     return cursor != NO_CURSOR;
   }
@@ -77,17 +82,25 @@ final class SiteView {
     return nowMs - owingSinceMs(beatMs) > OVERDUE_MS;
   }
 
-  Fit fit(Reports reports) {
-    if (reports.kind() != Reports.Kind.STREAM) {
-      return reports.first() == 0
-          ? Fit.FRESH_START
-          : reports.next() == snapshotNext && reports.first() == snapshotPart
-              ? Fit.NEXT
-              : Fit.OUT_OF_ORDER;
+  /** A gateway weeds out repeats, so its teammates start afresh whenever it does. */
+  Fit fit(Reports reports, boolean gateway) {
+    boolean had = hasCursor() && reports.next() <= cursor;
+    if (reports.kind() == Reports.Kind.STREAM) {
+      return reports.first() == cursor ? Fit.NEXT : had ? Fit.REPEAT : Fit.OUT_OF_ORDER;
     }
-    return reports.first() == cursor
+    if (gateway && had) {
+      return Fit.REPEAT;
+    }
+    if (reports.first() == 0) {
+      return Fit.FRESH_START;
+    }
+    if (reports.next() != snapshotNext) {
+      snapshotNext = reports.next() > snapshotNext ? NO_CURSOR : snapshotNext;
+      return Fit.OUT_OF_ORDER;
+    }
+    return reports.first() == snapshotPart
         ? Fit.NEXT
-        : hasCursor() && reports.next() <= cursor ? Fit.REPEAT : Fit.OUT_OF_ORDER;
+        : reports.first() < snapshotPart ? Fit.REPEAT : Fit.OUT_OF_ORDER;
   }
 
   /**

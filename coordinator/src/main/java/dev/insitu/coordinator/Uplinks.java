@@ -83,7 +83,7 @@ final class Uplinks {
       subscribedMs = nowMs;
       to.forEach(
           member ->
-              send(via, member, new Subscribe(pace, site.cursor, ledger.settledBeat(site.name))));
+              send(via, member, new Subscribe(pace, site.wanted(), ledger.settledBeat(site.name))));
     }
 
     /**
@@ -143,7 +143,7 @@ final class Uplinks {
   void greet(SiteView site, String leader) {
     uplinks
         .get(site.index)
-        .send(node, leader, new Subscribe(pace, site.cursor, ledger.settledBeat(site.name)));
+        .send(node, leader, new Subscribe(pace, site.wanted(), ledger.settledBeat(site.name)));
   }
 
   /** Asks for the reports from the site's cursor on, unless that was only just done. */

@@ -152,6 +152,8 @@ public final class ClusterClock {
     if (theirTrust == UNSET && fromCoordinator) {
       wallOffsetsMs.put(from, theirOffsetMs);
     }
+    // A first reading may have waited for its link, so one that moves the clock is soon checked.
+    boolean steady = trust == LEARNED && Math.abs(theirOffsetMs - offsetMs) < 30;
     boolean refreshes = !leading && fromCoordinator && theirTrust >= (atSite ? LEARNED : AUTHORITY);
     int gained = Math.min(theirTrust, LEARNED);
     if (refreshes || (gained > trust && (atSite || gained > OWN_GUESS))) {
@@ -163,7 +165,7 @@ public final class ClusterClock {
     if (refreshes) {
       source = from;
       refreshedMs = steadyMs;
-      nextPingMs = steadyMs + REFRESH_MS;
+      nextPingMs = steadyMs + (steady ? REFRESH_MS : FRESH_MS);
       retryMs = RETRY_MS;
     }
   }

@@ -44,7 +44,8 @@ public sealed interface Message {
   /**
    * Asks for the site's reports from this number on, by the path that this message came.
    *
-   * @param next the first report wanted, or {@link #SNAPSHOT}
+   * @param next the first report wanted; or {@link #SNAPSHOT}, less the parts of it that have
+   *     arrived
    * @param settledBeat the beat up to which the site's events are known to have been judged
    */
   record Subscribe(Pace pace, long next, long settledBeat) implements Message {

@@ -30,6 +30,11 @@ final class Feed {
   private final Consumer<Message> send;
   private final BooleanSupplier congested;
   private @Nullable Snapshot snapshot;
+
+  /** The last snapshot, until its last part has had time to arrive. */
+  private @Nullable Snapshot retained;
+
+  private long retainedUntilMs = Time.FOREVER;
   private long next;
   private long dueMs = Time.DAWN;
   private boolean greeted;
@@ -37,17 +42,35 @@ final class Feed {
   /** All that the site had said before report {@code next}, and how much of it has been sent. */
   private static final class Snapshot {
     final List<Note> notes = new ArrayList<>();
+    long next;
     long closedBeat;
     long oldestMs;
     int part;
   }
 
-  Feed(SiteState state, Subscribe subscription, Consumer<Message> send, BooleanSupplier congested) {
+  /** A snapshot that an earlier feed began is carried on: starting it again might never end. */
+  Feed(
+      SiteState state,
+      Subscribe subscription,
+      @Nullable Feed earlier,
+      Consumer<Message> send,
+      BooleanSupplier congested) {
     this.state = state;
     this.subscription = subscription;
     this.send = send;
     this.congested = congested;
     this.next = subscription.next();
+    Snapshot begun = earlier == null ? null : earlier.retained;
+    long partsHad = Subscribe.SNAPSHOT - next;
+    if (begun != null
+        && partsHad >= 0
+        && partsHad * Reporter.NOTES_PER_REPORT <= begun.notes.size()
+        && state.backlog().reaches(begun.next)) {
+      begun.part = (int) partsHad;
+      snapshot = begun;
+      retained = begun;
+      next = begun.next;
+    }
   }
 
   boolean isLive() {
@@ -56,6 +79,7 @@ final class Feed {
 
   /** Sends what is due, for as long as the link takes it. */
   void pump(long nowMs) {
+    retained = snapshot == null && nowMs > retainedUntilMs ? null : retained;
     if (!isLive() && nowMs < dueMs && dueMs - nowMs <= LAZY_MS) {
       return;
     }
@@ -65,9 +89,12 @@ final class Feed {
       }
       if (snapshot == null && !state.backlog().reaches(next)) {
         snapshot = takeSnapshot();
+        snapshot.next = next;
+        retained = snapshot;
       }
       Reports reports = snapshot != null ? nextPart(snapshot) : nextStretch();
       send.accept(reports);
+      retainedUntilMs = reports.kind() == Reports.Kind.STREAM ? retainedUntilMs : nowMs + LAZY_MS;
       greeted = true;
       if (!isLive() && reports.statements().size() > Reporter.NOTES_PER_REPORT / 2) {
         // Bulk for a standby must leave the site's link free for the live feed most of the time.

@@ -147,11 +147,7 @@ final class LaneFilter {
           strays += trail.indexOf(pull.fromMs()) == trail.size() ? 1 : 0;
         }
       } else if (request instanceof Request.Tally tally) {
-        tactics.recordTally(
-            tally.pulls(),
-            state.closedBeat() - talliedBeat,
-            cache.trails().size(),
-            state.closedMs());
+        tactics.recordTally(tally.pulls(), state.closedBeat() - talliedBeat, state.closedMs());
         talliedBeat = state.closedBeat();
       }
     }

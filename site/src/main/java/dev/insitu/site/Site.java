@@ -246,7 +246,7 @@ public final class Site {
   private void subscribe(
       SiteState state, String gateway, String via, Message.Subscribe subscription) {
     int team = Topology.indexOf(topology.teams(), gateway);
-    feeds.remove(team);
+    Feed earlier = feeds.remove(team);
     if (subscription.pace() == Message.Subscribe.Pace.LIVE) {
       feeds.values().removeIf(Feed::isLive);
       detoured = via.equals(gateway) ? null : gateway;
@@ -258,7 +258,7 @@ public final class Site {
           message ->
               network.send(
                   via, via.equals(gateway) ? message : new Message.Relay(node, gateway, message));
-      feeds.put(team, new Feed(state, subscription, send, () -> network.isCongested(via)));
+      feeds.put(team, new Feed(state, subscription, earlier, send, () -> network.isCongested(via)));
     }
   }
 

@@ -39,7 +39,7 @@ final class Tactics {
   /** Filtering is given up once it has overspent this share of what pushing costs in a horizon. */
   private static final double OVERDRAFT = 0.04;
 
-  /** Besides that, a quiet site may overspend by one window of one key. */
+  /** A quiet site may overspend by up to as much again, for one window of one key. */
   private static final double LEEWAY = 48 * EVENT;
 
   /** A new leader's first reports hold the pulls that waited for it, and few events to pay them. */
@@ -63,6 +63,7 @@ final class Tactics {
 
   private double recentIfPushed;
   private double recentSaid;
+  private double recentLightClaims;
 
   Tactics(Mode mode, long nowMs) {
     this.mode = mode;
@@ -99,6 +100,7 @@ final class Tactics {
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
+    recentLightClaims *= fade;
     credit =
         Math.min(
             credit + events * EVENT - said * (copied ? COPIES : 1) - owed - requests * REQUEST,
@@ -108,7 +110,10 @@ final class Tactics {
       change(Mode.CLAIMING, nowMs);
     } else if (mode != Mode.PUSHING
         && nowMs - startedMs >= SETTLING_MS
-        && -credit > OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY) {
+        && -credit
+            > Math.min(
+                OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY,
+                2 * OVERDRAFT * horizonIfPushed(nowMs))) {
       giveUp(nowMs);
     }
   }
@@ -119,8 +124,8 @@ final class Tactics {
    */
   private void giveUp(long nowMs) {
     if (mode == Mode.CLAIMING
-        && regret > recentSaid / 2
-        && nowMs - triedAllowanceMs > SHORTEST_PUSHING_MS) {
+        && recentLightClaims > recentSaid / 2
+        && nowMs - triedAllowanceMs > HORIZON_MS) {
       triedAllowanceMs = nowMs;
       credit = 0;
       change(Mode.SILENT, nowMs);
@@ -140,9 +145,11 @@ final class Tactics {
    */
   void recordSilent(
       int strayPulls, boolean strayExchange, double unclaimed, long elapsedMs, long nowMs) {
-    double claims = unclaimed * CLAIM * COPIES;
+    // A young lane has seen only the first of its keys.
+    double claims =
+        unclaimed * CLAIM * COPIES * Math.max(1, HORIZON_MS / (nowMs - startedMs + 1_000.0));
     regret += strayPulls * (REQUEST + REPLY * COPIES) + (strayExchange ? EXCHANGE : 0);
-    regret = Math.max(0, regret - claims * elapsedMs / (6.0 * HORIZON_MS));
+    regret = Math.max(0, regret - claims * elapsedMs / (2.0 * HORIZON_MS));
     if (mode == Mode.SILENT && regret > claims + EXCHANGE) {
       change(Mode.CLAIMING, nowMs);
     }
@@ -151,15 +158,16 @@ final class Tactics {
   /** Accounts for a claim that the allowance would have spared. */
   void recordLightClaim() {
     regret += mode == Mode.CLAIMING ? CLAIM * COPIES : 0;
+    recentLightClaims += CLAIM;
   }
 
   /** Accounts for the pulls that the site was spared, and weighs a return to the allowance. */
-  void recordTally(int pulls, long beats, int keys, long nowMs) {
+  void recordTally(int pulls, long beats, long nowMs) {
+    // At first every key is new. Only if claims keep coming is there something to be saved.
+    double broadcasts = pulls * (REQUEST + REPLY * COPIES) + Math.min(pulls, beats) * EXCHANGE;
     if (mode == Mode.CLAIMING) {
-      regret =
-          Math.max(
-              0, regret - pulls * (REQUEST + REPLY * COPIES) - Math.min(pulls, beats) * EXCHANGE);
-      if (regret > keys * CLAIM + 4 * EXCHANGE) {
+      regret = nowMs - changedMs < HORIZON_MS ? 0 : Math.max(0, regret - 2 * broadcasts);
+      if (regret > 4 * EXCHANGE) {
         change(Mode.SILENT, nowMs);
       }
     }
