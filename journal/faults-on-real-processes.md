@@ -36,6 +36,7 @@ checked by a program that shares no code with ours. No promise was broken in any
 | storm | 41002 | yes | 1,413 | 10 |
 | ordinary | 41006 | yes | 1,406 | 11 |
 | storm | 41007 | yes | 1,348 | 9 |
+| ordinary | 41008 | yes | 1,442 | 10 |
 | ordinary, 60 s | 41003 | no | 837 | 12 |
 | storm, 60 s | 41004 | no | 822 | 11 |
 | hot, 60 s | 41005 | no | 835 | 15 |
@@ -51,7 +52,8 @@ The first tries of seeds 41001 to 41003 never started: see bug 1.
    lock and waits for the senders to end, while a sender waited for that lock to report the higher
    term. If the new leader died meanwhile, the election lacked a vote: a gap of 2.6 s and alerts of
    3.3 s, in 2 of about 30 kills that followed a pause. The sender now reports without the lock. This was
-   found in Ratis's own log and mended by reading its source. No test pins the race. MIX
+   found in Ratis's own log and mended by reading its source. No test pins the race.
+   In 30 such kills since, the longest gap was 559 ms.
 3. **A new site leader often gave up filtering for half an hour.** Its cost account starts empty, and
    its first report answers the pulls that waited, with no events to pay for them. Answers stayed
    right, but runs sent 137 to 3,008 records per 1,000 events instead of 17. The account now gets 5 s
@@ -96,6 +98,9 @@ sent those entries from memory. And the byte in the last file hit nothing that i
 | 50,000 phones | 3,410,000 events | 211 MB | 231 MB | 8.6 s |
 | never recurring | 535,000 events | 261 MB | 225 MB | 6.2 s |
 
+Those are from before the index became plain arrays. With them, the second case saved 4,695,000
+events, was estimated at 232 MB, held 289 MB, and was ready again in 10.3 s.
+
 Every refusal was a 429 with `Retry-After`. The budget was 201 MB; batches that are on their way when
 it is reached overshoot it.
 
@@ -109,8 +114,8 @@ while the bench reads the events back. The first such run had 96 takeovers. We g
 | guess | remedy | takeovers | kept |
 | --- | --- | --- | --- |
 | long passes delay the pulses | another thread repeats them | 96 to 71, on 4 cores | yes, for the reasoning alone |
-| the timeout is too short | eight times as long after four takeovers in 10 s (PATIENCE) | 60 to 28, on 3 cores | no: alerts were as late |
-| pulses queue behind relayed reports | they overtake (OVERTAKE) | 43 or more, on 3 cores | no |
+| the timeout is too short | eight times as long after four takeovers in 10 s (fe35c34) | 60 to 28, on 3 cores | no: alerts were as late |
+| pulses queue behind relayed reports | they overtake (c842815) | 43 or more, on 3 cores | no |
 
 These are single runs. The thread that uses most of such a coordinator's time is that of the links,
 which decodes and relays all reports and also carries the pulses. A thread and a connection of their
