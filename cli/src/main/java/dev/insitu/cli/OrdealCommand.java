@@ -27,6 +27,11 @@ final class OrdealCommand implements Callable<Integer> {
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")
   int seeds = 1;
 
+  @Option(
+      names = "--apart",
+      description = "No fault begins within 4 s of another beginning or ending.")
+  boolean apart;
+
   @Option(names = "--diary", description = "Prints every fault, message and record.")
   boolean diary;
 
@@ -37,18 +42,25 @@ final class OrdealCommand implements Callable<Integer> {
         LongStream.range(seed, seed + seeds).parallel().mapToObj(one -> run(one, out)).toList();
     long failed = verdicts.stream().filter(verdict -> !verdict.violations().isEmpty()).count();
     out.printf(
-        "%,d seeds, %,d alerts, the slowest unexcused in %,d ms; %,d seeds broke a promise%n",
+        "%,d seeds, %,d alerts, the slowest unexcused in %,d ms; %,d seeds broke a promise, %,d of them only by being late%n",
         seeds,
         verdicts.stream().mapToLong(Checker.Verdict::alerts).sum(),
         verdicts.stream().mapToLong(Checker.Verdict::slowestAlertMs).max().orElse(0),
-        failed);
+        failed,
+        verdicts.stream()
+            .map(Checker.Verdict::violations)
+            .filter(
+                all ->
+                    !all.isEmpty()
+                        && all.stream().allMatch(one -> one.kind() == Violation.Kind.LATE))
+            .count());
     return failed == 0 ? 0 : 1;
   }
 
   private Checker.Verdict run(long one, PrintWriter out) {
     Checker.Verdict verdict;
     try {
-      verdict = new Ordeal(one, diary ? out::println : null).run().verdict();
+      verdict = new Ordeal(one, apart, diary ? out::println : null).run().verdict();
     } catch (RuntimeException crash) {
       verdict =
           new Checker.Verdict(

@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -24,16 +25,24 @@ final class Nemesis {
   private final History history;
   private final LongSupplier clock;
   private final long untilMs;
+  private final boolean apart;
   private final Consumer<String> diary;
+  private final List<Long> endsMs = new ArrayList<>();
+  private long settledMs;
 
-  /** All faults are over by {@code untilMs} of simulated time. The clock is the history's. */
+  /**
+   * All faults are over by {@code untilMs} of simulated time. The clock is the history's. Faults
+   * that are kept apart still overlap, but none begins while the cluster is reacting to another.
+   */
   Nemesis(
       World world,
       SplittableRandom random,
       History history,
       LongSupplier clock,
       long untilMs,
+      boolean apart,
       Consumer<String> diary) {
+    this.apart = apart;
     this.world = world;
     this.random = random;
     this.history = history;
@@ -65,13 +74,24 @@ final class Nemesis {
     spanMs = Math.min(spanMs, untilMs - world.timeline.nowMs() - startsInMs);
     long lastsMs = spanMs;
     if (lastsMs > 0) {
-      world.timeline.after(
-          startsInMs,
-          () -> {
-            harm.accept(lastsMs);
-            world.timeline.after(lastsMs, () -> repeat(calmMs, harm));
-          });
+      world.timeline.after(startsInMs, () -> strike(lastsMs, calmMs, harm));
     }
+  }
+
+  private void strike(long lastsMs, long calmMs, LongConsumer harm) {
+    long nowMs = world.timeline.nowMs();
+    if (apart
+        && (nowMs < settledMs
+            || endsMs.stream().anyMatch(endMs -> Math.abs(endMs - nowMs) < RECOVERY_MS))) {
+      if (nowMs + lastsMs + RECOVERY_MS < untilMs) {
+        world.timeline.after(RECOVERY_MS / 4, () -> strike(lastsMs, calmMs, harm));
+      }
+      return;
+    }
+    settledMs = nowMs + RECOVERY_MS;
+    endsMs.add(nowMs + lastsMs);
+    harm.accept(lastsMs);
+    world.timeline.after(lastsMs, () -> repeat(calmMs, harm));
   }
 
   private void harmSite(String site, List<SiteMachine> members, long spanMs) {
@@ -97,6 +117,7 @@ final class Nemesis {
       }
       case 5 -> {
         note(Fault.Kind.SITE_DOWN, site, "flap", spanMs);
+        settledMs += spanMs;
         for (long atMs = 0, lastsMs; atMs < spanMs; atMs += lastsMs + random.nextLong(50, 2_000)) {
           lastsMs = Math.min(spanMs - atMs, random.nextLong(50, 2_500));
           sever(atMs, lastsMs, site, teams);

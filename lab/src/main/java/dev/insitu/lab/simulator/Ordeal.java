@@ -40,6 +40,7 @@ public final class Ordeal {
 
   private final SplittableRandom random;
   private final Consumer<String> diary;
+  private final boolean apart;
   private final long spanMs;
   private final Workload workload;
   private final World world;
@@ -49,8 +50,12 @@ public final class Ordeal {
   private long batches;
   private long fingerprint;
 
-  /** The diary, if there is one, is told of every fault, message and record. */
-  public Ordeal(long seed, @Nullable Consumer<String> diary) {
+  /**
+   * With {@code apart}, no fault begins within seconds of another beginning or ending. The diary,
+   * if there is one, is told of every fault, message and record.
+   */
+  public Ordeal(long seed, boolean apart, @Nullable Consumer<String> diary) {
+    this.apart = apart;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
     this.spanMs =
@@ -84,7 +89,7 @@ public final class Ordeal {
     world.start();
     world.timeline.runUntil(0);
     offsetMs = world.coordinators.get(0).nowMs();
-    new Nemesis(world, random.split(), history, this::nowMs, spanMs, diary).start();
+    new Nemesis(world, random.split(), history, this::nowMs, spanMs, apart, diary).start();
     sendCalls();
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {

@@ -1,0 +1,57 @@
+package dev.insitu.lab;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import dev.insitu.protocol.Lane;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Filter;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final JavaClasses ALL =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.insitu");
+  private static final String[] CORES = {
+    "dev.insitu.rules..", "dev.insitu.protocol..", "dev.insitu.site..", "dev.insitu.coordinator.."
+  };
+
+  @Test
+  void theCoresHaveNoSocketsFilesThreadsOrClocks() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(CORES)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, Random.class)
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .check(ALL);
+  }
+
+  @Test
+  void theReferenceSharesNoEvaluationWithTheEngine() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.insitu.lab.reference..", "dev.insitu.lab.history..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "dev.insitu.rules.probability..",
+            "dev.insitu.rules.filters..",
+            "dev.insitu.coordinator..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Evaluator.class, Filter.class, Lane.class)
+        .check(ALL);
+  }
+}
