@@ -10,6 +10,11 @@ final class SiteView {
   /** A site that owes something for this long is looked for by other paths. */
   static final long OVERDUE_MS = 200;
 
+  /** Reports this old or this large show that the site's line is busy. */
+  private static final long LAGGING_MS = 800;
+
+  private static final int BULK = 1024;
+
   private static final long NO_CURSOR = Message.Subscribe.SNAPSHOT;
 
   enum Fit {
@@ -114,7 +119,11 @@ final class SiteView {
             : Math.min(nowMs, closedMs + OVERDUE_MS / 2);
     progressMs = Math.max(progressMs, aliveMs);
     heardMs = Math.max(heardMs, aliveMs);
-    askedMs = reports.answers() ? Time.FOREVER : askedMs;
+    // An answer can't pass the reports before it. To probe for it would only have them sent twice.
+    boolean queued =
+        aliveMs == nowMs && (closedMs < nowMs - LAGGING_MS || reports.statements().size() > BULK);
+    askedMs =
+        reports.answers() || askedMs == Time.FOREVER ? Time.FOREVER : queued ? nowMs : askedMs;
   }
 
   void advance(Reports reports) {

@@ -98,11 +98,17 @@ final class Feed {
       greeted = true;
       if (!isLive() && reports.statements().size() > Reporter.NOTES_PER_REPORT / 2) {
         // Bulk for a standby must leave the site's link free for the live feed most of the time.
-        dueMs = nowMs + state.topology().beatMs();
+        dueMs = afterBeat(nowMs);
         return;
       }
     }
-    dueMs = nowMs + LAZY_MS;
+    dueMs = afterBeat(nowMs + LAZY_MS - 2L * state.topology().beatMs());
+  }
+
+  /** The next moment at which a beat's live report has just left. */
+  private long afterBeat(long timeMs) {
+    return state.topology().timeOf(state.topology().beatOf(timeMs))
+        + state.topology().beatMs() / 10;
   }
 
   private Reports nextStretch() {
