@@ -10,9 +10,14 @@ import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.link.Links;
 import dev.insitu.node.replication.LogSettings;
+import dev.insitu.node.replication.MirrorFeed;
+import dev.insitu.node.replication.MirrorLog;
+import dev.insitu.node.replication.Mirroring;
 import dev.insitu.node.replication.RatisLog;
+import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,7 +50,8 @@ final class Chassis implements AutoCloseable {
   private final ClusterClock clock;
   private final NodeMetrics metrics = new NodeMetrics();
   private volatile Role role;
-  private volatile RatisLog log;
+  private volatile ReplicatedLog log;
+  private volatile Optional<Mirroring> mirroring = Optional.empty();
   private volatile HttpServer http;
   private volatile Crew crew;
 
@@ -65,7 +71,7 @@ final class Chassis implements AutoCloseable {
     CompletableFuture<Void> opened = new CompletableFuture<>();
     core.execute(opened::join);
     try {
-      log = RatisLog.open(logSettings(), new GuardedReplica(role, core), core);
+      log = openLog(new GuardedReplica(role, core));
     } finally {
       opened.complete(null);
     }
@@ -85,9 +91,26 @@ final class Chassis implements AutoCloseable {
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
   }
 
+  private ReplicatedLog openLog(ReplicatedLog.Replica replica) throws IOException {
+    Topology topology = config.topology();
+    if (config.isCoordinator() && !topology.voters().contains(config.name())) {
+      MirrorLog mirror =
+          new MirrorLog(topology.leadOf(config.name()), links, replica, this::steadyMs);
+      mirroring = Optional.of(mirror);
+      return mirror;
+    }
+    List<String> mirrors = topology.mirrorsOf(config.name());
+    if (mirrors.isEmpty()) {
+      return RatisLog.open(logSettings(), replica, core);
+    }
+    MirrorFeed feed = new MirrorFeed(mirrors, links, replica, this::log, core, this::steadyMs);
+    mirroring = Optional.of(feed);
+    return RatisLog.open(logSettings(), feed, core);
+  }
+
   private LogSettings logSettings() {
     boolean wide = config.isCoordinator();
-    List<String> members = wide ? config.topology().coordinators() : config.group().members();
+    List<String> members = wide ? config.topology().voters() : config.group().members();
     return new LogSettings(
         wide ? "coordinators" : config.group().name(),
         config.name(),
@@ -102,7 +125,9 @@ final class Chassis implements AutoCloseable {
   }
 
   private void receive(String from, Message message) {
-    if (!clock.receive(from, message, steadyMs())) {
+    if (message instanceof Message.OfLog ofLog) {
+      mirroring.ifPresent(end -> end.receive(from, ofLog));
+    } else if (!clock.receive(from, message, steadyMs())) {
       role.receive(from, message);
     }
   }
@@ -114,6 +139,7 @@ final class Chassis implements AutoCloseable {
   private void poll() {
     vigil.onPoll();
     clock.poll(steadyMs());
+    mirroring.ifPresent(Mirroring::poll);
     role.poll();
   }
 
@@ -188,7 +214,7 @@ final class Chassis implements AutoCloseable {
     return clock;
   }
 
-  RatisLog log() {
+  ReplicatedLog log() {
     return log;
   }
 

@@ -2,7 +2,7 @@ package dev.insitu.node;
 
 import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.link.Links;
-import dev.insitu.node.replication.RatisLog;
+import dev.insitu.node.replication.ReplicatedLog;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -25,7 +25,7 @@ final class NodeMetrics {
     return registry;
   }
 
-  void describe(String self, Links links, RatisLog log) {
+  void describe(String self, Links links, ReplicatedLog log) {
     for (LinkCounters.Count count : LinkCounters.Count.values()) {
       String name = count.name().toLowerCase(Locale.ROOT);
       CounterWithCallback.builder()

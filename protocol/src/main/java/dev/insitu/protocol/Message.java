@@ -1,5 +1,6 @@
 package dev.insitu.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Everything that crosses a link. */
@@ -107,6 +108,29 @@ public sealed interface Message {
       implements Message {}
 
   record PendingAnswer(long id, List<PendingWindow> windows) implements Message {}
+
+  // Between a team's lead, which votes in the alert log, and a teammate that mirrors that log.
+
+  /** The cores never see these. Each entry is a whole array, wrapped so that it has equality. */
+  sealed interface OfLog extends Message {}
+
+  /** Asks for the log's entries from this number on, and for each new one as it is applied. */
+  record Follow(long next) implements OfLog {}
+
+  /**
+   * A stretch of committed entries. An empty one is a sign of life.
+   *
+   * @param applied how many entries the voter has
+   * @param caughtUp whether the voter itself has caught up
+   */
+  record Entries(long first, List<ByteBuffer> entries, long applied, boolean caughtUp)
+      implements OfLog {}
+
+  /** Asks the voter to append an entry, or to pass a barrier if the entry is empty. */
+  record Append(long id, ByteBuffer entry) implements OfLog {}
+
+  /** How an append ended, and how many entries the voter had by then. */
+  record Outcome(long id, boolean confirmed, long applied) implements OfLog {}
 
   // For the console and the command line.
 

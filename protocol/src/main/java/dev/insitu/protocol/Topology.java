@@ -1,6 +1,7 @@
 package dev.insitu.protocol;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  */
 public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster roster) {
   public static final int DEFAULT_BEAT_MS = 500;
+  private static final int LEAST_VOTERS = 3;
 
   /** The members of one site, or the coordinators of one location, which form a team. */
   public record Group(String name, List<String> members) {}
@@ -26,6 +28,34 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
 
   public List<String> coordinators() {
     return teams.stream().flatMap(team -> team.members().stream()).toList();
+  }
+
+  /**
+   * The coordinators that vote in the alert log: the lead of each team. While those are too few to
+   * survive a loss, the teams' second members join them, and then the third.
+   */
+  public List<String> voters() {
+    return coordinators().stream()
+        .sorted(Comparator.comparingInt(node -> teamOf(node).members().indexOf(node)))
+        .limit(Math.max(LEAST_VOTERS, teams.size()))
+        .toList();
+  }
+
+  /** The first member of this coordinator's team. */
+  public String leadOf(String coordinator) {
+    return teamOf(coordinator).members().get(0);
+  }
+
+  /** The coordinators that have no vote, and get the alert log from this node, their lead. */
+  public List<String> mirrorsOf(String node) {
+    List<String> voters = voters();
+    return coordinators().stream()
+        .filter(other -> !voters.contains(other) && leadOf(other).equals(node))
+        .toList();
+  }
+
+  private Group teamOf(String coordinator) {
+    return teams.get(indexOf(teams, coordinator));
   }
 
   /** The position of the group that has this node as a member, or -1. */
@@ -47,7 +77,7 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
       teams.forEach(team -> peers.add(gateway(team, site)));
     } else {
       peers.addAll(coordinators());
-      Group team = teams.get(indexOf(teams, node));
+      Group team = teamOf(node);
       for (int i = 0; i < sites.size(); i++) {
         if (gateway(team, i).equals(node)) {
           peers.addAll(sites.get(i).members());

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Stands in for a Raft group. It takes consensus as given, and models what the cores can feel of
  * it: delays, elections, leaders that don't know they are deposed, appends whose outcome is
  * unknown, members that may not vote before they have caught up, and replay from a trimmed log.
+ * Mirrors have no vote, and know only what their voter has applied.
  */
 final class ModelLog {
   // The coordinators' log on the wire, for each follower, as measured on Ratis.
@@ -25,6 +26,7 @@ final class ModelLog {
 
   private static final long LEAST_ELECTION_MS = 250;
   private static final long MOST_ELECTION_MS = 500;
+  private static final long MIRROR_STALE_MS = 3_000;
 
   private static final class Member {
     long applied;
@@ -32,10 +34,21 @@ final class ModelLog {
     boolean toldLeading;
   }
 
+  private static final class Mirror {
+    final Machine voter;
+    int applied;
+    long levelMs = Time.DAWN;
+
+    Mirror(Machine voter) {
+      this.voter = voter;
+    }
+  }
+
   private final World world;
   private final SplittableRandom random;
   private final boolean wide;
   private final Map<Machine, Member> members = new LinkedHashMap<>();
+  private final Map<Machine, Mirror> mirrors = new LinkedHashMap<>();
   private final List<byte[]> entries = new ArrayList<>();
   private int size;
   private long firstIndex;
@@ -50,10 +63,14 @@ final class ModelLog {
     this.wide = wide;
   }
 
-  /** Makes a machine a voter. One that is not stays out of the log altogether. */
+  /** Makes a machine a voter. One that is neither voter nor mirror stays out of the log. */
   void enrol(Machine machine) {
     members.put(machine, new Member());
     size++;
+  }
+
+  void mirror(Machine machine, Machine voter) {
+    mirrors.put(machine, new Mirror(voter));
   }
 
   @Nullable Machine leader() {
@@ -62,6 +79,7 @@ final class ModelLog {
 
   void join(Machine machine) {
     members.computeIfPresent(machine, (unused, old) -> new Member());
+    mirrors.computeIfPresent(machine, (unused, old) -> new Mirror(old.voter));
   }
 
   void leave(Machine machine) {
@@ -70,6 +88,10 @@ final class ModelLog {
   }
 
   boolean isCaughtUp(Machine machine) {
+    Mirror mirror = mirrors.get(machine);
+    if (mirror != null) {
+      return world.timeline.nowMs() < mirror.levelMs + MIRROR_STALE_MS;
+    }
     Member member = members.get(machine);
     return member != null && member.caughtUp;
   }
@@ -82,13 +104,18 @@ final class ModelLog {
 
   CompletableFuture<byte[]> append(Machine from, byte[] entry) {
     CompletableFuture<byte[]> outcome = new CompletableFuture<>();
+    Mirror mirror = mirrors.get(from);
+    Machine voter = mirror == null ? from : mirror.voter;
     Machine to = leader;
-    if (to == null || !linked(from, to) || !hasQuorum(to)) {
+    if (to == null
+        || (mirror != null && !linked(from, voter))
+        || !linked(voter, to)
+        || !hasQuorum(to)) {
       from.after(50, () -> outcome.completeExceptionally(new IllegalStateException("no leader")));
       return outcome;
     }
     long proposedIn = term;
-    long delayMs = (from == to ? 0 : world.fabric.delayMs(from, to)) + quorumRoundTripMs(to);
+    long delayMs = hopMs(from, voter) + hopMs(voter, to) + quorumRoundTripMs(to);
     world.timeline.after(
         delayMs,
         () -> {
@@ -126,6 +153,7 @@ final class ModelLog {
           }
           catchUp(machine);
         });
+    mirrors.keySet().forEach(this::reflect);
     trim();
   }
 
@@ -199,6 +227,14 @@ final class ModelLog {
       ((SiteMachine) machine).site().reset();
       member.applied = firstIndex;
     }
+    if (member.applied < firstIndex + entries.size()) {
+      mirrors.forEach(
+          (other, mirror) -> {
+            if (mirror.voter == machine) {
+              world.timeline.after(hopMs(machine, other), () -> reflect(other));
+            }
+          });
+    }
     byte[] result = null;
     while (member.applied < firstIndex + entries.size()) {
       long index = member.applied++;
@@ -206,6 +242,22 @@ final class ModelLog {
     }
     member.caughtUp = true;
     return result;
+  }
+
+  /** Applies what a mirror lacks of what its voter has. A log with mirrors is never trimmed. */
+  private void reflect(Machine machine) {
+    Mirror mirror = Objects.requireNonNull(mirrors.get(machine));
+    if (linked(machine, mirror.voter)) {
+      Member voter = Objects.requireNonNull(members.get(mirror.voter));
+      for (; mirror.applied < voter.applied; mirror.applied++) {
+        machine.apply(mirror.applied, entries.get(mirror.applied));
+      }
+      mirror.levelMs = voter.caughtUp ? world.timeline.nowMs() : Time.DAWN;
+    }
+  }
+
+  private long hopMs(Machine from, Machine to) {
+    return from == to ? 0 : world.fabric.delayMs(from, to);
   }
 
   private void trim() {

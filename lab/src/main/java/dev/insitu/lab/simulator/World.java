@@ -63,11 +63,11 @@ final class World {
           .forEach(
               name -> coordinators.add(new CoordinatorMachine(name, team.name(), this, alertLog)));
     }
-    coordinators.forEach(
-        coordinator -> {
-          alertLog.enrol(coordinator);
-          machines.put(coordinator.name, coordinator);
-        });
+    coordinators.forEach(coordinator -> machines.put(coordinator.name, coordinator));
+    for (String voter : topology.voters()) {
+      alertLog.enrol(machine(voter));
+      topology.mirrorsOf(voter).forEach(name -> alertLog.mirror(machine(name), machine(voter)));
+    }
     timeline.every(20, alertLog::tend);
     timeline.every(1_000, alertLog::meterIdleSecond);
   }

@@ -2,6 +2,7 @@ package dev.insitu.node.link;
 
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -73,6 +74,12 @@ final class Outbox {
   static int guessBytes(Message message) {
     if (message instanceof Message.Relay relay) {
       return guessBytes(relay.message());
+    }
+    if (message instanceof Message.Entries stretch) {
+      return MESSAGE_GUESS_BYTES + stretch.entries().stream().mapToInt(ByteBuffer::limit).sum();
+    }
+    if (message instanceof Message.Append append) {
+      return MESSAGE_GUESS_BYTES + append.entry().limit();
     }
     int records = 0;
     if (message instanceof Message.Reports reports) {

@@ -119,17 +119,17 @@ public final class RatisLog implements ReplicatedLog {
     trimBefore.accumulateAndGet(index, Math::max);
   }
 
-  /** Who leads, as far as this member knows. */
+  @Override
   public Optional<String> leader() {
     return Optional.ofNullable(member).flatMap(Member::leader);
   }
 
-  /** Rises with every election. It is 0 while this member is out of service. */
+  @Override
   public long term() {
     return Optional.ofNullable(member).map(Member::term).orElse(0L);
   }
 
-  /** Why this member is out of service, if it is. */
+  @Override
   public Optional<String> failure() {
     return Optional.ofNullable(failure)
         .or(() -> Optional.ofNullable(member).filter(Member::isStalled).map(stalled -> STALLED));

@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One member's handle on a log that a group replicates. Safe for concurrent use. */
@@ -22,6 +23,15 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Lets the log forget the entries before this index. */
   void trimBefore(long index);
+
+  /** Who leads, as far as this member knows. */
+  Optional<String> leader();
+
+  /** Rises with every election. It is 0 while this member is out of service, or has no vote. */
+  long term();
+
+  /** Why this member is out of service, if it is. */
+  Optional<String> failure();
 
   @Override
   void close();

@@ -10,7 +10,7 @@ import dev.insitu.protocol.Message;
  */
 public final class LinkEncoder {
   /** Both ends must have the same. It changes whenever any model does. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   private final RangeEncoder coder = new RangeEncoder();
   private final RecordMeter meter = new RecordMeter();

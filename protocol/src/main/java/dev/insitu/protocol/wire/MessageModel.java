@@ -29,7 +29,11 @@ final class MessageModel {
           new Message.PendingAnswer(0, List.of()),
           Message.Vitals.NONE,
           new Message.OverviewQuery(0, 0),
-          new Message.OverviewAnswer(0, new Overview(List.of(), List.of())));
+          new Message.OverviewAnswer(0, new Overview(List.of(), List.of())),
+          new Message.Follow(0),
+          new Message.Entries(0, List.of(), 0, false),
+          new Message.Append(0, MirrorModel.BLANK_ENTRY),
+          new Message.Outcome(0, false, 0));
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -41,6 +45,7 @@ final class MessageModel {
   private final Lazy<ControlModel> control;
   private final Lazy<QueryModel> queries;
   private final Lazy<OverviewModel> overviews;
+  private final Lazy<MirrorModel> mirroring;
 
   MessageModel(Coder coder, RecordMeter meter, int beatMs) {
     this.kinds = new VariantModel<>(coder, BLANKS, RELAYED + 1);
@@ -50,6 +55,7 @@ final class MessageModel {
     this.control = new Lazy<>(() -> new ControlModel(coder));
     this.queries = new Lazy<>(() -> new QueryModel(coder, meter));
     this.overviews = new Lazy<>(() -> new OverviewModel(coder));
+    this.mirroring = new Lazy<>(() -> new MirrorModel(coder));
   }
 
   Message code(Message given) {
@@ -82,6 +88,8 @@ final class MessageModel {
       return control.get().code(catalog);
     } else if (given instanceof Message.ForPeople shown) {
       return overviews.get().code(shown);
+    } else if (given instanceof Message.OfLog ofLog) {
+      return mirroring.get().code(ofLog);
     } else if (given instanceof Message.Hello) {
       return given;
     }

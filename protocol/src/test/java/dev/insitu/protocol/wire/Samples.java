@@ -15,6 +15,7 @@ import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +50,24 @@ final class Samples {
     };
   }
 
+  private Message ofLog() {
+    return switch (random.nextInt(4)) {
+      case 0 -> new Message.Follow(number());
+      case 1 -> new Message.Entries(number(), few(this::entry), number(), flag());
+      case 2 -> new Message.Append(number(), entry());
+      default -> new Message.Outcome(number(), flag(), number());
+    };
+  }
+
+  private ByteBuffer entry() {
+    byte[] bytes = new byte[flag() ? 0 : random.nextInt(300)];
+    random.nextBytes(bytes);
+    return ByteBuffer.wrap(bytes);
+  }
+
   private Message direct() {
-    return switch (random.nextInt(17)) {
+    return switch (random.nextInt(18)) {
+      case 17 -> ofLog();
       case 16 -> forPeople();
       case 0 -> new Message.Hello();
       case 1 -> new Message.Subscribe(oneOf(Message.Subscribe.Pace.values()), number(), number());

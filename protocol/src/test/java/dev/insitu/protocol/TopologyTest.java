@@ -1,0 +1,32 @@
+package dev.insitu.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TopologyTest {
+  @Test
+  void onlyLeadsVote() {
+    Topology topology = teams("a1 a2 a3", "b1 b2", "c1", "d1 d2");
+
+    assertThat(topology.voters()).containsExactly("a1", "b1", "c1", "d1");
+    assertThat(topology.mirrorsOf("a1")).containsExactly("a2", "a3");
+    assertThat(topology.mirrorsOf("a2")).isEmpty();
+  }
+
+  @Test
+  void fewerThanThreeTeamsAreFilledUpToThreeVoters() {
+    assertThat(teams("a1 a2 a3", "b1 b2").voters()).containsExactly("a1", "b1", "a2");
+    assertThat(teams("a1 a2 a3 a4").mirrorsOf("a1")).containsExactly("a4");
+    assertThat(teams("a1").voters()).containsExactly("a1");
+  }
+
+  private static Topology teams(String... members) {
+    return new Topology(
+        List.of(new Topology.Group("site", List.of("s1"))),
+        Stream.of(members).map(team -> new Topology.Group(team, List.of(team.split(" ")))).toList(),
+        Topology.DEFAULT_BEAT_MS);
+  }
+}
