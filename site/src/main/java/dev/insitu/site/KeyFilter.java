@@ -7,11 +7,12 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The local filter, for one key and one report. It works out what the site must say so that the
@@ -178,7 +179,7 @@ final class KeyFilter {
         trail.weight(index) <= Level.weight(lane.firstClaim()) ? lane.firstClaim() : Level.NONE;
     if (window.weight() > Level.weight(Math.max(level, ceiling))
         && (trail.weight(window.heaviest()) < window.weight() / 4
-            || window.pushedEarlier() >= MANY_PUSHES)) {
+            || window.pushedEarlier >= MANY_PUSHES)) {
       level = Level.atLeast(2 * window.weight());
     }
     level = Math.min(level, limit);
@@ -265,6 +266,17 @@ final class KeyFilter {
     private int first;
     private int next;
     private double sum;
+    private int pushedEarlier;
+
+    /** The events before {@code ranked}, heaviest first. Those that have left are dropped late. */
+    private final IntPriorityQueue byWeight =
+        new IntHeapPriorityQueue(
+            (one, other) ->
+                trail.weight(one) == trail.weight(other)
+                    ? one - other
+                    : Double.compare(trail.weight(other), trail.weight(one)));
+
+    private int ranked;
 
     SlidingWindow(int first) {
       this.first = first;
@@ -274,11 +286,13 @@ final class KeyFilter {
     void moveTo(int last) {
       for (; next <= last; next++) {
         sum += isCached(next) ? trail.weight(next) : 0;
+        pushedEarlier += trail.isPushed(next) ? 1 : 0;
       }
       for (long startMs = trail.timeMs(last) - lane.withinMs();
           trail.timeMs(first) <= startMs;
           first++) {
         sum -= isCached(first) ? trail.weight(first) : 0;
+        pushedEarlier -= trail.isPushed(first) ? 1 : 0;
       }
     }
 
@@ -291,18 +305,19 @@ final class KeyFilter {
       sum -= trail.weight(index);
     }
 
+    /** The last event must be unpushed. */
     int heaviest() {
-      int heaviest = next - 1;
-      for (int i = first; i < next; i++) {
-        if (isCached(i) && trail.weight(i) > trail.weight(heaviest)) {
-          heaviest = i;
+      for (ranked = Math.max(ranked, first); ranked < next; ranked++) {
+        if (isCached(ranked)) {
+          byWeight.enqueue(ranked);
         }
       }
-      return heaviest;
-    }
-
-    int pushedEarlier() {
-      return (int) IntStream.range(first, next).filter(trail::isPushed).count();
+      while (byWeight.firstInt() < first || !isCached(byWeight.firstInt())) {
+        byWeight.dequeueInt();
+      }
+      return trail.weight(byWeight.firstInt()) > trail.weight(next - 1)
+          ? byWeight.firstInt()
+          : next - 1;
     }
   }
 }

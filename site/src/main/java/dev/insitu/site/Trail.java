@@ -25,6 +25,12 @@ final class Trail {
   private long[] words = EMPTY;
 
   private int size;
+
+  /**
+   * Events are marked in order, so the search for one among equal times begins at the last found.
+   */
+  private int lastMarked;
+
   private long wholeFromMs = Time.FOREVER;
 
   Trail(String key, long seenMs) {
@@ -87,9 +93,13 @@ final class Trail {
 
   /** Returns whether the trail holds the event. */
   boolean markPushed(long timeMs, long seq) {
-    for (int index = indexOf(timeMs); index < size && timeMs(index) == timeMs; index++) {
+    int first = indexOf(timeMs);
+    int count = indexOf(timeMs + 1) - first;
+    for (int tried = 0; tried < count; tried++) {
+      int index = first + (Math.max(0, lastMarked - first) + tried) % count;
       if ((int) (words[2 * index + 1] >>> 32) == (int) seq) {
         words[2 * index + 1] |= PUSHED;
+        lastMarked = index;
         return true;
       }
     }
