@@ -90,10 +90,7 @@ final class Board {
     if (statement instanceof Statement.Allowance allowance) {
       Steps before = Objects.requireNonNullElse(allowances[site.index], Steps.NONE);
       allowances[site.index] = allowance.level();
-      Steps higher = before.max(allowance.level());
-      if (!higher.equals(before)) {
-        allowanceRoseFromMs = Math.min(allowanceRoseFromMs, higher.start(higher.size() - 1));
-      }
+      allowanceRoseFromMs = Math.min(allowanceRoseFromMs, allowance.level().firstAbove(before));
     } else if (statement instanceof Statement.Push push) {
       Event event = lane.restore(site.name, push);
       int relevance = lane.relevance(event);

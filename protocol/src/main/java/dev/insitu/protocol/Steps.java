@@ -81,6 +81,18 @@ public final class Steps {
     return lowest;
   }
 
+  /** The first instant at which this level is above the other, or {@link Time#FOREVER}. */
+  public long firstAbove(Steps other) {
+    for (long timeMs = Time.DAWN;
+        timeMs < Time.FOREVER;
+        timeMs = Math.min(end(stepAt(timeMs)), other.end(other.stepAt(timeMs)))) {
+      if (at(timeMs) > other.at(timeMs)) {
+        return timeMs;
+      }
+    }
+    return Time.FOREVER;
+  }
+
   public Steps set(long fromMs, long untilMs, int level) {
     return change(fromMs, untilMs, old -> level);
   }
