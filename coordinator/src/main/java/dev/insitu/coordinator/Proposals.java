@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class Proposals {
   private static final int COMMANDS_PER_ENTRY = 1024;
 
+  /** The log refuses an entry of a few times this size, however often it is proposed. */
+  private static final int BYTES_PER_ENTRY = 1 << 20;
+
   /** An entry that has not taken effect after this long is given up for lost. */
   private static final long PATIENCE_MS = 700;
 
   private final Function<byte[], CompletableFuture<?>> log;
   private final List<Command> gathered = new ArrayList<>();
   private Ticket ticket = new Ticket();
+  private int gatheredBytes;
 
   /** Follows the entry that a command went into. */
   static final class Ticket {
@@ -36,10 +40,12 @@ final class Proposals {
   }
 
   Ticket add(Command command, long nowMs) {
-    if (gathered.size() == COMMANDS_PER_ENTRY) {
+    int bytes = CommandCodec.encode(List.of(command)).length;
+    if (gathered.size() == COMMANDS_PER_ENTRY || gatheredBytes + bytes > BYTES_PER_ENTRY) {
       flush(nowMs);
     }
     gathered.add(command);
+    gatheredBytes += bytes;
     return ticket;
   }
 
@@ -49,6 +55,7 @@ final class Proposals {
       ticket.append = log.apply(CommandCodec.encode(gathered));
       ticket = new Ticket();
       gathered.clear();
+      gatheredBytes = 0;
     }
   }
 }
