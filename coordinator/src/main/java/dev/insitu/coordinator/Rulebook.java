@@ -22,6 +22,7 @@ final class Rulebook {
   private final List<Schema> streams;
   private final Map<String, Ledger.Versioned> current = new LinkedHashMap<>();
   private final Map<String, List<Rule>> versions = new HashMap<>();
+  private final Map<String, Long> changedMs = new HashMap<>();
   private final Map<Integer, LaneSpec> lanes = new TreeMap<>();
   private Plan plan = Plan.ADAPTIVE;
   private Message.Catalog catalog = new Message.Catalog(0, List.of());
@@ -64,15 +65,16 @@ final class Rulebook {
     Rule rule = Script.parseRule(put.text(), streams);
     Ledger.Versioned old = current.get(rule.name());
     if (old == null || !old.rule().equals(rule)) {
-      retire(rule.name(), put.fromMs());
-      open(List.of(enter(rule, put.fromMs())), put.fromMs());
+      long fromMs = inTurn(rule.name(), put.fromMs());
+      retire(rule.name(), fromMs);
+      open(List.of(enter(rule, fromMs)), fromMs);
       publish();
     }
   }
 
   void delete(Command.DeleteRule delete) {
     if (current.containsKey(delete.name())) {
-      retire(delete.name(), delete.fromMs());
+      retire(delete.name(), inTurn(delete.name(), delete.fromMs()));
       publish();
     }
   }
@@ -102,6 +104,11 @@ final class Rulebook {
     if (lanes.values().removeIf(lane -> lane.untilMs() < nowMs - Time.KEPT_MS)) {
       publish();
     }
+  }
+
+  /** Changes may cross on their way to the log. None takes effect before the one ahead of it. */
+  private long inTurn(String name, long fromMs) {
+    return changedMs.merge(name, fromMs, Math::max);
   }
 
   private LaneSpec.Member enter(Rule rule, long fromMs) {

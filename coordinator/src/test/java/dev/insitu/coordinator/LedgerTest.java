@@ -93,4 +93,14 @@ class LedgerTest {
         .containsExactly(Time.FOREVER, 7_000L, Time.FOREVER);
     assertThat(ledger.catalog().lanes().get(2).fromMs()).isEqualTo(7_000);
   }
+
+  @Test
+  void changesThatCrossOnTheirWayToTheLogLeaveOneVersionForEachWindow() {
+    String text = SCRIPT.rules().get(2).text();
+    ledger.apply(new Command.PutRule(text.replace(">= 3", ">= 4"), 7_000));
+    ledger.apply(new Command.PutRule(text.replace(">= 3", ">= 5"), 6_000));
+
+    List<LaneSpec> lanes = ledger.catalog().lanes();
+    assertThat(lanes.get(3).fromMs()).isEqualTo(lanes.get(1).untilMs());
+  }
 }
