@@ -65,6 +65,7 @@ final class Docket {
     }
     version = catalog.version();
     judges.keySet().retainAll(catalog.lanes().stream().map(LaneSpec::id).toList());
+    judges().forEach(judge -> judge.retainEarlier(judges()));
     for (LaneSpec spec : catalog.lanes()) {
       Lane lane = new Lane(spec, streams);
       Judge known = judges.get(spec.id());

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ final class Hearing {
    */
   private static final int COSTLY = 256;
 
+  /** The events that one hearing may look at before it gives other keys their turn. */
+  private static final long TURN_EFFORT = 30_000;
+
   private final Lane lane;
   private final Lane.Member member;
   private final Rule rule;
@@ -50,6 +54,8 @@ final class Hearing {
   private final Windows all;
   private final Windows reachable;
   private final NavigableSet<Long> alerted;
+  private final NavigableSet<Long> raised = new TreeSet<>();
+  private final List<Sighting> atUnreachable;
   private final @Nullable Proposals proposals;
 
   /** The ends that are left open, and the pull that would decide the first of them. */
@@ -59,6 +65,9 @@ final class Hearing {
 
   /** Whether some end waits for something other than that pull. */
   boolean needsBeat;
+
+  /** Whether its turn ended while it was raising alerts, so that another would raise more. */
+  boolean cutShort;
 
   /** Without proposals, the hearing only finds out what is open. */
   Hearing(
@@ -78,26 +87,39 @@ final class Hearing {
     this.reachable = windows.amongReachable();
     this.alerted = ledger.alertedEnds(rule.name(), open.dossier.key);
     this.proposals = proposals;
+    this.atUnreachable =
+        standpoint.unreachable().isEmpty()
+            ? List.of()
+            : all.known().stream().filter(sighting -> !sighting.site().reachable).toList();
+    open.raised.stream()
+        .filter(alert -> alert.rule().equals(rule.name()))
+        .forEach(alert -> raised.add(alert.endMs()));
   }
 
   /** Decides what the reachable sites alone can decide. */
   void hear(Span ends) {
     long fromMs = ends.firstMs();
+    long mostSpent = all.spent() + TURN_EFFORT;
+    int raisedBefore = raised.size();
+    boolean begun = false;
     for (Span found;
         (found = nextOpen(reachable, new Span(fromMs, ends.lastMs()), true)) != null; ) {
-      if (proposals == null) {
-        waiting = new Span(found.firstMs(), ends.lastMs());
+      if (proposals == null || (begun && all.spent() > mostSpent)) {
+        waiting = new Span(found.firstMs(), ends.lastMs()).hull(waiting);
         needsBeat = true;
+        cutShort = raised.size() > raisedBefore;
         return;
       }
+      begun = true;
       long endMs = found.firstMs();
       fromMs = endMs + 1;
       boolean complete = reachable.isComplete(endMs);
       boolean held = rule.waitsForAllSites() && !standpoint.unreachable().isEmpty();
-      if (held) {
+      // A held hit is still pulled, as only a known window can be listed as pending.
+      if (held && (complete || isCertain(all.window(endMs), endMs))) {
         return;
       }
-      if (raise(proposals, endMs, complete)) {
+      if (!held && raise(proposals, endMs, complete)) {
         continue;
       }
       waiting = new Span(endMs, ends.lastMs()).hull(waiting);
@@ -147,10 +169,7 @@ final class Hearing {
 
   /** Searches the stretches that no alert stands for, and that are not held for a missing site. */
   private @Nullable Span nextOpen(Windows windows, Span ends, boolean skipHeld) {
-    List<Sighting> missing =
-        skipHeld && !standpoint.unreachable().isEmpty()
-            ? all.known().stream().filter(sighting -> !sighting.site().reachable).toList()
-            : List.of();
+    List<Sighting> missing = skipHeld ? atUnreachable : List.of();
     for (long fromMs = quietUntil(ends.firstMs());
         fromMs <= ends.lastMs();
         fromMs = quietUntil(fromMs)) {
@@ -173,19 +192,24 @@ final class Hearing {
   }
 
   private @Nullable Long alertAfter(long timeMs) {
-    Long first = alerted.higher(timeMs);
-    for (Case.Raised raised : open.raised) {
-      if (raised.endMs() > timeMs
-          && (first == null || raised.endMs() < first)
-          && raised.rule().equals(rule.name())) {
-        first = raised.endMs();
-      }
-    }
-    return first;
+    Long logged = alerted.higher(timeMs);
+    Long proposed = raised.higher(timeMs);
+    return logged == null || (proposed != null && proposed < logged) ? proposed : logged;
   }
 
   private boolean raise(Proposals proposals, long endMs, boolean complete) {
-    List<Sighting> counted = standpoint.counted(all.window(endMs));
+    List<Sighting> window = all.window(endMs);
+    for (List<Sighting> tail : Windows.tails(window)) {
+      if (raiseOn(tail, proposals, endMs, false)) {
+        return true;
+      }
+    }
+    return raiseOn(window, proposals, endMs, complete);
+  }
+
+  private boolean raiseOn(
+      List<Sighting> sightings, Proposals proposals, long endMs, boolean complete) {
+    List<Sighting> counted = standpoint.counted(sightings);
     if (!Sighting.endsWindow(counted, endMs)
         || !member.evaluator().isHit(Standpoint.events(counted))) {
       return false;
@@ -197,6 +221,7 @@ final class Hearing {
     Command.Alert alert =
         standpoint.alert(false, member, open.dossier.key, endMs, probability, counted);
     open.raised.add(new Case.Raised(rule.name(), endMs, proposals.add(alert, standpoint.nowMs())));
+    raised.add(endMs);
     return true;
   }
 

@@ -7,6 +7,8 @@ import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,11 +53,16 @@ final class Judge {
     this.uplinks = uplinks;
     this.proposals = proposals;
     this.gaps = gaps;
-    this.earlier = earlier;
+    this.earlier = new ArrayList<>(earlier);
   }
 
   Board board() {
     return board;
+  }
+
+  /** Lets go of expired lanes, or each would keep the boards of all before it in memory. */
+  void retainEarlier(Collection<Judge> current) {
+    earlier.retainAll(current);
   }
 
   /** Tells the sites that have no allowance about how many pulls the whole team has spared them. */
@@ -133,6 +140,9 @@ final class Judge {
           new Hearing(
               lane, member, open, windows, standpoint, ledger, active && inTurn ? proposals : null);
       hearing.hear(own);
+      if (hearing.cutShort) {
+        board.wake(open);
+      }
       Span pending = hearing.pending(own);
       open.parked = pending == null ? open.parked : pending.hull(open.parked);
       open.waiting = hearing.waiting == null ? open.waiting : hearing.waiting.hull(open.waiting);

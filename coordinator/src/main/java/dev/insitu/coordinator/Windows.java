@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the union of its windows is no hit, and the search halves a span only where that fails.
  */
 final class Windows {
+  private static final int SHORTEST_TAIL = 32;
+
   private final Lane.Member member;
   private final long withinMs;
   private final List<Sighting> known;
@@ -64,6 +66,11 @@ final class Windows {
         board.ceilings(dossier, firstMs, ends.lastMs()),
         Level.UNLIMITED,
         effort);
+  }
+
+  /** The events looked at so far, for this key and others. */
+  long spent() {
+    return effort.spent;
   }
 
   List<Sighting> known() {
@@ -153,8 +160,25 @@ final class Windows {
     List<Event> union =
         events.subList(
             Sighting.indexOf(known, firstMs), Sighting.indexOf(known, ends.lastMs() + 1));
+    for (List<Event> tail : tails(union)) {
+      effort.spent += tail.size();
+      if (member.evaluator().isHit(tail)) {
+        return true;
+      }
+    }
     effort.spent += 16 + union.size() + ceilings.size();
     return member.mayHit(union, unseen);
+  }
+
+  /**
+   * Ever longer ends of a crowded window. Far above its threshold, a short one is a hit already.
+   */
+  static <T> List<List<T>> tails(List<T> window) {
+    List<List<T>> tails = new ArrayList<>(0);
+    for (int size = SHORTEST_TAIL; 4L * size <= window.size(); size *= 4) {
+      tails.add(window.subList(window.size() - size, window.size()));
+    }
+    return tails;
   }
 
   /** An end, after the first, at which the window changes: near the middle of all such. */

@@ -1,0 +1,100 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.site.Batch;
+import dev.insitu.site.Saves;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Rules and calls that a carrier's day, and the random ordeals, never bring together. */
+class HostileTrafficTest {
+  private static final String RULE =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTE
+      WHERE premium HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.6 %s;
+      """;
+
+  @Test
+  void aKeyWithThousandsOfHitsLetsOthersHaveTheirTurn() {
+    Cluster cluster = new Cluster(5, "");
+    List<Event> calls = new ArrayList<>(cluster.calls("s0", "+1", 5_004, 0.99));
+    calls.addAll(cluster.calls("s0", "+2", 5, 0.99));
+    cluster.save(calls);
+    cluster.pass(2_000);
+
+    assertThat(cluster.alertedKeys).hasSize(5_001);
+    assertThat(cluster.alertedKeys.indexOf("+2")).isLessThan(1_000);
+  }
+
+  @Test
+  void aHeldAlertIsListedEvenIfItsEventsWereOnlyClaimed() {
+    Cluster cluster = new Cluster(500, "QUIET 1 MINUTE WAIT FOR ALL SITES");
+    cluster.world.sites.get("s2").forEach(Machine::kill);
+    cluster.pass(3_000);
+    cluster.save(cluster.calls("s0", "+1", 600, 0.99));
+    cluster.pass(2_000);
+
+    CoordinatorMachine asked = cluster.world.coordinators.get(0);
+    CompletableFuture<List<PendingWindow>> pending =
+        asked.coordinator().pending("+1", PendingWindow.Cursor.START, 10, asked.nowMs());
+    cluster.pass(1_000);
+    assertThat(pending.join()).isNotEmpty().allMatch(held -> held.waitingFor().contains("s2"));
+    assertThat(cluster.alertedKeys).isEmpty();
+  }
+
+  private static final class Cluster {
+    final World world;
+    final List<String> alertedKeys = new ArrayList<>();
+
+    Cluster(int need, String clauses) {
+      world =
+          new World(
+              World.topology(List.of("s0", "s1", "s2"), 3, Topology.DEFAULT_BEAT_MS),
+              Script.parse(RULE.formatted(need, clauses)),
+              Plan.ADAPTIVE,
+              false,
+              1);
+      world.reader =
+          (coordinator, offset, record) -> {
+            if (offset == alertedKeys.size()) {
+              alertedKeys.add(((Command.Alert) record).key());
+            }
+          };
+      world.start();
+      world.timeline.runUntil(0);
+    }
+
+    /** One call in each of the last milliseconds. */
+    List<Event> calls(String site, String caller, int count, double premium) {
+      long nowMs = world.sites.get(site).get(0).nowMs();
+      List<Value> values = List.of(new Value.Text(caller), new Value.Chance(premium));
+      return IntStream.range(0, count)
+          .mapToObj(i -> new Event(nowMs - count + i, site, values))
+          .toList();
+    }
+
+    void save(List<Event> calls) {
+      world
+          .sites
+          .get(calls.get(0).site())
+          .get(0)
+          .save(Saves.encode(new Batch("calls", null, 0, calls)));
+    }
+
+    void pass(long spanMs) {
+      world.timeline.runUntil(world.timeline.nowMs() + spanMs);
+    }
+  }
+}
