@@ -38,7 +38,7 @@ final class SweepCommand implements Callable<Integer> {
   int sites = 100;
 
   @Option(names = "--phones", paramLabel = "N", description = "Each calls every 15 s on average.")
-  int phones = 3_000;
+  int phones = 2_000;
 
   @Option(names = "--minutes", paramLabel = "N", description = "The last third is measured.")
   int minutes = 90;

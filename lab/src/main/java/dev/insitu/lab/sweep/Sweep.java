@@ -24,7 +24,7 @@ public final class Sweep {
     EVENT_RATE("times the calls a phone, the added ones harmless", 1, 2, 4, 8),
     MATCHES("frauds per 100,000 phones in ten minutes", 5, 50, 500, 5_000, 25_000),
     MOBILITY("per cent of phones that move", 5, 20, 50, 100),
-    NOISE("per cent of innocent calls that are doubted", 3, 10, 30, 60, 99),
+    NOISE("per cent of innocent calls that are doubted", 3, 6, 12, 24, 48),
     SITES("sites", 4, 12, 40, 130, 400);
 
     public final String label;
