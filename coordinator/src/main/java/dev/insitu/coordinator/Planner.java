@@ -36,8 +36,8 @@ final class Planner {
   /** While the mean event weighs less than this, so few are pushed that there is little to gain. */
   private static final double HEAVY = 1.0 / 500;
 
-  /** Time for the sites to open a new lane before it takes over. */
-  private static final long NOTICE_MS = 10_000;
+  /** Time for the sites to open a new lane before any event can be dated in its span. */
+  private static final long NOTICE_MS = Time.EARLIEST_MS + 30_000;
 
   /** A lane that replaced another is kept at least this long. */
   private static final long LEAST_LIFE_MS = 1_800_000;
