@@ -236,10 +236,7 @@ final class Hearing {
   private long doubt(Span first, Span ends) {
     long nowMs = standpoint.nowMs();
     long firstMs = first.firstMs();
-    Long alertMs = alertAfter(firstMs);
-    Span near =
-        new Span(firstMs, Math.max(firstMs, Math.min(firstMs + rule.withinMs(), ends.lastMs())));
-    near = alertMs == null ? near : near.within(firstMs, alertMs - rule.quietMs());
+    Span near = reachFrom(firstMs).within(firstMs, ends.lastMs());
     Span doubted =
         new Span(firstMs, Objects.requireNonNullElse(reachable.lastOpen(near), near).lastMs());
     boolean urgent = firstMs < nowMs + FUTURE_MS;
@@ -269,6 +266,24 @@ final class Hearing {
       want = new Inquiry.Want(new Span(fromMs, lastMs), level, urgent).and(want);
     }
     return doubted.lastMs();
+  }
+
+  /**
+   * The ends that one pull should decide: a window's worth, unless the last pull only led to the
+   * next doubt. Late events may have left hundreds, too many for a round trip each.
+   */
+  private Span reachFrom(long firstMs) {
+    long lastMs = firstMs + rule.withinMs();
+    long newestMs = standpoint.nowMs() + Time.EARLIEST_MS;
+    Inquiry last = open.inquiry;
+    if (last != null
+        && last.want.urgent()
+        && last.want.events().lastMs() < firstMs
+        && firstMs < newestMs) {
+      return new Span(firstMs, Math.max(lastMs, newestMs));
+    }
+    Long alertMs = alertAfter(firstMs);
+    return new Span(firstMs, alertMs == null ? lastMs : Math.min(lastMs, alertMs - rule.quietMs()));
   }
 
   /** A level that rules out these ends if every site keeps under it, or none. */

@@ -54,6 +54,21 @@ class HostileTrafficTest {
     assertThat(cluster.alertedKeys).isEmpty();
   }
 
+  @Test
+  void anHourOfLateMatchesUnderQuietIsNotPulledOneWindowAtATime() {
+    Cluster cluster = new Cluster(3, "QUIET 1 SECOND");
+    List<Event> late = new ArrayList<>();
+    for (long agoMs = 70_000; agoMs <= 50 * 70_000; agoMs += 70_000) {
+      for (Event call : cluster.calls("s0", "+1", 3, 0.9)) {
+        late.add(new Event(call.time() - agoMs, call.site(), call.values()));
+      }
+    }
+    cluster.save(late);
+    cluster.pass(2_000);
+
+    assertThat(cluster.alertedKeys).hasSize(50);
+  }
+
   private static final class Cluster {
     final World world;
     final List<String> alertedKeys = new ArrayList<>();
