@@ -21,6 +21,11 @@ public final class Replay {
   /** Long enough after the last event for any alert that is not hopelessly late. */
   private static final long DRAIN_MS = 10_000;
 
+  /**
+   * Every beat is simulated, so a trace in epoch milliseconds would never reach its first event.
+   */
+  private static final long LONGEST_SILENCE_MS = 30 * 86_400_000L;
+
   public record Settings(Plan plan, int coordinators, int beatMs, long seed) {
     public static Settings of(Plan plan) {
       return new Settings(plan, 3, Topology.DEFAULT_BEAT_MS, 0);
@@ -73,6 +78,11 @@ public final class Replay {
     Map<String, List<Event>> instant = new LinkedHashMap<>();
     while (events.hasNext()) {
       Event event = events.next();
+      if (event.time() - world.timeline.nowMs() > LONGEST_SILENCE_MS) {
+        throw new IllegalArgumentException(
+            "over 30 days pass before the event at %d; count a trace's times in milliseconds from 0"
+                .formatted(event.time()));
+      }
       if (event.time() > world.timeline.nowMs()) {
         save(instant);
         world.timeline.runUntil(event.time());

@@ -1,6 +1,7 @@
 package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
@@ -67,6 +68,22 @@ class HostileTrafficTest {
     cluster.pass(2_000);
 
     assertThat(cluster.alertedKeys).hasSize(50);
+  }
+
+  @Test
+  void aTraceInEpochMillisecondsIsRefused() {
+    Script script = Script.parse(RULE.formatted(3, ""));
+    Replay replay =
+        new Replay(
+            script,
+            script.streams().get(0),
+            List.of("s0"),
+            Replay.Settings.of(Plan.ADAPTIVE),
+            record -> {});
+    Event call =
+        new Event(1_799_000_000_000L, "s0", List.of(new Value.Text("+1"), new Value.Chance(1)));
+
+    assertThatIllegalArgumentException().isThrownBy(() -> replay.play(List.of(call).iterator()));
   }
 
   private static final class Cluster {
