@@ -12,7 +12,10 @@ import dev.insitu.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -27,6 +30,7 @@ public final class Comparison implements Callable<Integer> {
   private static final long FRAUD_PACE_MS = 1_000;
 
   private enum Contender {
+    BASELINE,
     ADAPTIVE,
     CENTRAL,
     FLINK
@@ -34,6 +38,12 @@ public final class Comparison implements Callable<Integer> {
 
   @Option(names = "--dir", required = true, description = "A new folder for logs and data.")
   private Path dir;
+
+  @Option(
+      names = "--baseline",
+      paramLabel = "CHECKOUT",
+      description = "Another version of Insitu, to run as well with its adaptive plan.")
+  private Path baseline;
 
   @Option(names = "--rules", description = "Rules on calls, keyed by caller or callee.")
   private Path rules = Path.of("examples/rules.sql");
@@ -46,6 +56,9 @@ public final class Comparison implements Callable<Integer> {
 
   @Option(names = "--rate", description = "Events a second at the mean site.")
   private int rate = 5_000;
+
+  @Option(names = "--history", paramLabel = "SECONDS", description = "Loaded first, as the past.")
+  private long historySeconds;
 
   @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Played before measuring.")
   private long warmUpSeconds = 20;
@@ -85,58 +98,52 @@ public final class Comparison implements Callable<Integer> {
             scenario, 1, sites, TrafficSpec.phonesFor((double) sites * rate), Time.FOREVER);
     TrafficSpec traffic =
         usual
-            .withOnset(warmUpSeconds * 1000, usual.callers())
+            .withOnset((historySeconds + warmUpSeconds) * 1000, usual.callers())
             .withFraudsPerMinute(frauds, FRAUD_PACE_MS);
     Bench.Spec spec =
-        new Bench.Spec(traffic, 0, warmUpSeconds * 1000, seconds * 1000, FaultPlan.NONE);
-    System.out.println(
-        """
-        | round | system | bytes per 1,000 events | alert p50, max (ms) | cores at the centre \
-        | cores at sites | alerts checked | promises broken |
-        | --- | --- | --- | --- | --- | --- | --- | --- |""");
-    int broken = 0;
+        new Bench.Spec(
+            traffic, historySeconds * 1000, warmUpSeconds * 1000, seconds * 1000, FaultPlan.NONE);
+    Set<Contender> contenders =
+        EnumSet.range(baseline == null ? Contender.ADAPTIVE : Contender.BASELINE, Contender.FLINK);
+    Table table = new Table();
     for (int round = 1; round <= rounds; round++) {
-      for (Contender contender : Contender.values()) {
+      for (Contender contender : contenders) {
         String name = contender.name().toLowerCase(Locale.ROOT);
         Outcome outcome = run(contender, spec, dir.resolve(name + "-" + round));
-        print(round, name, outcome);
-        broken += outcome.violations().size();
+        outcome.violations().stream().limit(5).forEach(System.err::println);
+        System.err.println(Table.row(name + ", round " + round, List.of(outcome)));
+        table.add(name, outcome);
       }
     }
-    return broken == 0 ? 0 : 1;
+    System.out.print(table);
+    return table.keptEveryPromise() ? 0 : 1;
   }
 
   private Outcome run(Contender contender, Bench.Spec spec, Path place)
       throws IOException, InterruptedException {
-    ClusterSpec cluster =
-        new ClusterSpec(
-            sites,
-            rules,
-            contender == Contender.ADAPTIVE ? Plan.ADAPTIVE : Plan.CENTRAL,
-            ClusterSpec.DEFAULT_COORDINATORS,
-            Topology.DEFAULT_BEAT_MS,
-            ClusterSpec.DEFAULT_ROUND_TRIP_MS,
-            megabits);
-    if (contender == Contender.FLINK) {
-      return new FlinkTrial(cluster, spec).run(parallelism, place);
-    }
-    try (LocalCluster running = LocalCluster.up(place, cluster, step -> {})) {
-      return Outcome.of(Bench.run(running, spec, step -> {}));
-    }
+    return switch (contender) {
+      case BASELINE -> bench(new Checkout(baseline).up(place, cluster(Plan.ADAPTIVE)), spec);
+      case ADAPTIVE -> bench(LocalCluster.up(place, cluster(Plan.ADAPTIVE), step -> {}), spec);
+      case CENTRAL -> bench(LocalCluster.up(place, cluster(Plan.CENTRAL), step -> {}), spec);
+      case FLINK -> new FlinkTrial(cluster(Plan.CENTRAL), spec).run(parallelism, place);
+    };
   }
 
-  private static void print(int round, String name, Outcome outcome) {
-    outcome.violations().stream().limit(5).forEach(System.err::println);
-    System.out.printf(
-        "| %d | %s | %,.0f | %,d, %,d | %.2f | %s | %d | %d |%n",
-        round,
-        name,
-        outcome.bytes(),
-        outcome.alertMs().p50(),
-        outcome.alertMs().max(),
-        outcome.centreCores(),
-        Double.isNaN(outcome.siteCores()) ? "not measured" : "%.2f".formatted(outcome.siteCores()),
-        outcome.alerts(),
-        outcome.violations().size());
+  private ClusterSpec cluster(Plan plan) {
+    return new ClusterSpec(
+        sites,
+        rules,
+        plan,
+        ClusterSpec.DEFAULT_COORDINATORS,
+        Topology.DEFAULT_BEAT_MS,
+        ClusterSpec.DEFAULT_ROUND_TRIP_MS,
+        megabits);
+  }
+
+  private static Outcome bench(LocalCluster running, Bench.Spec spec)
+      throws IOException, InterruptedException {
+    try (running) {
+      return Outcome.of(Bench.run(running, spec, step -> {}));
+    }
   }
 }

@@ -41,6 +41,9 @@ final class FlinkTrial {
   private static final int BEAT_MS = Topology.DEFAULT_BEAT_MS;
   private static final long DRAIN_MS = 3_000;
 
+  /** Flink is given the time to take the history in this much faster than it happened. */
+  private static final int HISTORY_SPEED = 10;
+
   /** The bench's senders hand a site their calls this often. */
   private static final long BATCH_MS = 50;
 
@@ -90,16 +93,16 @@ final class FlinkTrial {
 
   private Outcome measure(Process flink, Shaper shaper, Crew crew)
       throws IOException, InterruptedException {
-    long originMs = (Clock.nowMs() / BEAT_MS + 3) * BEAT_MS;
+    long startMs = (Clock.nowMs() / BEAT_MS + 3) * BEAT_MS;
     for (int i = 0; i < cluster.sites(); i++) {
       int site = i;
       Address target = Address.loopback(ports.get("s" + site));
       Address way = shaper.route("s" + site, CENTRE, Kind.LINK, target);
-      crew.start(() -> forward(site, way, originMs));
+      crew.start(() -> forward(site, way, startMs));
     }
     // Halfway through a beat, no frame is under way.
-    crew.sleep(originMs + spec.warmUpMs() - BEAT_MS / 2 - Clock.nowMs());
-    history.fault(new Fault(Fault.Kind.BACKFILL, "", originMs, Clock.nowMs()));
+    crew.sleep(startMs + loadingMs() + spec.warmUpMs() - BEAT_MS / 2 - Clock.nowMs());
+    history.fault(new Fault(Fault.Kind.BACKFILL, "", startMs - spec.historyMs(), Clock.nowMs()));
     shaper.traffic(true);
     long eventsBefore = events.get();
     long cpuBeforeMs = cpuMs(flink);
@@ -112,6 +115,7 @@ final class FlinkTrial {
     verdict.alertLatenciesMs().forEach(waitsMs::recordValue);
     return new Outcome(
         bytes,
+        bytes,
         BenchReport.Latency.of(waitsMs),
         cores,
         Double.NaN,
@@ -119,8 +123,13 @@ final class FlinkTrial {
         verdict.violations());
   }
 
+  /** As in the bench, the history is sent at once, and play goes on when it has been taken in. */
+  private long loadingMs() {
+    return spec.historyMs() / HISTORY_SPEED / BEAT_MS * BEAT_MS;
+  }
+
   /** A site that stores nothing and has a perfect clock. It sends each beat as the beat ends. */
-  private void forward(int site, Address way, long originMs)
+  private void forward(int site, Address way, long startMs)
       throws IOException, InterruptedException {
     CentralLink link = new CentralLink(rules);
     Iterator<Event> calls = traffic.atSite(site, 0);
@@ -129,8 +138,10 @@ final class FlinkTrial {
     try (Socket socket = new Socket(way.host(), way.port())) {
       socket.setTcpNoDelay(true);
       for (long closedMs = 0; true; closedMs += BEAT_MS) {
+        long originMs =
+            startMs - spec.historyMs() + (closedMs > spec.historyMs() ? loadingMs() : 0);
         List<SavedEvent> beat = new ArrayList<>();
-        boolean playing = closedMs <= spec.warmUpMs() + spec.measuredMs();
+        boolean playing = closedMs <= spec.historyMs() + spec.warmUpMs() + spec.measuredMs();
         for (; playing && next.time() <= closedMs; next = calls.next()) {
           long timeMs = originMs + next.time();
           beat.add(new SavedEvent(seq++, timeMs, new Event(timeMs, next.site(), next.values())));

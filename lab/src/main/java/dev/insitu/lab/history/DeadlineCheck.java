@@ -24,7 +24,10 @@ final class DeadlineCheck {
   }
 
   void run() {
-    evidence.eventsByKey.forEach(this::checkKey);
+    violations.addAll(
+        List.copyOf(evidence.eventsByKey.entrySet()).parallelStream()
+            .flatMap(keyed -> checkKey(keyed.getKey(), keyed.getValue()).stream())
+            .toList());
   }
 
   List<Checker.Delay> delays() {
@@ -42,7 +45,8 @@ final class DeadlineCheck {
     return delays;
   }
 
-  private void checkKey(String key, List<Saved> events) {
+  private List<Violation> checkKey(String key, List<Saved> events) {
+    List<Violation> found = new ArrayList<>();
     TreeMap<Long, Long> seenByEnd = new TreeMap<>();
     for (Seen seen : evidence.recordsByKey.getOrDefault(key, List.of())) {
       seenByEnd.putIfAbsent(seen.alert().endMs(), seen.atMs());
@@ -63,10 +67,11 @@ final class DeadlineCheck {
       if (openedMs(window) < owedBeforeMs
           && sliding.isHit()
           && isHitBy(window, owedBeforeMs - 1)
-          && reportUnlessExpired(key, window, seenMs)) {
+          && reportUnlessExpired(key, window, seenMs, found)) {
         fromMs = endMs + rule.quietMs(); // One alert would have served the next hits too.
       }
     }
+    return found;
   }
 
   /** When the first alert that stands for the window with this end was seen. */
@@ -108,7 +113,8 @@ final class DeadlineCheck {
   }
 
   /** Returns false if the hit grew too old in an outage, and a gap record owns up to that. */
-  private boolean reportUnlessExpired(String key, List<Saved> window, long seenMs) {
+  private boolean reportUnlessExpired(
+      String key, List<Saved> window, long seenMs, List<Violation> found) {
     long endMs = window.get(window.size() - 1).timeMs();
     long completedMs = completedMs(window);
     String name = "%s/%s/%d, complete at %d,".formatted(rule.name(), key, endMs, completedMs);
@@ -119,13 +125,13 @@ final class DeadlineCheck {
             .toList();
     if (seenMs < Time.FOREVER) {
       String detail = "%s was seen %d ms later".formatted(name, seenMs - completedMs);
-      violations.add(new Violation(Kind.LATE, detail));
+      found.add(new Violation(Kind.LATE, detail));
     } else if (outages.isEmpty()) {
-      violations.add(new Violation(Kind.MISSED, name + " has no alert"));
+      found.add(new Violation(Kind.MISSED, name + " has no alert"));
     } else if (outages.stream().anyMatch(outage -> hasGap(outage, endMs))) {
       return false;
     } else {
-      violations.add(new Violation(Kind.GAP, name + " has neither an alert nor a gap record"));
+      found.add(new Violation(Kind.GAP, name + " has neither an alert nor a gap record"));
     }
     return true;
   }
