@@ -5,7 +5,6 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Time;
-import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,14 +115,14 @@ final class Hearing {
       boolean complete = reachable.isComplete(endMs);
       boolean held = rule.waitsForAllSites() && !standpoint.unreachable().isEmpty();
       // A held hit is still pulled, as only a known window can be listed as pending.
-      if (held && (complete || isCertain(all.window(endMs), endMs))) {
+      if (held && (complete || isCertain(endMs))) {
         return;
       }
-      if (!held && raise(proposals, endMs, complete)) {
+      if (!held && all.isKnownHit(endMs) && raise(proposals, endMs, complete)) {
         continue;
       }
       waiting = new Span(endMs, ends.lastMs()).hull(waiting);
-      if (complete || isCertain(all.window(endMs), endMs)) {
+      if (complete || isCertain(endMs)) {
         needsBeat = true;
       } else {
         fromMs = doubt(found, ends) + 1;
@@ -225,11 +224,11 @@ final class Hearing {
     return true;
   }
 
-  private boolean isCertain(List<Sighting> window, long endMs) {
-    List<Event> events = Standpoint.events(window);
+  private boolean isCertain(long endMs) {
+    List<Sighting> window = all.window(endMs);
     return Sighting.endsWindow(window, endMs)
-        && member.evaluator().isHit(events)
-        && member.evaluator().probability(events) >= CERTAIN;
+        && all.isKnownHit(endMs)
+        && member.evaluator().probability(Standpoint.events(window)) >= CERTAIN;
   }
 
   /** Works out the cheapest pull that decides the doubt from here on, and returns its last end. */

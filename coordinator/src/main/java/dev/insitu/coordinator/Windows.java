@@ -5,6 +5,7 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.probability.Crowd;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ final class Windows {
     return new Windows(
         member,
         known,
-        Standpoint.events(known),
+        Crowd.of(Standpoint.events(known)),
         board.ceilings(dossier, firstMs, ends.lastMs()),
         Level.UNLIMITED,
         effort);
@@ -80,6 +81,17 @@ final class Windows {
   /** The known events of the window that ends at this instant. */
   List<Sighting> window(long endMs) {
     return Sighting.between(known, endMs - withinMs + 1, endMs);
+  }
+
+  /** Whether the known events alone make a hit of the window that ends at this instant. */
+  boolean isKnownHit(long endMs) {
+    List<Event> window = between(endMs - withinMs + 1, endMs);
+    return tails(window).stream().anyMatch(member.evaluator()::isHit)
+        || member.evaluator().isHit(window);
+  }
+
+  private List<Event> between(long firstMs, long lastMs) {
+    return events.subList(Sighting.indexOf(known, firstMs), Sighting.indexOf(known, lastMs + 1));
   }
 
   /** The same, as if the unreachable sites held no unseen event. */
@@ -157,9 +169,7 @@ final class Windows {
             unseen.put(site.name, Level.weight(level));
           }
         });
-    List<Event> union =
-        events.subList(
-            Sighting.indexOf(known, firstMs), Sighting.indexOf(known, ends.lastMs() + 1));
+    List<Event> union = between(firstMs, ends.lastMs());
     for (List<Event> tail : tails(union)) {
       effort.spent += tail.size();
       if (member.evaluator().isHit(tail)) {

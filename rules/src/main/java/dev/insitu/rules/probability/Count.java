@@ -22,9 +22,15 @@ public final class Count implements Measure {
   private final Odds odds;
   private final @Nullable Function<Event, Object> grouping;
   private final Tally tally;
+
+  /** Equal for all counts that read the same from an event. */
+  private final List<Object> subject;
+
   private double[] coins = new double[64];
 
-  private Count(String name, int need, Odds odds, @Nullable Function<Event, Object> grouping) {
+  private Count(
+      Rule rule, String name, int need, Odds odds, @Nullable Function<Event, Object> grouping) {
+    this.subject = List.of(rule, name);
     this.name = name;
     this.need = need;
     this.odds = odds;
@@ -36,18 +42,18 @@ public final class Count implements Measure {
     int need = Math.toIntExact(demand.atLeast());
     Odds odds = new Odds(rule, where);
     if (demand.aggregate() == Rule.Aggregate.COUNT) {
-      return new Count("COUNT(*)", need, odds, null);
+      return new Count(rule, "COUNT(*)", need, odds, null);
     }
     int column = demand.column();
     String name = column == Predicate.SITE ? "site" : rule.stream().columns().get(column).name();
-    return new Count("COUNT(DISTINCT " + name + ")", need, odds, byColumn(column));
+    return new Count(rule, "COUNT(DISTINCT " + name + ")", need, odds, byColumn(column));
   }
 
   /** Steps with the same predicate need as many different times at which it holds. */
   static Count of(Rule rule, List<Rule.Step> alike) {
     Rule.Step step = alike.get(0);
     String name = "the count of step " + step.name();
-    return new Count(name, alike.size(), new Odds(rule, step.predicate()), Event::time);
+    return new Count(rule, name, alike.size(), new Odds(rule, step.predicate()), Event::time);
   }
 
   static Function<Event, Object> byColumn(int column) {
@@ -83,13 +89,50 @@ public final class Count implements Measure {
     if (coins.length < most) {
       coins = new double[2 * most];
     }
-    int count = grouping == null ? tossEach(events) : tossGroups(events, others, grouping);
+    int count;
+    if (events instanceof Crowd crowd && others.isEmpty()) {
+      count = tossCrowd(crowd);
+    } else {
+      count = grouping == null ? tossEach(events) : tossGroups(events, others, grouping);
+    }
     tally.clear();
     for (int i = 0; i < count; i++) {
       tally.addOutcome(1, coins[i]);
       tally.closeTerm();
     }
     return tally;
+  }
+
+  /** Gives the same coins in the same order as the two plain ways below. */
+  private int tossCrowd(Crowd crowd) {
+    Crowd.Reading reading = crowd.reading(subject, this::read);
+    int[] positionsFromOne = new int[reading.groups().length];
+    Arrays.fill(coins, 0, crowd.size(), 0);
+    int count = 0;
+    for (int i = crowd.offset(); i < crowd.offset() + crowd.size(); i++) {
+      if (reading.chances()[i] > 0) {
+        int group = reading.groups()[i];
+        if (positionsFromOne[group] == 0) {
+          positionsFromOne[group] = ++count;
+        }
+        int position = positionsFromOne[group] - 1;
+        coins[position] = Coins.either(coins[position], reading.chances()[i]);
+      }
+    }
+    return count;
+  }
+
+  private Crowd.Reading read(List<Event> events) {
+    double[] chances = new double[events.size()];
+    int[] groups = new int[events.size()];
+    Map<Object, Integer> firsts = new HashMap<>(countsSites() ? 16 : 2 * events.size());
+    for (int i = 0; i < chances.length; i++) {
+      chances[i] = odds.chance(events.get(i));
+      Integer first =
+          grouping == null ? null : firsts.putIfAbsent(grouping.apply(events.get(i)), i);
+      groups[i] = first == null ? i : first;
+    }
+    return new Crowd.Reading(chances, groups);
   }
 
   private int tossEach(List<Event> events) {

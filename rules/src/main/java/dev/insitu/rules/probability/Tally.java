@@ -14,6 +14,8 @@ public final class Tally {
   private static final int COARSEST_CELLS = 40;
   private static final int REFINEMENT = 8;
   private static final int MANY_COINS = 128;
+  private static final int MANY_TERMS = 2_048;
+  private static final double SURE_DEVIATIONS = 3;
 
   enum Rounding {
     UP,
@@ -124,6 +126,12 @@ public final class Tally {
     if (extraMean >= target * need
         || 1 - moments().missesAtMost(need - Math.floor(extraMean)) >= target) {
       return true;
+    }
+    double gap = need - mean - SURE_DEVIATIONS * Math.sqrt(variance);
+    if (terms > MANY_TERMS && gap > 0 && gap < need) {
+      // Either the help closes the gap (Markov), or the total strays far above its mean. So many
+      // terms spread so little that their distribution would gain almost nothing on this bound.
+      return extraMean / gap + moments().reachesAtMost(need - gap) >= target;
     }
     for (int unit = coarsestUnit(); ; unit = finer(unit)) {
       if (!Envelope.reaches(distribution(unit, Rounding.UP), unit, need, extraMean, target)) {
