@@ -45,6 +45,9 @@ final class Hearing {
   /** The events that one hearing may look at before it gives other keys their turn. */
   private static final long TURN_EFFORT = 30_000;
 
+  private static final int RUSH_EVENTS = 2_048;
+  private static final double RUSH_WEIGHT = 0.25;
+
   private final Lane lane;
   private final Lane.Member member;
   private final Rule rule;
@@ -245,6 +248,7 @@ final class Hearing {
         sure != null
                 || (want != null && want.level() == Level.NONE)
                 || (urgent && Inquiry.roundAfter(open.inquiry) > 0)
+                || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
             ? Level.NONE
             : levelFor(doubted);
@@ -283,6 +287,15 @@ final class Hearing {
     }
     Long alertMs = alertAfter(firstMs);
     return new Span(firstMs, alertMs == null ? lastMs : Math.min(lastMs, alertMs - rule.quietMs()));
+  }
+
+  /**
+   * Whether so many events are known, and so much of a hit, that the rest should come now. Dealing
+   * lower ceilings would put off thousands of events to the moment at which the alert is due.
+   */
+  private boolean isRush(long endMs) {
+    return all.window(endMs).size() > RUSH_EVENTS
+        && open.dossier.weight(endMs - rule.withinMs() + 1, endMs) > RUSH_WEIGHT;
   }
 
   /** A level that rules out these ends if every site keeps under it, or none. */
