@@ -42,7 +42,7 @@ final class FlinkTrial {
   private static final long DRAIN_MS = 3_000;
 
   /** Flink is given the time to take the history in this much faster than it happened. */
-  private static final int HISTORY_SPEED = 10;
+  private static final int HISTORY_SPEED = 8;
 
   /** The bench's senders hand a site their calls this often. */
   private static final long BATCH_MS = 50;
