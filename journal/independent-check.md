@@ -35,7 +35,7 @@ running and before restarts, and cuts: whole, one-way, flapping, partial, and of
 
 Neither run lost an event or gave a wrong probability. Both broke other promises.
 
-## What was broken
+## What was broken in runs 1 and 2
 
 1. **A takeover stopped all alerts, and for longer as the run went on.** With one coordinator lost,
    the log was silent for 3.5 s at 32 s, 4.9 s at 80 s, 14 s at 292 s and 21 s at 360 s of run 1. In
@@ -60,6 +60,44 @@ Neither run lost an event or gave a wrong probability. Both broke other promises
    earlier alert shows that site's event: 2 in run 1 and 10 in run 2. During takeovers, the list of
    pending windows was served without the windows that were waiting.
 8. **A rule named the second of two cut sites after about 4.5 s**, once, during the stall of 1.
+
+## Run 3, after the first fixes
+
+Commit 4aa79f3 got the first seven minutes of run 2's faults, with the same seed, load and limits, on
+fresh machines. The load went on for four minutes after the last fault. No thread dumps were taken;
+six nodes were asked for their metrics every 2 s.
+
+| | run 3, commit 4aa79f3 |
+| --- | --- |
+| faults | 24, often overlapping |
+| events saved | 4.06 million |
+| acknowledged batches lost, changed or doubled | 0 of 79,200 |
+| acknowledgement p99, worst site, no member down | 19 ms |
+| longest pause in saving for one failed member | 649 ms |
+| records with a wrong probability, or doubled | 0 of 2,539 |
+| matches with no alert by the end | 0 of 2,519 |
+| alerts that were late | **35**, after up to 8.9 s |
+| sites wrongly named as unheard | 0 of 126 |
+| revisions that were owed and missing | 0 of 19 |
+| corrected times over 250 ms off | **1,065 of 49,714** |
+
+Findings 3, 4, 5 and 8 did not recur, nor did the short pending lists of 7 or the restarted member's
+clock of 6. Every takeover finished. But the faults that led to 2 came after the seventh minute, so they
+were not repeated, and neither were the coordinators' old and empty disks or the power loss of everything.
+
+Three things were still broken.
+
+1. **Takeovers made 35 alerts late.** Three losses of the judge delayed 13 alerts, to between 2 and 3.4 s.
+   The other 22 took up to 8.9 s, when a coordinator that was not judging lost all that it sent, from 335 s.
+   The judge was unharmed and led the log, yet at 341 s it gave way to the third coordinator, which had
+   held no keys 4 s before and needed until 349 s to gather 268,000. Why it gave way is not known.
+2. **A site that lost power while cut off lost the cluster's time**, as in 6. It came back with wall clocks
+   2 s ahead. Its `saved_at` stood still from 225 to 238 s and then ran 13 s behind until the cut ended at
+   280 s, which put 1,662 batches out of bounds. Senders' corrected times were up to 2 s off. Within about a
+   second of the cut's end both were right again.
+3. **A successor passed over a known event once**, as in 7. The judge was killed at 134 s, a second before
+   two sites came back. At 138 s its successor alerted with one of them unheard, although an alert from
+   before the cut shows that site's event in the window. The revision followed 0.6 s later.
 
 ## The check's own faults
 
