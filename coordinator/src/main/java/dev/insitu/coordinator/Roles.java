@@ -23,7 +23,10 @@ final class Roles {
   private static final long FAST_PULSE_MS = 150;
   private static final long SLOW_PULSE_MS = 1_000;
 
-  /** Silence that ends trust in someone who pulses fast. A spare waits twice as long. */
+  /**
+   * Silence that ends trust in someone who pulses fast. A cold standby waits longer, and a spare
+   * twice as long.
+   */
   private static final long FAST_SILENCE_MS = 450;
 
   private static final long SLOW_SILENCE_MS = 2_500;
@@ -220,8 +223,9 @@ final class Roles {
       inContact++;
       boolean first = leads.indexOf(other) < leads.indexOf(node);
       if (pulse.role() == Role.ACTIVE && recent(other, FAST_SILENCE_MS, listenedMs) != null) {
-        outranked |=
-            role != Role.ACTIVE || pulse.epoch() > epoch || (pulse.epoch() == epoch && first);
+        // Of two active teams, one that is still fetching the sites' claims gives way.
+        boolean later = pulse.epoch() > epoch || (pulse.epoch() == epoch && first);
+        outranked |= role != Role.ACTIVE || (pulse.warm() == warm ? later : pulse.warm());
       } else if (pulse.role() == Role.STANDBY) {
         betterStandby |= role != Role.STANDBY || (pulse.warm() == warm ? first : pulse.warm());
       } else if (pulse.role() == Role.SPARE) {
@@ -233,7 +237,7 @@ final class Roles {
       return role == Role.ACTIVE ? Role.STANDBY : role;
     }
     long silenceMs = listenedMs - Math.max(activeSeenMs, watchingSinceMs);
-    boolean due = silenceMs > (role == Role.STANDBY ? 1 : 2) * FAST_SILENCE_MS;
+    boolean due = silenceMs > (role == Role.STANDBY ? (warm ? 2 : 3) : 4) * FAST_SILENCE_MS / 2;
     if (!outranked && (role == Role.ACTIVE || due)) {
       return Role.ACTIVE;
     }

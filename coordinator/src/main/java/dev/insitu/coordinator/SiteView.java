@@ -15,6 +15,9 @@ final class SiteView {
 
   private static final int BULK = 1024;
 
+  /** An answer is owed only after the time that a request needs to get there and back. */
+  private static final long ROUND_TRIP_MS = 200;
+
   private static final long NO_CURSOR = Message.Subscribe.SNAPSHOT;
 
   enum Fit {
@@ -80,7 +83,7 @@ final class SiteView {
 
   /** Since when the site has owed a report or an answer. */
   long owingSinceMs(int beatMs) {
-    return Math.min(progressMs + beatMs, askedMs);
+    return Math.min(progressMs + beatMs, askedMs + ROUND_TRIP_MS);
   }
 
   boolean isOverdue(int beatMs, long nowMs) {

@@ -72,7 +72,7 @@ public sealed interface Message {
   /**
    * A sign of life, between the leads of teams, and between a lead and its teammates.
    *
-   * @param epoch rises with each takeover; of two active teams, the lower yields
+   * @param epoch rises with each takeover; of two active teams equally warm, the lower yields
    * @param fit whether the sender, and for a lead its whole team, is able to serve
    * @param warm whether it has every reachable site's claims
    * @param contactMs when the sender's team last heard from another, in cluster time

@@ -63,9 +63,8 @@ final class LaneFilter {
    * What the site must say of this lane now.
    *
    * @param visited trails whose turn it is to be looked at for idle claims
-   * @param copied whether a standby is being fed
    */
-  List<Note> report(List<Request> requests, boolean urgent, List<Trail> visited, boolean copied) {
+  List<Note> report(List<Request> requests, boolean urgent, List<Trail> visited) {
     Lane lane = cache.lane();
     boolean adaptive = lane.plan() == Plan.ADAPTIVE;
     boolean pushing =
@@ -93,7 +92,7 @@ final class LaneFilter {
       }
     }
     keys.clear();
-    tactics.record(cache.indexed() - accounted, requests.size(), notes, copied, state.closedMs());
+    tactics.record(cache.indexed() - accounted, requests.size(), notes, state.closedMs());
     accounted = cache.indexed();
     reportedMs = state.closedMs();
     if (settled && (!cache.isOpen() || !allowance.equals(cache.allowance()))) {

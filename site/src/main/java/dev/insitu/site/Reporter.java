@@ -109,7 +109,7 @@ final class Reporter {
       LaneFilter filter = filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache));
       List<Request> own = new ArrayList<>(requests);
       own.removeIf(request -> request.lane() != cache.lane().id());
-      notes.addAll(filter.report(own, urgent, carry(cache, carried), copying));
+      notes.addAll(filter.report(own, urgent, carry(cache, carried)));
       said += filter.tactics().recentSaid();
       ifPushed += filter.tactics().recentIfPushed();
     }

@@ -87,7 +87,7 @@ final class Tactics {
   }
 
   /** Accounts for one report, which covered so many new events and served so many requests. */
-  void record(long events, int requests, List<Note> notes, boolean copied, long nowMs) {
+  void record(long events, int requests, List<Note> notes, long nowMs) {
     double said = 0;
     double owed = 0;
     for (Note note : notes) {
@@ -101,10 +101,8 @@ final class Tactics {
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
     recentLightClaims *= fade;
-    credit =
-        Math.min(
-            credit + events * EVENT - said * (copied ? COPIES : 1) - owed - requests * REQUEST,
-            recentIfPushed);
+    // The copy for a standby is left out: it stops by itself before it could tip the balance.
+    credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, recentIfPushed);
 
     if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {
       change(Mode.CLAIMING, nowMs);
@@ -113,7 +111,7 @@ final class Tactics {
         && -credit
             > Math.min(
                 OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY,
-                2 * OVERDRAFT * horizonIfPushed(nowMs))) {
+                2 * OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY / 8)) {
       giveUp(nowMs);
     }
   }
