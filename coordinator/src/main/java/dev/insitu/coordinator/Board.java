@@ -103,7 +103,15 @@ final class Board {
       Dossier dossier = dossiers.open(change.key());
       dossier.setTerms(site.index, dossier.termsOf(site.index).after(change));
       if (change instanceof Statement.Claim claim) {
-        reopen(dossier, new Span(claim.fromMs(), Time.FOREVER));
+        Span ends = new Span(claim.fromMs(), Time.FOREVER);
+        // Nearly every claim is of a quiet key, and is done with here.
+        if (dossier.sightings().isEmpty()
+            && !cases.containsKey(dossier)
+            && isPlainlyClear(dossier, ends)) {
+          dossiers.settle(dossier, notable.contains(dossier));
+        } else {
+          reopen(dossier, ends);
+        }
       } else if (change instanceof Statement.Lift lift) {
         reopen(dossier, new Span(lift.fromMs(), lift.untilMs() + lane.withinMs()));
       } else if (change instanceof Statement.Restate) {

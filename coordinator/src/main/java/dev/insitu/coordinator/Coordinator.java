@@ -78,6 +78,11 @@ public final class Coordinator {
   private Role role = Role.SPARE;
   private long roleSinceMs = Time.FOREVER;
   private long polledMs = Time.DAWN;
+
+  /** When this core last ran, and its longest break since the last poll: a pause, not a queue. */
+  private long busyMs;
+
+  private long idleMs;
   private long resumedMs;
   private long passedMs = Time.DAWN;
   private long talliedMs = Time.DAWN;
@@ -204,6 +209,9 @@ public final class Coordinator {
     if (polledMs == Time.DAWN) {
       return;
     }
+    idleMs = Math.max(idleMs, nowMs - busyMs);
+    busyMs = nowMs;
+    roles.hear(from, nowMs);
     SiteView site = siteOfMember.get(from);
     if (message instanceof Message.Relay relay) {
       if (site == null || relay.from().equals(from)) {
@@ -290,11 +298,13 @@ public final class Coordinator {
     polledMs = nowMs;
     if (elapsedMs < 0 || elapsedMs > PAUSE_MS) {
       listenedMs = nowMs;
-      roles.restartTimers(elapsedMs, nowMs);
+      roles.restartTimers(Math.max(idleMs, nowMs - busyMs), nowMs);
       resumedMs = nowMs;
       reception.restartTimers(nowMs);
       passedMs = Time.DAWN;
     }
+    idleMs = 0;
+    busyMs = nowMs;
     takeRole(listenedMs, nowMs);
     reception.drain(nowMs);
     if (isActive()

@@ -6,6 +6,7 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +40,9 @@ final class Reception {
   private final Gaps gaps;
   private final Planner planner;
   private boolean reconnected;
-  private int drainedVersion;
+
+  /** The sites with reports that wait, the longest waiting first. */
+  private final ArrayDeque<SiteView> queued = new ArrayDeque<>();
 
   Reception(
       String node,
@@ -76,24 +79,41 @@ final class Reception {
           .forEach(mate -> network.send(mate, new Message.Relay(leader, mate, message)));
     } else if (message instanceof Reports && site.early.size() < MOST_EARLY) {
       site.early.add(new Message.Relay(leader, node, message));
-      drain(site, nowMs);
+      if (site.early.size() == 1) {
+        drain(site, nowMs);
+      }
     }
   }
 
-  /** Takes in the reports that were waiting for the log to reach their catalog. */
+  /**
+   * Takes in the reports that were waiting for a teammate, or for the log to reach their catalog.
+   */
   void drain(long nowMs) {
-    if (drainedVersion != ledger.catalog().version()) {
-      drainedVersion = ledger.catalog().version();
-      sites.forEach(site -> drain(site, nowMs));
+    for (int left = queued.size(); left > 0; left--) {
+      drain(queued.remove(), nowMs);
     }
   }
 
   private void drain(SiteView site, long nowMs) {
-    while (!site.early.isEmpty()
-        && ((Reports) site.early.peek().message()).catalog() <= ledger.catalog().version()) {
+    while (!site.early.isEmpty()) {
+      if (((Reports) site.early.peek().message()).catalog() > ledger.catalog().version()
+          || (uplinks.isGatewayOf(site) && isTeamCongested())) {
+        // The delay is this team's own, so the site is not late.
+        site.progressMs = nowMs;
+        site.askedMs = site.askedMs == Time.FOREVER ? Time.FOREVER : nowMs;
+        queued.add(site);
+        return;
+      }
       Message.Relay next = site.early.remove();
       take(site, next.from(), (Reports) next.message(), nowMs);
     }
+  }
+
+  /**
+   * A share that a full link drops would cost a snapshot, so reports wait for the slowest teammate.
+   */
+  private boolean isTeamCongested() {
+    return team.stream().anyMatch(mate -> !mate.equals(node) && network.isCongested(mate));
   }
 
   /** Whether some site has had a new leader or path since the last call. */

@@ -116,6 +116,20 @@ final class Roles {
     heard.replaceAll((from, last) -> new Heard(last.pulse(), nowMs));
   }
 
+  /**
+   * Any message shows that its sender lives: under load, its pulses wait in line behind reports.
+   */
+  void hear(String from, long nowMs) {
+    Heard last = heard.computeIfPresent(from, (sender, before) -> new Heard(before.pulse(), nowMs));
+    if (last != null
+        && isLead()
+        && role != Role.ACTIVE
+        && leads.contains(from)
+        && last.pulse().role() == Role.ACTIVE) {
+      activeSeenMs = nowMs;
+    }
+  }
+
   void receive(String from, Pulse pulse, long nowMs) {
     Heard last = heard.put(from, new Heard(pulse, nowMs));
     if (isLead()

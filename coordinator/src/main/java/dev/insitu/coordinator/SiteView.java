@@ -33,7 +33,7 @@ final class SiteView {
   final int index;
   final String name;
 
-  /** Reports that name a catalog which this coordinator's copy of the log has yet to reach. */
+  /** Reports that have arrived, and can not be taken in yet. */
   final ArrayDeque<Message.Relay> early = new ArrayDeque<>();
 
   /** The next report wanted. */

@@ -48,7 +48,7 @@ final class Tactics {
   private static final long SHORTEST_PUSHING_MS = 3 * HORIZON_MS;
   private static final long LONGEST_PUSHING_MS = 24 * HORIZON_MS;
 
-  private final long startedMs;
+  private long startedMs;
   private Mode mode;
   private long changedMs;
   private long updatedMs;
@@ -88,6 +88,8 @@ final class Tactics {
 
   /** Accounts for one report, which covered so many new events and served so many requests. */
   void record(long events, int requests, List<Note> notes, long nowMs) {
+    // Costs are extrapolated from the time that there has been traffic.
+    startedMs = recentIfPushed == 0 ? nowMs - 1 : startedMs;
     double said = 0;
     double owed = 0;
     for (Note note : notes) {

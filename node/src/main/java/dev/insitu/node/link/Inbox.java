@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 
 /** Hands the messages of one connection on, and stops reading it while the receiver lags. */
 final class Inbox {
-  private static final int LIMIT_BYTES = 128 * 1024;
+  private static final int LIMIT_BYTES = 32 * 1024;
 
   private final Topology topology;
   private final Executor executor;
