@@ -235,6 +235,9 @@ final class Chassis implements AutoCloseable {
       log.close();
     }
     core.close();
+    if (role != null) {
+      role.close();
+    }
     links.close();
   }
 }

@@ -18,4 +18,7 @@ interface Role extends ReplicatedLog.Replica {
   void receive(String from, Message message);
 
   void poll();
+
+  /** Called once the core thread has ended. */
+  default void close() {}
 }

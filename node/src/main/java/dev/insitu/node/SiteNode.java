@@ -39,7 +39,17 @@ final class SiteNode implements Role, SiteApi {
    */
   private static final long CACHE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
+  /**
+   * How much of that is for the newest pages. At 5,000 events a second, 32 MB hold five minutes.
+   */
+  private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 4;
+
+  /** How long one poll may spend on indexing that is behind. */
+  private static final long CATCH_UP_MS = 30;
+
   private final Chassis chassis;
+  private final ScratchPages pages;
+
   private final Stethoscope stethoscope;
   private final Site site;
   private final SaveQueue saves;
@@ -53,11 +63,13 @@ final class SiteNode implements Role, SiteApi {
     this.chassis = chassis;
     NodeConfig config = chassis.config();
     stethoscope = new Stethoscope(chassis.links(), chassis.links().distant());
+    pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
     site =
         new Site(
             config.name(),
             config.topology(),
             streams(),
+            pages,
             stethoscope,
             entry -> chassis.log().appendAsLeader(entry));
     saves = new SaveQueue(this::append, chassis::steadyMs);
@@ -113,6 +125,7 @@ final class SiteNode implements Role, SiteApi {
   @Override
   public void poll() {
     if (chassis.clock().isSet() && chassis.log().isCaughtUp()) {
+      catchUp();
       site.poll(chassis.savingMs());
       stethoscope.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
@@ -125,6 +138,18 @@ final class SiteNode implements Role, SiteApi {
       begun = site.isReady();
     }
     saves.poll();
+  }
+
+  @Override
+  public void close() {
+    pages.close();
+  }
+
+  private void catchUp() {
+    long untilMs = chassis.steadyMs() + CATCH_UP_MS;
+    for (boolean behind = true; behind && chassis.steadyMs() < untilMs; ) {
+      behind = site.catchUp();
+    }
   }
 
   private CompletableFuture<List<Receipt>> append(List<byte[]> batches) {

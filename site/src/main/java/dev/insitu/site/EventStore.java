@@ -2,9 +2,11 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.RowLayout;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,15 +14,15 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The saved events, by number, in the bytes that they came in. */
+/** The saved events, by number. Their rows lie on the tape, and the heads of batches here. */
 final class EventStore {
-  /** The place of every so many events is remembered, so that finding one decodes only a few. */
-  private static final int STRIDE = 4;
+  private static final int ROWS_PER_READ = 256;
 
   /** A batch's record, array headers and idempotency key. */
   private static final int BATCH_OVERHEAD_BYTES = 176;
 
   private final String site;
+  private final Tape tape;
   private final Map<String, Schema> streams = new HashMap<>();
   private final ArrayList<Stored> batches = new ArrayList<>();
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
@@ -40,19 +42,25 @@ final class EventStore {
       long oldestMs,
       int count,
       Schema stream,
-      byte[] bytes,
-      int[] places) {
+      byte[] head,
+      int layoutOffset,
+      long position) {
     long heldBytes() {
-      return BATCH_OVERHEAD_BYTES + bytes.length + (long) Integer.BYTES * places.length;
+      return BATCH_OVERHEAD_BYTES + head.length;
     }
 
     Saves.Header header() {
-      return Saves.Header.read(new ByteReader(bytes));
+      return Saves.Header.read(new ByteReader(head));
+    }
+
+    RowLayout layout() {
+      return RowLayout.read(new ByteReader(head, layoutOffset));
     }
   }
 
   /** A store whose earlier events, the last saved at {@code savedAtMs}, have all expired. */
-  EventStore(String site, List<Schema> streams, long nextSeq, long savedAtMs) {
+  EventStore(String site, List<Schema> streams, Tape tape, long nextSeq, long savedAtMs) {
+    this.tape = tape;
     this.site = site;
     streams.forEach(stream -> this.streams.put(stream.name(), stream));
     this.nextSeq = nextSeq;
@@ -77,10 +85,20 @@ final class EventStore {
     Schema stream =
         Objects.requireNonNull(
             streams.get(header.stream()), "a stream of the log is missing from the rules file");
-    int[] places = new int[Math.max(1, (header.count() + STRIDE - 1) / STRIDE)];
-    places[0] = in.position();
+    int layoutOffset = in.position();
+    RowLayout.read(in);
+    byte[] head = Arrays.copyOf(batch, in.position());
+    long position = tape.append(in.readBytes());
     Stored stored =
-        new Stored(nextSeq, savedAtMs, header.oldestMs(), header.count(), stream, batch, places);
+        new Stored(
+            nextSeq,
+            savedAtMs,
+            header.oldestMs(),
+            header.count(),
+            stream,
+            head,
+            layoutOffset,
+            position);
     batches.add(stored);
     if (header.identity() != null) {
       byKey.put(new IdempotencyKey(header.identity()), stored);
@@ -110,9 +128,8 @@ final class EventStore {
       return null;
     }
     Stored stored = batches.get(batchOf(seq));
-    int position = (int) (seq - stored.firstSeq());
-    return new SavedEvent(
-        seq, stored.savedAtMs(), decode(stored, seek(stored, position), position));
+    int row = (int) (seq - stored.firstSeq());
+    return new SavedEvent(seq, stored.savedAtMs(), read(stored, row, row + 1)[0]);
   }
 
   /** As {@link #get}, for an event that may be of another stream. */
@@ -133,16 +150,17 @@ final class EventStore {
         i < batches.size() && batches.get(i).firstSeq() < untilSeq;
         i++) {
       Stored stored = batches.get(i);
-      long from = Math.max(0, fromSeq - stored.firstSeq());
-      if (from >= stored.count() || !stored.stream().name().equals(stream.name())) {
+      if (!stored.stream().name().equals(stream.name())) {
         continue;
       }
-      ByteReader in = seek(stored, (int) from);
-      for (int position = (int) from; position < stored.count(); position++) {
-        if (!visitor.test(
-            new SavedEvent(
-                stored.firstSeq() + position, stored.savedAtMs(), decode(stored, in, position)))) {
-          return;
+      long seq = Math.max(fromSeq, stored.firstSeq());
+      long endSeq = Math.min(untilSeq, stored.firstSeq() + stored.count());
+      while (seq < endSeq) {
+        int row = (int) (seq - stored.firstSeq());
+        for (Event event : read(stored, row, row + (int) Math.min(ROWS_PER_READ, endSeq - seq))) {
+          if (!visitor.test(new SavedEvent(seq++, stored.savedAtMs(), event))) {
+            return;
+          }
         }
       }
     }
@@ -176,25 +194,12 @@ final class EventStore {
       expiredThroughMs = stored.savedAtMs();
     }
     expired.clear();
+    tape.discardBefore(batches.isEmpty() ? tape.end() : batches.get(0).position());
   }
 
-  private ByteReader seek(Stored stored, int position) {
-    int place = position / STRIDE;
-    while (stored.places()[place] == 0) {
-      place--;
-    }
-    ByteReader in = new ByteReader(stored.bytes(), stored.places()[place]);
-    for (int skipped = place * STRIDE; skipped < position; skipped++) {
-      decode(stored, in, skipped);
-    }
-    return in;
-  }
-
-  private Event decode(Stored stored, ByteReader in, int position) {
-    if (position % STRIDE == 0) {
-      stored.places()[position / STRIDE] = in.position();
-    }
-    return Saves.readEvent(in, stored.oldestMs(), site, stored.stream());
+  private Event[] read(Stored stored, int fromRow, int untilRow) {
+    RowLayout.Body body = (offset, length) -> tape.read(stored.position() + offset, length);
+    return stored.layout().events(body, fromRow, untilRow, site);
   }
 
   private int batchOf(long seq) {

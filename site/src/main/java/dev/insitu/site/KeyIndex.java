@@ -13,26 +13,24 @@ import java.util.List;
  *
  * <p>It is a row of hash tables, each for one stretch of event numbers. A table is never resized,
  * and expires as a whole, so there is no pause to rehash and nothing for the collector to trace.
+ * Tables that only late events and pulls will look at are moved to the tape.
  */
 final class KeyIndex {
-  private static final int FINGERPRINT_BITS = 9;
-  private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
   private static final int FEWEST_EVENTS = 64;
-  private static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
-  private static final int EVENTS_PER_BUCKET = 8;
   private static final int MOST_GROWTH = 16;
 
-  private final List<Table> tables = new ArrayList<>();
+  private final List<KeyTable> tables = new ArrayList<>();
+  private final Tape tape;
   private final long spanMs;
-  private long heldBytes;
 
   /** Each table is sized to fill in about {@code spanMs}, going by the one before. */
-  KeyIndex(long spanMs) {
+  KeyIndex(Tape tape, long spanMs) {
+    this.tape = tape;
     this.spanMs = spanMs;
   }
 
   long heldBytes() {
-    return heldBytes;
+    return tables.stream().mapToLong(KeyTable::heldBytes).sum();
   }
 
   /** Events must come in the order of their numbers. */
@@ -71,92 +69,47 @@ final class KeyIndex {
         .orElse(Long.MAX_VALUE);
   }
 
-  void forgetBefore(long timeMs) {
-    while (!tables.isEmpty() && tables.get(0).newestMs < timeMs) {
-      heldBytes -= tables.remove(0).heldBytes();
+  /** Forgets the events before this number. Must follow any discarding of the tape. */
+  void forgetBefore(long seq) {
+    while (!tables.isEmpty() && tables.get(0).lastSeq < seq) {
+      tables.remove(0);
     }
   }
 
-  private Table tableFor(SavedEvent saved) {
+  /** Moves a table with nothing from this instant on to the tape, if there is a full one. */
+  void shelveBefore(long timeMs) {
+    for (int i = 0; i < tables.size() - 1 && tables.get(i).newestMs < timeMs; i++) {
+      if (tables.get(i).heldBytes() > 0) {
+        tables.get(i).shelve();
+        return;
+      }
+    }
+  }
+
+  private KeyTable tableFor(SavedEvent saved) {
     if (tables.isEmpty()) {
       return open(saved, FEWEST_EVENTS, Time.DAWN);
     }
-    Table last = tables.get(tables.size() - 1);
+    KeyTable last = tables.get(tables.size() - 1);
     long events = saved.seq() - last.firstSeq;
     long ageMs = saved.savedAtMs() - last.openedMs;
-    if (events < last.links.length && ageMs < 2 * spanMs) {
+    if (events < last.capacity && ageMs < 2 * spanMs) {
       return last;
     }
     long expected = Math.min(events * spanMs / Math.max(1, ageMs), MOST_GROWTH * events);
     return open(
-        saved, (int) Math.max(FEWEST_EVENTS, Math.min(expected, MOST_EVENTS)), last.newestMs);
+        saved,
+        (int) Math.max(FEWEST_EVENTS, Math.min(expected, KeyTable.MOST_EVENTS)),
+        last.newestMs);
   }
 
-  private Table open(SavedEvent first, int events, long newestMs) {
-    Table table = new Table(first, events, newestMs);
+  private KeyTable open(SavedEvent first, int events, long newestMs) {
+    KeyTable table = new KeyTable(tape, first, events, newestMs);
     tables.add(table);
-    heldBytes += table.heldBytes();
     return table;
   }
 
   private static long hash(String key) {
     return HashCommon.murmurHash3((long) key.hashCode());
-  }
-
-  /** An event's place is its distance from the first, plus one: 0 ends a chain. */
-  private static final class Table {
-    final long firstSeq;
-    final long openedMs;
-
-    /** For each event, the place of the one before it in its bucket, and its key's fingerprint. */
-    final int[] links;
-
-    /** For each bucket, the place of its last event, and the weight of all as a float's bits. */
-    final int[] buckets;
-
-    long oldestMs = Time.FOREVER;
-
-    /** Covers the earlier tables too, so that a search backward knows when to stop. */
-    long newestMs;
-
-    Table(SavedEvent first, int events, long newestMs) {
-      this.firstSeq = first.seq();
-      this.openedMs = first.savedAtMs();
-      this.links = new int[events];
-      this.buckets = new int[2 * (events / EVENTS_PER_BUCKET)];
-      this.newestMs = newestMs;
-    }
-
-    long heldBytes() {
-      return (long) Integer.BYTES * (links.length + buckets.length);
-    }
-
-    void add(long hash, long seq, long timeMs, double weight) {
-      int bucket = bucketOf(hash);
-      int place = (int) (seq - firstSeq) + 1;
-      links[place - 1] = buckets[bucket] << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK);
-      buckets[bucket] = place;
-      buckets[bucket + 1] = Float.floatToRawIntBits(Math.nextUp((float) (weightOf(hash) + weight)));
-      oldestMs = Math.min(oldestMs, timeMs);
-      newestMs = Math.max(newestMs, timeMs);
-    }
-
-    double weightOf(long hash) {
-      return Float.intBitsToFloat(buckets[bucketOf(hash) + 1]);
-    }
-
-    void collect(long hash, LongList found) {
-      for (int place = buckets[bucketOf(hash)];
-          place != 0;
-          place = links[place - 1] >>> FINGERPRINT_BITS) {
-        if (((links[place - 1] ^ (int) hash) & FINGERPRINT_MASK) == 0) {
-          found.add(firstSeq + place - 1);
-        }
-      }
-    }
-
-    private int bucketOf(long hash) {
-      return 2 * (int) ((hash >>> 32) * (buckets.length / 2) >>> 32);
-    }
   }
 }

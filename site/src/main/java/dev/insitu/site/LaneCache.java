@@ -30,6 +30,9 @@ final class LaneCache {
   /** A trail keeps this much more than a window, so that an event a little late finds its own. */
   private static final long SLACK_MS = 30_000;
 
+  /** How many trails are filled ahead of need in one beat. */
+  private static final int WARMED_PER_BEAT = 256;
+
   private static final long SHORTEST_TABLE_MS = 60_000;
 
   /** A trail's objects, its key's header, its places in the collections, and typical terms. */
@@ -40,24 +43,25 @@ final class LaneCache {
 
   private final EventStore store;
   private final KeyIndex index;
-  private final int share;
   private final Map<String, Trail> trails = new Object2ObjectOpenHashMap<>();
   private final ArrayDeque<Trail> sweep = new ArrayDeque<>();
   private final List<Trail> unchecked = new ArrayList<>();
   private Lane lane;
   private @Nullable Steps allowance;
   private long indexed;
-  private long uncheckedFromSeq = Long.MAX_VALUE;
+  private long resumeSeq;
+  private boolean current;
+  private int warmable;
   private long sweptBeforeMs = Time.DAWN;
   private long trailBytes;
   private int sweepCredit;
 
-  /** The site's {@code share} is its allowance whenever it has one. */
-  LaneCache(Lane lane, EventStore store, int share) {
+  /** The lane's events begin at {@code fromSeq}, and none of them is indexed yet. */
+  LaneCache(Lane lane, EventStore store, Tape tape, long fromSeq) {
     this.lane = lane;
     this.store = store;
-    this.share = share;
-    this.index = new KeyIndex(Math.max(SHORTEST_TABLE_MS, lane.withinMs() / 2));
+    this.resumeSeq = fromSeq;
+    this.index = new KeyIndex(tape, Math.max(SHORTEST_TABLE_MS, lane.withinMs() / 2));
   }
 
   Lane lane() {
@@ -69,13 +73,19 @@ final class LaneCache {
     lane = later;
   }
 
-  int share() {
-    return share;
+  /** Whether the index has caught up with the closed events. Only then can trails be recalled. */
+  boolean isCurrent() {
+    return current;
   }
 
-  /** The allowance that the lane opens with. */
-  int firstAllowance() {
-    return lane.startsSilent(share) ? share : Level.NONE;
+  /** The number of the first event that is not indexed. */
+  long resumeSeq() {
+    return resumeSeq;
+  }
+
+  void markIndexed(long untilSeq, long closedSeq) {
+    resumeSeq = Math.max(resumeSeq, untilSeq);
+    current = resumeSeq >= closedSeq;
   }
 
   /** Whether the coordinators have been told of this lane. */
@@ -109,11 +119,6 @@ final class LaneCache {
     return unchecked;
   }
 
-  /** The number of the first event that no report has accounted for. */
-  long uncheckedFromSeq() {
-    return uncheckedFromSeq;
-  }
-
   @Nullable Trail find(String key) {
     return trails.get(key);
   }
@@ -123,7 +128,8 @@ final class LaneCache {
     return trail(key, Time.DAWN);
   }
 
-  void index(SavedEvent saved) {
+  /** Takes the next event. The filter has seen those before {@code reportedSeq}. */
+  void index(SavedEvent saved, long reportedSeq) {
     Event event = saved.event();
     int relevance = lane.relevance(event);
     if (relevance == 0) {
@@ -133,32 +139,38 @@ final class LaneCache {
     double weight = lane.weight(event, relevance);
     index.add(key, saved, weight);
     indexed++;
-    uncheckedFromSeq = Math.min(uncheckedFromSeq, saved.seq());
-    Trail trail = trails.get(key);
-    if (trail == null) {
-      if (isUnderAllowance(key, event.time())) {
-        return;
-      }
-      trail = trail(key);
+    Trail trail = current || saved.seq() >= reportedSeq ? trails.get(key) : null;
+    if (trail != null && event.time() >= trail.wholeFromMs()) {
+      trail.add(event.time(), saved.seq(), weight);
+      trailBytes += EVENT_BYTES;
     }
-    trail.add(event.time(), saved.seq(), weight);
-    trailBytes += EVENT_BYTES;
+    if (allowance == null
+        || saved.seq() < reportedSeq
+        || (trail == null && isSurelyUnder(allowance, key, event.time()))) {
+      return;
+    }
+    trail = trail == null ? trail(key) : trail;
     markUnchecked(trail, event.time());
     // Followers do this too, so that one that takes over has no trails to fill.
-    recall(trail, saved.savedAtMs() - lane.withinMs());
+    if (current && warmable > 0 && recall(trail, saved.savedAtMs() - lane.withinMs())) {
+      warmable--;
+    }
   }
 
   /** Whether every window that holds this instant is sure to fit, for a key without terms. */
-  private boolean isUnderAllowance(String key, long timeMs) {
-    int lowest = allowance == null ? firstAllowance() : allowance.lowestFrom(timeMs);
+  boolean isSurelyUnder(Steps ceiling, String key, long timeMs) {
+    int lowest = ceiling.lowestFrom(timeMs);
     return lowest > Level.NONE
         && index.weightFrom(key, timeMs - lane.withinMs()) <= Level.weight(lowest);
   }
 
-  /** Has the trail hold all of its key's events from this instant on. Positions in it may move. */
-  void recall(Trail trail, long timeMs) {
+  /**
+   * Has the trail hold all of its key's events from this instant on, and returns whether that took
+   * a search. Positions in it may move.
+   */
+  boolean recall(Trail trail, long timeMs) {
     if (Math.max(timeMs, sweptBeforeMs) >= trail.wholeFromMs()) {
-      return;
+      return false;
     }
     long fromMs = Math.max(timeMs - SLACK_MS, sweptBeforeMs);
     Trail earlier = new Trail(trail.key, Time.DAWN);
@@ -175,6 +187,7 @@ final class LaneCache {
     trailBytes -= (long) EVENT_BYTES * trail.size();
     trail.extendBack(fromMs, earlier);
     trailBytes += (long) EVENT_BYTES * trail.size();
+    return true;
   }
 
   void markUnchecked(Trail trail, long timeMs) {
@@ -182,12 +195,12 @@ final class LaneCache {
       unchecked.add(trail);
     }
     trail.uncheckedFromMs = Math.min(trail.uncheckedFromMs, timeMs);
+    trail.lastSeenMs = Math.max(trail.lastSeenMs, timeMs);
   }
 
   void markChecked() {
     unchecked.forEach(trail -> trail.uncheckedFromMs = Time.FOREVER);
     unchecked.clear();
-    uncheckedFromSeq = Long.MAX_VALUE;
   }
 
   void markPushed(SavedEvent saved) {
@@ -212,7 +225,9 @@ final class LaneCache {
   /** Does one beat's share of forgetting what has expired, or can be recalled if it is needed. */
   void sweep(long nowMs) {
     sweptBeforeMs = floorMs(nowMs);
-    index.forgetBefore(sweptBeforeMs);
+    warmable = WARMED_PER_BEAT;
+    index.forgetBefore(store.firstSeq());
+    shelve(nowMs);
     sweepCredit += sweep.size();
     for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
       Trail trail = sweep.remove();
@@ -226,6 +241,10 @@ final class LaneCache {
         sweep.add(trail);
       }
     }
+  }
+
+  void shelve(long nowMs) {
+    index.shelveBefore(nowMs - lane.withinMs() - 2 * SLACK_MS);
   }
 
   /** Events before this instant no longer matter. */

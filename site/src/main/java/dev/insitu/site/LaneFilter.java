@@ -33,7 +33,7 @@ final class LaneFilter {
   private final Surveyor surveyor;
   private final int share;
   private final Map<Trail, KeyFilter> keys = new LinkedHashMap<>();
-  private @Nullable Withdrawal withdrawal;
+  private @Nullable Audit audit;
   private long accounted;
   private long reportedMs;
   private long talliedBeat;
@@ -42,7 +42,7 @@ final class LaneFilter {
   LaneFilter(SiteState state, LaneCache cache) {
     this.state = state;
     this.cache = cache;
-    this.share = cache.share();
+    this.share = cache.lane().allowance(state.topology().roster(), state.site());
     boolean silent =
         cache.isOpen()
             ? cache.allowance().at(Time.FOREVER) > Level.NONE
@@ -76,13 +76,13 @@ final class LaneFilter {
     Function<Trail, KeyFilter> filterOf =
         trail -> keys.computeIfAbsent(trail, unused -> new KeyFilter(setting, trail));
 
-    if (withdrawal != null) {
-      withdrawal.doubtNewEvents();
+    if (audit != null) {
+      audit.doubtNewEvents();
     }
     cache.unchecked().forEach(filterOf::apply);
     serve(requests, urgent, filterOf);
     visited.stream().filter(this::isIdle).forEach(trail -> filterOf.apply(trail).release());
-    boolean settled = withdraw(filterOf);
+    boolean settled = audit(filterOf);
 
     List<Note> notes = new ArrayList<>();
     for (KeyFilter key : keys.values()) {
@@ -106,31 +106,30 @@ final class LaneFilter {
 
   /** The allowance that this report's keys are held against. */
   private Steps nextAllowance() {
-    if (!cache.isOpen()) {
-      return Steps.NONE.set(Time.DAWN, Time.FOREVER, cache.firstAllowance());
-    }
     Steps current = cache.allowance();
     boolean has = current.at(Time.FOREVER) > Level.NONE;
     boolean wants = cache.lane().plan() != Plan.ADAPTIVE || tactics.mode() == Tactics.Mode.SILENT;
-    if (withdrawal == null && has && !wants) {
-      withdrawal = new Withdrawal(state, cache);
+    if (audit == null && !cache.isOpen()) {
+      audit = Audit.ofOpening(state, cache, cache.lane().startsSilent(share) ? share : Level.NONE);
+    } else if (audit == null && has && !wants) {
+      audit = Audit.ofWithdrawal(state, cache);
     }
-    if (withdrawal != null) {
-      return withdrawal.allowance();
+    if (audit != null) {
+      return audit.allowance();
     }
     return wants && !has
         ? current.raise(Time.floor(state.closedMs()), Time.FOREVER, share)
         : current;
   }
 
-  /** Checks the next keys against a lower allowance, and returns whether none are left. */
-  private boolean withdraw(Function<Trail, KeyFilter> filterOf) {
-    if (withdrawal == null) {
+  /** Checks the next keys against a coming allowance, and returns whether none are left. */
+  private boolean audit(Function<Trail, KeyFilter> filterOf) {
+    if (audit == null) {
       return true;
     }
-    long fromMs = withdrawal.fromMs();
-    boolean done = withdrawal.advance(trail -> filterOf.apply(trail).recheckFrom(fromMs));
-    withdrawal = done ? null : withdrawal;
+    long fromMs = audit.fromMs();
+    boolean done = audit.advance(trail -> filterOf.apply(trail).recheckFrom(fromMs));
+    audit = done ? null : audit;
     return done;
   }
 

@@ -72,6 +72,9 @@ final class Reporter {
     if (state.isSealed()) {
       return state.checkpoint();
     }
+    if (state.lanes().stream().anyMatch(cache -> cache.isOpen() && !cache.isCurrent())) {
+      return null;
+    }
     long beat = state.topology().beatOf(nowMs) - 1;
     if (reportDue || (urgent && beat == lastBeat)) {
       reportDue = false;
@@ -91,10 +94,16 @@ final class Reporter {
     if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {
       return new Entry.Seal(state.step());
     }
+    // A new lane's alerts wait for it to open, so its audit does not wait for beats.
+    if (state.lanes().stream().anyMatch(cache -> !cache.isOpen() && cache.isCurrent())) {
+      planReport();
+      return planned.remove();
+    }
     return null;
   }
 
   private void planReport() {
+    state.catchUp();
     filters.keySet().retainAll(state.lanes());
     uncarried.keySet().retainAll(state.lanes());
     if (carryingEpoch != state.epoch()) {
@@ -106,6 +115,9 @@ final class Reporter {
     double said = 0;
     double ifPushed = 0;
     for (LaneCache cache : state.lanes()) {
+      if (!cache.isCurrent()) {
+        continue;
+      }
       LaneFilter filter = filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache));
       List<Request> own = new ArrayList<>(requests);
       own.removeIf(request -> request.lane() != cache.lane().id());
@@ -115,8 +127,12 @@ final class Reporter {
     }
     copying = said <= ifPushed * (copying ? COPY_UNTIL : COPY_BELOW);
     split(notes, carried);
-    requests.clear();
+    requests.removeIf(request -> !isBehind(state.lane(request.lane())));
     urgent = false;
+  }
+
+  private static boolean isBehind(@Nullable LaneCache cache) {
+    return cache != null && !cache.isCurrent();
   }
 
   /** Carries the terms of the lane's next few trails forward, and returns those trails. */

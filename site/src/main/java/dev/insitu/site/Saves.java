@@ -3,11 +3,9 @@ package dev.insitu.site;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.RowLayout;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Value;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,7 @@ public final class Saves {
 
   private Saves() {}
 
-  /** The start of an encoded batch. Its events follow, with times counted from the oldest. */
+  /** The start of an encoded batch. Its events follow, in a {@link RowLayout}. */
   record Header(
       String stream,
       Batch.@Nullable Identity identity,
@@ -74,20 +72,8 @@ public final class Saves {
     out.writeSignedLong(batch.shiftMs());
     out.writeSignedLong(oldestMs);
     out.writeVarLong(batch.events().size());
-    for (Event event : batch.events()) {
-      out.writeVarLong(event.time() - oldestMs);
-      event.values().forEach(out::writeValue);
-    }
+    RowLayout.write(out, batch.events());
     return out.toByteArray();
-  }
-
-  static Event readEvent(ByteReader in, long oldestMs, String site, Schema stream) {
-    long timeMs = oldestMs + in.readVarLong();
-    Value[] values = new Value[stream.columns().size()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = in.readValue();
-    }
-    return new Event(timeMs, site, Arrays.asList(values));
   }
 
   /** The receipts in the result of an entry, in the order of its batches. */

@@ -35,6 +35,7 @@ public final class Site {
   private final int position;
   private final Topology topology;
   private final List<Schema> streams;
+  private final Tape tape;
   private final Network network;
   private final Function<byte[], CompletableFuture<?>> log;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
@@ -46,6 +47,7 @@ public final class Site {
   private @Nullable Reporter reporter;
   private @Nullable CompletableFuture<?> inFlight;
   private byte @Nullable [] proposed;
+  private boolean caughtUp;
   private boolean leading;
   private boolean announced;
 
@@ -62,6 +64,17 @@ public final class Site {
       List<Schema> streams,
       Network network,
       Function<byte[], CompletableFuture<?>> log) {
+    this(node, topology, streams, new HeapPages(), network, log);
+  }
+
+  public Site(
+      String node,
+      Topology topology,
+      List<Schema> streams,
+      Pages pages,
+      Network network,
+      Function<byte[], CompletableFuture<?>> log) {
+    this.tape = new Tape(pages);
     this.node = node;
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -72,9 +85,12 @@ public final class Site {
 
   // Clients.
 
-  /** Whether the log has begun. A member that has also caught up with it may serve clients. */
+  /**
+   * Whether the log has begun, and its events are indexed. A member that has also caught up with it
+   * may serve clients.
+   */
   public boolean isReady() {
-    return state != null;
+    return state != null && (caughtUp || state.lanes().isEmpty());
   }
 
   /** A log entry for batches from {@link Saves#encode}. Its result holds their receipts. */
@@ -160,11 +176,13 @@ public final class Site {
     return state == null ? 0 : state.store().nextSeq() - state.store().firstSeq();
   }
 
-  /** About how much memory the events and their indexes take. The same on every member. */
+  /** About how much memory the events and their indexes take. */
   public long heldBytes() {
     return state == null
         ? 0
-        : state.store().heldBytes() + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
+        : tape.heldBytes()
+            + state.store().heldBytes()
+            + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
   // The log.
@@ -179,7 +197,7 @@ public final class Site {
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
       reset();
-      state = new SiteState(topology.sites().get(position).name(), topology, streams, start);
+      state = new SiteState(topology.sites().get(position).name(), topology, streams, tape, start);
       inTurn = true;
     } else {
       inTurn = state != null && state.apply(move);
@@ -210,6 +228,8 @@ public final class Site {
   /** Forgets everything, because the log will be replayed from a later place. */
   public void reset() {
     state = null;
+    caughtUp = false;
+    tape.discardBefore(tape.end());
     trimPoints.clear();
     standDown();
   }
@@ -262,9 +282,20 @@ public final class Site {
     }
   }
 
+  /**
+   * Does a few milliseconds of the indexing that a replay or a new rule has left to do, and returns
+   * whether there is more. Each poll does so once.
+   */
+  public boolean catchUp() {
+    boolean behind = state != null && state.catchUp();
+    caughtUp |= state != null && !behind;
+    return behind;
+  }
+
   /** Lets cluster time pass. Call it at least once just after each beat. */
   public void poll(long nowMs) {
     this.nowMs = nowMs;
+    catchUp();
     if (inFlight != null && inFlight.isCompletedExceptionally()) {
       inFlight = null;
       reporter = null;

@@ -27,9 +27,13 @@ final class SiteState {
 
   private static final int EXPIRE_EVERY_BEATS = 64;
 
+  /** About ten milliseconds of indexing. */
+  private static final int CATCH_UP_EVENTS = 16_384;
+
   private final String site;
   private final Topology topology;
   private final List<Schema> streams;
+  private final Tape tape;
   private final EventStore store;
   private final Backlog backlog;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
@@ -42,14 +46,17 @@ final class SiteState {
   private long closedBeat;
   private long closedSeq;
   private long reportedBeat;
+  private long reportedSeq;
   private long checkpointBeat;
   private int closes;
 
-  SiteState(String site, Topology topology, List<Schema> streams, Entry.Checkpoint start) {
+  SiteState(
+      String site, Topology topology, List<Schema> streams, Tape tape, Entry.Checkpoint start) {
+    this.tape = tape;
     this.site = site;
     this.topology = topology;
     this.streams = streams;
-    this.store = new EventStore(site, streams, start.nextSeq(), start.savedAtMs());
+    this.store = new EventStore(site, streams, tape, start.nextSeq(), start.savedAtMs());
     this.backlog = new Backlog(start.nextReport());
     this.bookmarks = new TreeMap<>(start.bookmarks());
     this.catalog = start.catalog();
@@ -58,6 +65,7 @@ final class SiteState {
     this.closedBeat = start.closedBeat();
     this.closedSeq = start.nextSeq();
     this.reportedBeat = start.closedBeat();
+    this.reportedSeq = start.nextSeq();
     adopt(start.catalog());
     start.allowances().forEach(this::apply);
     apply(start);
@@ -119,6 +127,11 @@ final class SiteState {
 
   long reportedBeat() {
     return reportedBeat;
+  }
+
+  /** The number of the first event that no report has accounted for. */
+  long reportedSeq() {
+    return reportedSeq;
   }
 
   long checkpointMs() {
@@ -203,37 +216,55 @@ final class SiteState {
 
   private void close(long beat) {
     closedBeat = Math.max(closedBeat, beat);
-    long fromSeq = closedSeq;
     closedSeq = store.firstSavedAfter(closedMs());
-    if (closedSeq > fromSeq) {
-      streams.forEach(stream -> index(stream, lanes(), fromSeq));
-    }
-    long floorMs = closedMs() - Time.KEPT_MS;
-    for (LaneCache cache : lanes()) {
-      cache.sweep(closedMs());
-      floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
-    }
+    index(lanes().stream().filter(LaneCache::isCurrent).toList(), closedSeq);
     if (++closes % EXPIRE_EVERY_BEATS == 0) {
+      long floorMs = closedMs() - Time.KEPT_MS;
+      for (LaneCache cache : lanes()) {
+        floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
+      }
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
     }
+    lanes().forEach(cache -> cache.sweep(closedMs()));
   }
 
-  private void index(Schema stream, Collection<LaneCache> caches, long fromSeq) {
-    List<LaneCache> readers = new ArrayList<>(caches);
-    readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
-    if (readers.isEmpty()) {
-      return;
+  /**
+   * Indexes a few more events for the lanes that are behind, as new ones are and all are after a
+   * replay. Returns whether any still is. Each member does this at its own pace.
+   */
+  boolean catchUp() {
+    List<LaneCache> behind = lanes().stream().filter(cache -> !cache.isCurrent()).toList();
+    if (behind.isEmpty()) {
+      return false;
     }
-    store.scan(
-        stream,
-        fromSeq,
-        closedSeq,
-        saved -> {
-          for (LaneCache cache : readers) {
-            cache.index(saved);
-          }
-          return true;
-        });
+    long fromSeq = Math.max(store.firstSeq(), resumeSeq(behind));
+    index(behind, fromSeq + Math.min(CATCH_UP_EVENTS, closedSeq - fromSeq));
+    behind.forEach(cache -> cache.shelve(closedMs()));
+    return !behind.stream().allMatch(LaneCache::isCurrent);
+  }
+
+  private long resumeSeq(List<LaneCache> caches) {
+    return caches.stream().mapToLong(LaneCache::resumeSeq).min().orElse(closedSeq);
+  }
+
+  private void index(List<LaneCache> caches, long untilSeq) {
+    for (Schema stream : streams) {
+      List<LaneCache> readers = new ArrayList<>(caches);
+      readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
+      store.scan(
+          stream,
+          resumeSeq(readers),
+          untilSeq,
+          saved -> {
+            for (LaneCache cache : readers) {
+              if (saved.seq() >= cache.resumeSeq()) {
+                cache.index(saved, reportedSeq);
+              }
+            }
+            return true;
+          });
+    }
+    caches.forEach(cache -> cache.markIndexed(untilSeq, closedSeq));
   }
 
   private void file(Entry.Report report) {
@@ -252,6 +283,7 @@ final class SiteState {
     if (report.complete()) {
       oldestMs = store.oldestSavedIn(topology.timeOf(reportedBeat), closedMs());
       reportedBeat = closedBeat;
+      reportedSeq = closedSeq;
       lanes().forEach(LaneCache::markChecked);
     }
     backlog.add(
@@ -271,12 +303,9 @@ final class SiteState {
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {
-        LaneCache cache = new LaneCache(lane, store, lane.allowance(topology.roster(), site));
-        lanes.put(spec.id(), cache);
-        index(
-            lane.stream(),
-            List.of(cache),
-            store.firstSavedAfter(spec.fromMs() - lane.withinMs() - 2 * Time.EARLIEST_MS));
+        long fromSeq =
+            store.firstSavedAfter(spec.fromMs() - lane.withinMs() - 2 * Time.EARLIEST_MS);
+        lanes.put(spec.id(), new LaneCache(lane, store, tape, Math.min(fromSeq, closedSeq)));
       }
     }
   }

@@ -82,6 +82,9 @@ final class SiteMachine extends Machine {
 
   private void poll() {
     if (clock().isSet() && log.isCaughtUp(this)) {
+      for (boolean behind = true; behind; ) {
+        behind = site.catchUp();
+      }
       site.poll(clock().notAhead(steadyMs()));
     }
   }

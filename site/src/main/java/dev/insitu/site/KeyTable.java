@@ -1,0 +1,99 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stretch of a {@link KeyIndex}: a hash table whose buckets are chains of events.
+ *
+ * <p>It is one array of words. First comes a word for each event, with the place of the one before
+ * it in its bucket and its key's fingerprint. Then come two for each bucket: the place of its last
+ * event, and the weight of all of them as a float. Places count from 1, since 0 ends a chain.
+ */
+final class KeyTable {
+  private static final int FINGERPRINT_BITS = 9;
+  private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
+  private static final int EVENTS_PER_BUCKET = 8;
+
+  static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
+
+  final long firstSeq;
+  final long openedMs;
+  final int capacity;
+  long lastSeq;
+  long oldestMs = Time.FOREVER;
+
+  /** Covers the earlier tables too, so that a search backward knows when to stop. */
+  long newestMs;
+
+  private final Tape tape;
+  private final int buckets;
+
+  /** Null once they lie on the tape, at {@link #position}. */
+  private @Nullable ByteBuffer words;
+
+  private long position;
+
+  KeyTable(Tape tape, SavedEvent first, int capacity, long newestMs) {
+    this.tape = tape;
+    this.firstSeq = first.seq();
+    this.openedMs = first.savedAtMs();
+    this.capacity = capacity;
+    this.newestMs = newestMs;
+    this.buckets = capacity / EVENTS_PER_BUCKET;
+    this.words = ByteBuffer.allocate(Integer.BYTES * (capacity + 2 * buckets));
+  }
+
+  long heldBytes() {
+    return words == null ? 0 : words.capacity();
+  }
+
+  void add(long hash, long seq, long timeMs, double weight) {
+    int bucket = bucketOf(hash);
+    int place = (int) (seq - firstSeq) + 1;
+    set(place - 1, word(bucket) << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK));
+    set(bucket, place);
+    set(bucket + 1, Float.floatToRawIntBits(Math.nextUp((float) (weightOf(hash) + weight))));
+    lastSeq = seq;
+    oldestMs = Math.min(oldestMs, timeMs);
+    newestMs = Math.max(newestMs, timeMs);
+  }
+
+  double weightOf(long hash) {
+    return Float.intBitsToFloat(word(bucketOf(hash) + 1));
+  }
+
+  void collect(long hash, LongList found) {
+    for (int place = word(bucketOf(hash)); place != 0; ) {
+      int link = word(place - 1);
+      if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0) {
+        found.add(firstSeq + place - 1);
+      }
+      place = link >>> FINGERPRINT_BITS;
+    }
+  }
+
+  /** Nothing can be added afterward. */
+  void shelve() {
+    position = tape.append(Objects.requireNonNull(words).array());
+    words = null;
+  }
+
+  private int bucketOf(long hash) {
+    return capacity + 2 * (int) ((hash >>> 32) * buckets >>> 32);
+  }
+
+  private int word(int index) {
+    int offset = Integer.BYTES * index;
+    return words != null
+        ? words.getInt(offset)
+        : ByteBuffer.wrap(tape.read(position + offset, Integer.BYTES)).getInt();
+  }
+
+  private void set(int index, int word) {
+    Objects.requireNonNull(words).putInt(Integer.BYTES * index, word);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.insitu.site;
+
+import static dev.insitu.site.Pages.PAGE_BYTES;
+
+import java.util.Arrays;
+
+/** Bytes that are added at one end, read anywhere, and discarded at the other, on {@link Pages}. */
+final class Tape {
+  private final Pages pages;
+
+  /** The page that is being filled. The first starts empty, as a simulation has many idle sites. */
+  private byte[] open = {};
+
+  private long end;
+
+  Tape(Pages pages) {
+    this.pages = pages;
+  }
+
+  long end() {
+    return end;
+  }
+
+  long heldBytes() {
+    return pages.heldBytes() + open.length;
+  }
+
+  /** Returns the position of the first byte. */
+  long append(byte[] bytes) {
+    for (int done = 0; done < bytes.length; ) {
+      int offset = (int) (end % PAGE_BYTES);
+      int length = Math.min(bytes.length - done, PAGE_BYTES - offset);
+      if (offset + length > open.length) {
+        open = Arrays.copyOf(open, Math.min(PAGE_BYTES, 2 * (offset + length)));
+      }
+      System.arraycopy(bytes, done, open, offset, length);
+      done += length;
+      end += length;
+      if (offset + length == PAGE_BYTES) {
+        pages.add(open);
+        open = new byte[PAGE_BYTES];
+      }
+    }
+    return end - bytes.length;
+  }
+
+  byte[] read(long position, int count) {
+    byte[] bytes = new byte[count];
+    for (int done = 0; done < count; ) {
+      long page = (position + done) / PAGE_BYTES;
+      int offset = (int) ((position + done) % PAGE_BYTES);
+      int length = Math.min(count - done, PAGE_BYTES - offset);
+      if (page == end / PAGE_BYTES) {
+        System.arraycopy(open, offset, bytes, done, length);
+      } else {
+        pages.read(page, offset, bytes, done, length);
+      }
+      done += length;
+    }
+    return bytes;
+  }
+
+  void discardBefore(long position) {
+    pages.discardBefore(position / PAGE_BYTES);
+  }
+}
