@@ -56,23 +56,9 @@ final class Audit {
     return allowance;
   }
 
-  /** Holds the events that no report has accounted for against the coming allowance too. */
-  void doubtNewEvents() {
-    Lane lane = cache.lane();
-    long fromSeq = cache.isOpen() ? state.reportedSeq() : Math.max(state.reportedSeq(), untilSeq);
-    state
-        .store()
-        .scan(
-            lane.stream(),
-            fromSeq,
-            state.closedSeq(),
-            saved -> {
-              String key = lane.keyOf(saved.event());
-              if (lane.relevance(saved.event()) != 0 && isInDoubt(key, saved)) {
-                cache.markUnchecked(cache.trail(key), saved.event().time());
-              }
-              return true;
-            });
+  /** The first of the events that {@link #advance} leaves to each report. */
+  long untilSeq() {
+    return untilSeq;
   }
 
   /** Hands over one report's share of the keys, and returns whether none are left. */
@@ -95,7 +81,7 @@ final class Audit {
               String key = lane.keyOf(saved.event());
               if (saved.event().time() >= fromMs
                   && !checked.contains(key)
-                  && isInDoubt(key, saved)
+                  && cache.needsFilter(allowance, key, saved.event().time())
                   && lane.relevance(saved.event()) != 0) {
                 checked.add(key);
                 check.accept(cache.trail(key));
@@ -103,9 +89,5 @@ final class Audit {
               return true;
             });
     return nextSeq >= untilSeq;
-  }
-
-  private boolean isInDoubt(String key, SavedEvent saved) {
-    return cache.find(key) != null || !cache.isSurelyUnder(allowance, key, saved.event().time());
   }
 }

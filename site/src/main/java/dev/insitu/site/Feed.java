@@ -150,7 +150,7 @@ final class Feed {
             taken.notes.add(new Note.Pushed(lane, seq, Exhibits.isChosen(seq, trail.weight(i))));
           }
         }
-        if (!trail.terms.equals(Terms.SILENT)) {
+        if (!trail.terms().equals(Terms.SILENT)) {
           taken.notes.add(new Note.Said(shortest(lane, trail)));
         }
       }
@@ -168,8 +168,8 @@ final class Feed {
   }
 
   private static Statement shortest(int lane, Trail trail) {
-    Statement claim = trail.terms.asClaim(lane, trail.key);
-    return claim != null ? claim : new Statement.Restate(lane, trail.key, trail.terms);
+    Statement claim = trail.terms().asClaim(lane, trail.key);
+    return claim != null ? claim : new Statement.Restate(lane, trail.key, trail.terms());
   }
 
   private Reports nextPart(Snapshot taken) {

@@ -60,7 +60,7 @@ final class KeyFilter {
     this.setting = setting;
     this.lane = setting.cache().lane();
     this.trail = trail;
-    this.terms = trail.terms;
+    this.terms = trail.terms();
     this.checkFromMs = trail.uncheckedFromMs;
   }
 

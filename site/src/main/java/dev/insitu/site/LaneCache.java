@@ -144,9 +144,12 @@ final class LaneCache {
       trail.add(event.time(), saved.seq(), weight);
       trailBytes += EVENT_BYTES;
     }
-    if (allowance == null
-        || saved.seq() < reportedSeq
-        || (trail == null && isSurelyUnder(allowance, key, event.time()))) {
+    if (allowance == null || saved.seq() < reportedSeq) {
+      return;
+    }
+    if (trail == null
+        ? isSurelyUnder(allowance, key, event.time())
+        : trail.isSurelyUnderClaim(event.time(), lane.withinMs())) {
       return;
     }
     trail = trail == null ? trail(key) : trail;
@@ -157,8 +160,13 @@ final class LaneCache {
     }
   }
 
+  /** Whether a key has a trail, or may not fit an allowance that is yet to be announced. */
+  boolean needsFilter(Steps coming, String key, long timeMs) {
+    return trails.containsKey(key) || !isSurelyUnder(coming, key, timeMs);
+  }
+
   /** Whether every window that holds this instant is sure to fit, for a key without terms. */
-  boolean isSurelyUnder(Steps ceiling, String key, long timeMs) {
+  private boolean isSurelyUnder(Steps ceiling, String key, long timeMs) {
     int lowest = ceiling.lowestFrom(timeMs);
     return lowest > Level.NONE
         && index.weightFrom(key, timeMs - lane.withinMs()) <= Level.weight(lowest);
@@ -216,7 +224,7 @@ final class LaneCache {
   void apply(Statement statement, long nowMs) {
     if (statement instanceof Statement.OfKey ofKey) {
       Trail trail = trail(ofKey.key(), nowMs);
-      trail.terms = trail.terms.after(ofKey);
+      trail.setTerms(trail.terms().after(ofKey));
     } else if (statement instanceof Statement.Allowance given) {
       allowance = given.level();
     }

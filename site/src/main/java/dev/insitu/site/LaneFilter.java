@@ -76,8 +76,8 @@ final class LaneFilter {
     Function<Trail, KeyFilter> filterOf =
         trail -> keys.computeIfAbsent(trail, unused -> new KeyFilter(setting, trail));
 
-    if (audit != null) {
-      audit.doubtNewEvents();
+    if (audit != null || (adaptive && pushing)) {
+      doubtNewEvents(allowance);
     }
     cache.unchecked().forEach(filterOf::apply);
     serve(requests, urgent, filterOf);
@@ -120,6 +120,29 @@ final class LaneFilter {
     return wants && !has
         ? current.raise(Time.floor(state.closedMs()), Time.FOREVER, share)
         : current;
+  }
+
+  /**
+   * The cache lets events pass by what the log says. It can't know that this leader is about to
+   * announce another allowance, or means to push them all.
+   */
+  private void doubtNewEvents(Steps allowance) {
+    Lane lane = cache.lane();
+    long fromSeq = audit == null || cache.isOpen() ? 0 : audit.untilSeq();
+    state
+        .store()
+        .scan(
+            lane.stream(),
+            Math.max(fromSeq, state.reportedSeq()),
+            state.closedSeq(),
+            saved -> {
+              Event event = saved.event();
+              String key = lane.keyOf(event);
+              if (lane.relevance(event) != 0 && cache.needsFilter(allowance, key, event.time())) {
+                cache.markUnchecked(cache.trail(key), event.time());
+              }
+              return true;
+            });
   }
 
   /** Checks the next keys against a coming allowance, and returns whether none are left. */
@@ -177,7 +200,7 @@ final class LaneFilter {
       }
       String key = lane.keyOf(event);
       Trail trail = cache.find(key);
-      if (trail == null || trail.terms.claimed().at(Time.FOREVER) == Level.NONE) {
+      if (trail == null || trail.terms().claimed().at(Time.FOREVER) == Level.NONE) {
         int events = cache.index().candidates(key, fromMs, Time.FOREVER).size();
         keys += (double) stride / Math.max(1, events);
       }
@@ -187,7 +210,7 @@ final class LaneFilter {
 
   private boolean isIdle(Trail trail) {
     return trail.lastSeenMs < cache.floorMs(state.closedMs())
-        && trail.terms.claimed().at(Time.FOREVER) > Level.NONE
+        && trail.terms().claimed().at(Time.FOREVER) > Level.NONE
         && (trail.lastSeenMs < state.closedMs() - IDLE_MS || cache.trails().size() > MANY_KEYS);
   }
 }

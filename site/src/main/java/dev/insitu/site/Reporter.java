@@ -146,8 +146,8 @@ final class Reporter {
         count > 0 && !left.isEmpty();
         count--) {
       Trail trail = left.remove();
-      if (!trail.terms.equals(Terms.SILENT)) {
-        carried.add(new Statement.Restate(cache.lane().id(), trail.key, trail.terms));
+      if (!trail.terms().equals(Terms.SILENT)) {
+        carried.add(new Statement.Restate(cache.lane().id(), trail.key, trail.terms()));
         visited.add(trail);
       }
     }

@@ -1,5 +1,7 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import java.util.Arrays;
@@ -12,8 +14,11 @@ final class Trail {
   private static final long PUSHED = 1L << 31;
   private static final long[] EMPTY = {};
 
+  /** Covers the rounding of a running sum. */
+  private static final double ROUNDING = 1e-9;
+
   final String key;
-  Terms terms = Terms.SILENT;
+  private Terms terms = Terms.SILENT;
 
   /** The time of the oldest event that the filter has not seen yet. */
   long uncheckedFromMs = Time.FOREVER;
@@ -32,10 +37,37 @@ final class Trail {
   private int lastMarked;
 
   private long wholeFromMs = Time.FOREVER;
+  private double unpushedWeight;
+
+  // The ceiling that the terms give from their last change on, without any allowance. It is copied
+  // here because reaching it through the terms would cost each event several cache misses.
+  private long steadyFromMs = Time.DAWN;
+  private int steadyLevel = Level.NONE;
 
   Trail(String key, long seenMs) {
     this.key = key;
     this.lastSeenMs = seenMs;
+  }
+
+  Terms terms() {
+    return terms;
+  }
+
+  void setTerms(Terms later) {
+    terms = later;
+    Steps ceiling = later.ceiling(Steps.NONE);
+    steadyFromMs = ceiling.start(ceiling.size() - 1);
+    steadyLevel = ceiling.level(ceiling.size() - 1);
+  }
+
+  /**
+   * Whether all that the trail holds fits its claim, and so each window that holds this instant.
+   */
+  boolean isSurelyUnderClaim(long timeMs, long withinMs) {
+    return steadyLevel > Level.NONE
+        && timeMs >= steadyFromMs
+        && timeMs - withinMs >= wholeFromMs
+        && unpushedWeight + ROUNDING <= Level.weight(steadyLevel);
   }
 
   int size() {
@@ -83,11 +115,12 @@ final class Trail {
     if (2 * size == words.length) {
       words = Arrays.copyOf(words, 2 * (size + 1 + size / 4));
     }
-    int index = size == 0 || timeMs(size - 1) <= timeMs ? size : indexOf(timeMs + 1);
+    int index = lastSeenMs <= timeMs ? size : indexOf(timeMs + 1);
     System.arraycopy(words, 2 * index, words, 2 * index + 2, 2 * (size - index));
     words[2 * index] = timeMs;
     words[2 * index + 1] = seq << 32 | Float.floatToRawIntBits(Math.nextUp((float) weight));
     size++;
+    unpushedWeight += weight(index);
     lastSeenMs = Math.max(lastSeenMs, timeMs);
   }
 
@@ -98,6 +131,7 @@ final class Trail {
     for (int tried = 0; tried < count; tried++) {
       int index = first + (Math.max(0, lastMarked - first) + tried) % count;
       if ((int) (words[2 * index + 1] >>> 32) == (int) seq) {
+        unpushedWeight -= isPushed(index) ? 0 : weight(index);
         words[2 * index + 1] |= PUSHED;
         lastMarked = index;
         return true;
@@ -122,6 +156,7 @@ final class Trail {
     size = joined.length / 2;
     wholeFromMs = fromMs;
     lastSeenMs = Math.max(lastSeenMs, earlier.lastSeenMs);
+    reweigh();
   }
 
   /** Forgets all before {@code floorMs}, and the unpushed events before {@code recentMs}. */
@@ -141,6 +176,14 @@ final class Trail {
     }
     wholeFromMs = Math.max(wholeFromMs, recentMs);
     terms = terms.forgetBefore(floorMs);
+    reweigh();
+  }
+
+  private void reweigh() {
+    unpushedWeight = 0;
+    for (int index = 0; index < size; index++) {
+      unpushedWeight += isPushed(index) ? 0 : weight(index);
+    }
   }
 
   boolean isBlank() {
