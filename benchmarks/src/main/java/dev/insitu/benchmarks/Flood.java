@@ -30,11 +30,11 @@ import org.HdrHistogram.Histogram;
 public final class Flood {
   private static final int BATCH_EVENTS = 1_000;
   private static final int IN_FLIGHT = 64;
-  private static final long WARM_UP_NANOS = 20_000_000_000L;
+  private static final long WARM_UP_NANOS = 60_000_000_000L;
 
   private Flood() {}
 
-  /** Takes the member's address, the token, the events a second, and the seconds with warm-up. */
+  /** Takes the member's address, the token, the events a second, and how many seconds' worth to send. */
   public static void main(String[] arguments) throws InterruptedException {
     int rate = Integer.parseInt(arguments[2]);
     List<byte[]> bodies = bodies(rate, Integer.parseInt(arguments[3]));
@@ -43,8 +43,10 @@ public final class Flood {
     AtomicInteger refused = new AtomicInteger();
     Semaphore slots = new Semaphore(IN_FLIGHT);
     long startNanos = System.nanoTime();
+    long dueNanos = startNanos;
     for (int batch = 0; batch < bodies.size(); batch++) {
-      long dueNanos = startNanos + batch * (1_000_000_000L * BATCH_EVENTS / rate);
+      dueNanos += gapNanos(rate, dueNanos - startNanos);
+      long batchDueNanos = dueNanos;
       LockSupport.parkNanos(dueNanos - System.nanoTime());
       slots.acquire();
       HttpRequest request =
@@ -61,8 +63,8 @@ public final class Flood {
                   (response, failure) -> {
                     if (failure != null || response.statusCode() >= 300) {
                       refused.incrementAndGet();
-                    } else if (dueNanos - startNanos >= WARM_UP_NANOS) {
-                      waitsMs.recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1_000_000);
+                    } else if (batchDueNanos - startNanos >= WARM_UP_NANOS) {
+                      waitsMs.recordValue(Math.max(0, System.nanoTime() - batchDueNanos) / 1_000_000);
                     }
                     slots.release();
                   });
@@ -70,13 +72,18 @@ public final class Flood {
     slots.acquire(IN_FLIGHT);
     long saved = (long) (bodies.size() - refused.get()) * BATCH_EVENTS;
     System.out.printf(
-        "%,d events saved, %.0f a second, %d batches refused; p50 %d ms, p99 %d ms, max %d ms%n",
+        "%,d events saved, %d batches refused; after the warm-up, p50 %d ms, p99 %d ms, max %d ms%n",
         saved,
-        saved * 1e9 / (System.nanoTime() - startNanos),
         refused.get(),
         waitsMs.getValueAtPercentile(50),
         waitsMs.getValueAtPercentile(99),
         waitsMs.getMaxValue());
+  }
+
+  /** The rate rises during the warm-up, since the compiler shares the member's one core. */
+  private static long gapNanos(int rate, long elapsedNanos) {
+    double share = Math.min(1, 0.4 + 0.6 * elapsedNanos / WARM_UP_NANOS);
+    return (long) (1e9 * BATCH_EVENTS / (rate * share));
   }
 
   /** The rows have no time, so the site gives them that of their arrival. */

@@ -44,8 +44,8 @@ final class SiteNode implements Role, SiteApi {
    */
   private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 4;
 
-  /** How long one poll may spend on indexing that is behind. */
-  private static final long CATCH_UP_MS = 30;
+  /** How long one poll may spend on indexing after a replay, when no client is waiting. */
+  private static final long CATCH_UP_MS = 200;
 
   private final Chassis chassis;
   private final ScratchPages pages;
@@ -125,8 +125,10 @@ final class SiteNode implements Role, SiteApi {
   @Override
   public void poll() {
     if (chassis.clock().isSet() && chassis.log().isCaughtUp()) {
-      catchUp();
       site.poll(chassis.savingMs());
+      if (!site.isReady()) {
+        catchUp();
+      }
       stethoscope.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
       summedColumns =

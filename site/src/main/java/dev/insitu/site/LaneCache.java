@@ -50,7 +50,7 @@ final class LaneCache {
   private @Nullable Steps allowance;
   private long indexed;
   private long resumeSeq;
-  private boolean current;
+  private boolean built;
   private int warmable;
   private long sweptBeforeMs = Time.DAWN;
   private long trailBytes;
@@ -73,9 +73,9 @@ final class LaneCache {
     lane = later;
   }
 
-  /** Whether the index has caught up with the closed events. Only then can trails be recalled. */
-  boolean isCurrent() {
-    return current;
+  /** Whether the index has ever caught up with the closed events. Only then are trails filled. */
+  boolean isBuilt() {
+    return built;
   }
 
   /** The number of the first event that is not indexed. */
@@ -85,7 +85,7 @@ final class LaneCache {
 
   void markIndexed(long untilSeq, long closedSeq) {
     resumeSeq = Math.max(resumeSeq, untilSeq);
-    current = resumeSeq >= closedSeq;
+    built |= resumeSeq >= closedSeq;
   }
 
   /** Whether the coordinators have been told of this lane. */
@@ -139,7 +139,7 @@ final class LaneCache {
     double weight = lane.weight(event, relevance);
     index.add(key, saved, weight);
     indexed++;
-    Trail trail = current || saved.seq() >= reportedSeq ? trails.get(key) : null;
+    Trail trail = built || saved.seq() >= reportedSeq ? trails.get(key) : null;
     if (trail != null && event.time() >= trail.wholeFromMs()) {
       trail.add(event.time(), saved.seq(), weight);
       trailBytes += EVENT_BYTES;
@@ -155,7 +155,7 @@ final class LaneCache {
     trail = trail == null ? trail(key) : trail;
     markUnchecked(trail, event.time());
     // Followers do this too, so that one that takes over has no trails to fill.
-    if (current && warmable > 0 && recall(trail, saved.savedAtMs() - lane.withinMs())) {
+    if (built && warmable > 0 && recall(trail, saved.savedAtMs() - lane.withinMs())) {
       warmable--;
     }
   }

@@ -72,7 +72,7 @@ final class Reporter {
     if (state.isSealed()) {
       return state.checkpoint();
     }
-    if (state.lanes().stream().anyMatch(cache -> cache.isOpen() && !cache.isCurrent())) {
+    if (state.owesIndexing()) {
       return null;
     }
     long beat = state.topology().beatOf(nowMs) - 1;
@@ -95,7 +95,7 @@ final class Reporter {
       return new Entry.Seal(state.step());
     }
     // A new lane's alerts wait for it to open, so its audit does not wait for beats.
-    if (state.lanes().stream().anyMatch(cache -> !cache.isOpen() && cache.isCurrent())) {
+    if (state.lanes().stream().anyMatch(cache -> !cache.isOpen() && cache.isBuilt())) {
       planReport();
       return planned.remove();
     }
@@ -115,7 +115,7 @@ final class Reporter {
     double said = 0;
     double ifPushed = 0;
     for (LaneCache cache : state.lanes()) {
-      if (!cache.isCurrent()) {
+      if (!cache.isBuilt()) {
         continue;
       }
       LaneFilter filter = filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache));
@@ -127,12 +127,12 @@ final class Reporter {
     }
     copying = said <= ifPushed * (copying ? COPY_UNTIL : COPY_BELOW);
     split(notes, carried);
-    requests.removeIf(request -> !isBehind(state.lane(request.lane())));
+    requests.removeIf(request -> !isUnbuilt(state.lane(request.lane())));
     urgent = false;
   }
 
-  private static boolean isBehind(@Nullable LaneCache cache) {
-    return cache != null && !cache.isCurrent();
+  private static boolean isUnbuilt(@Nullable LaneCache cache) {
+    return cache != null && !cache.isBuilt();
   }
 
   /** Carries the terms of the lane's next few trails forward, and returns those trails. */

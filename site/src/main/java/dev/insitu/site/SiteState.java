@@ -27,7 +27,7 @@ final class SiteState {
 
   private static final int EXPIRE_EVERY_BEATS = 64;
 
-  /** About ten milliseconds of indexing. */
+  /** Ten to forty milliseconds of indexing. */
   private static final int CATCH_UP_EVENTS = 16_384;
 
   private final String site;
@@ -215,9 +215,10 @@ final class SiteState {
   }
 
   private void close(long beat) {
+    finishIndexing();
     closedBeat = Math.max(closedBeat, beat);
     closedSeq = store.firstSavedAfter(closedMs());
-    index(lanes().stream().filter(LaneCache::isCurrent).toList(), closedSeq);
+    indexSome(built());
     if (++closes % EXPIRE_EVERY_BEATS == 0) {
       long floorMs = closedMs() - Time.KEPT_MS;
       for (LaneCache cache : lanes()) {
@@ -229,18 +230,40 @@ final class SiteState {
   }
 
   /**
-   * Indexes a few more events for the lanes that are behind, as new ones are and all are after a
-   * replay. Returns whether any still is. Each member does this at its own pace.
+   * Indexes a few more events for the lanes that are behind, as they are after a replay, when new,
+   * or after a large beat. Returns whether any still is. Each member does this at its own pace.
    */
   boolean catchUp() {
-    List<LaneCache> behind = lanes().stream().filter(cache -> !cache.isCurrent()).toList();
-    if (behind.isEmpty()) {
-      return false;
+    indexSome(built());
+    if (isBehind()) {
+      return true;
     }
-    long fromSeq = Math.max(store.firstSeq(), resumeSeq(behind));
-    index(behind, fromSeq + Math.min(CATCH_UP_EVENTS, closedSeq - fromSeq));
-    behind.forEach(cache -> cache.shelve(closedMs()));
-    return !behind.stream().allMatch(LaneCache::isCurrent);
+    List<LaneCache> unbuilt = lanes().stream().filter(cache -> !cache.isBuilt()).toList();
+    indexSome(unbuilt);
+    unbuilt.forEach(cache -> cache.shelve(closedMs()));
+    return !unbuilt.stream().allMatch(LaneCache::isBuilt);
+  }
+
+  /** Whether a report would have to wait for the index. A new lane's can be left out of it. */
+  boolean owesIndexing() {
+    return isBehind() || lanes().stream().anyMatch(cache -> cache.isOpen() && !cache.isBuilt());
+  }
+
+  private boolean isBehind() {
+    return resumeSeq(built()) < closedSeq;
+  }
+
+  private List<LaneCache> built() {
+    return lanes().stream().filter(LaneCache::isBuilt).toList();
+  }
+
+  private void finishIndexing() {
+    index(built(), closedSeq);
+  }
+
+  private void indexSome(List<LaneCache> caches) {
+    long fromSeq = Math.max(store.firstSeq(), resumeSeq(caches));
+    index(caches, fromSeq + Math.min(CATCH_UP_EVENTS, closedSeq - fromSeq));
   }
 
   private long resumeSeq(List<LaneCache> caches) {
@@ -250,7 +273,9 @@ final class SiteState {
   private void index(List<LaneCache> caches, long untilSeq) {
     for (Schema stream : streams) {
       List<LaneCache> readers = new ArrayList<>(caches);
-      readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
+      readers.removeIf(
+          cache ->
+              cache.resumeSeq() >= untilSeq || !cache.lane().stream().name().equals(stream.name()));
       store.scan(
           stream,
           resumeSeq(readers),
@@ -268,6 +293,7 @@ final class SiteState {
   }
 
   private void file(Entry.Report report) {
+    finishIndexing();
     report.carried().forEach(this::apply);
     for (Note note : report.notes()) {
       if (note instanceof Note.Pushed pushed) {
