@@ -64,7 +64,7 @@ public final class Soak implements Network {
             "s0a",
             topology,
             script.streams(),
-            new ScratchPages(scratch, Runtime.getRuntime().maxMemory() / 8),
+            new ScratchPages(scratch, Runtime.getRuntime().maxMemory() / 16),
             this,
             entry -> CompletableFuture.completedFuture(log.add(entry)));
     List<Rule> rules = script.rules();

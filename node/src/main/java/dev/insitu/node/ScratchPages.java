@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -104,11 +105,13 @@ public final class ScratchPages implements Pages, AutoCloseable {
     return newest.heldBytes();
   }
 
+  /** Removes the files, but does not wait long for a disk that has stalled. */
   @Override
   public void close() {
     if (!writer.isShutdown()) {
-      writer.execute(() -> remove(files));
+      CompletableFuture<Void> removal = CompletableFuture.runAsync(() -> remove(files), writer);
       writer.shutdown();
+      removal.completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
     }
   }
 

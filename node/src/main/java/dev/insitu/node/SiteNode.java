@@ -42,7 +42,7 @@ final class SiteNode implements Role, SiteApi {
   /**
    * How much of that is for the newest pages. At 5,000 events a second, 32 MB hold five minutes.
    */
-  private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 4;
+  private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 8;
 
   /** How long one poll may spend on indexing after a replay, when no client is waiting. */
   private static final long CATCH_UP_MS = 200;
