@@ -4,6 +4,7 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import java.util.Collection;
@@ -23,6 +24,7 @@ final class Board {
   private final List<SiteView> covered;
   private final @Nullable Steps[] allowances;
   private final boolean[] spoke;
+  private final Holdings holdings;
   private final Dossiers dossiers;
 
   /** The keys that a higher allowance at some site could bring within reach of a hit. */
@@ -38,7 +40,8 @@ final class Board {
     this.sites = sites;
     this.covered = sites.stream().filter(site -> lane.covers(site.name)).toList();
     this.allowances = new Steps[sites.size()];
-    this.dossiers = new Dossiers(sites.size());
+    this.holdings = new Holdings(sites.size());
+    this.dossiers = new Dossiers(sites.size(), holdings);
     this.spoke = new boolean[sites.size()];
   }
 
@@ -72,6 +75,10 @@ final class Board {
     return dossiers.size();
   }
 
+  long heldBytes(SiteView site) {
+    return holdings.of(site);
+  }
+
   /** The keys with windows that are not decided yet. */
   Collection<Case> cases() {
     return cases.values();
@@ -92,16 +99,20 @@ final class Board {
       allowances[site.index] = allowance.level();
       allowanceRoseFromMs = Math.min(allowanceRoseFromMs, allowance.level().firstAbove(before));
     } else if (statement instanceof Statement.Push push) {
-      Event event = lane.restore(site.name, push);
-      int relevance = lane.relevance(event);
       Dossier dossier = dossiers.open(push.key());
+      Event event = lane.restore(site.name, dossier.key, push);
+      int relevance = lane.relevance(event);
       dossier.add(
           new Sighting(
-              event, site, push.savedBeat(), push.seq(), relevance, lane.weight(event, relevance)));
+              event, site, push.savedBeat(), push.seq(), relevance, lane.weight(event, relevance)),
+          holdings);
       reopen(dossier, new Span(event.time(), event.time() + lane.withinMs() - 1));
     } else if (statement instanceof Statement.OfKey change) {
       Dossier dossier = dossiers.open(change.key());
-      dossier.setTerms(site.index, dossier.termsOf(site.index).after(change));
+      Terms before = dossier.termsOf(site.index);
+      Terms after = before.after(change);
+      dossier.setTerms(site.index, after);
+      holdings.change(site.index, dossier.key, before, after);
       if (change instanceof Statement.Claim claim) {
         Span ends = new Span(claim.fromMs(), Time.FOREVER);
         // Nearly every claim is of a quiet key, and is done with here.

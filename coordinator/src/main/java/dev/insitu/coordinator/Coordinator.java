@@ -55,7 +55,7 @@ public final class Coordinator {
   public record Contact(String site, boolean reachable, OptionalLong closedMs) {}
 
   /** Sizes, for monitoring. */
-  public record Stats(long keys, long openKeys, int unreachableSites) {}
+  public record Stats(long keys, long openKeys, long heldBytes, int unreachableSites) {}
 
   private final String node;
   private final Topology topology;
@@ -75,6 +75,7 @@ public final class Coordinator {
   private final Reception reception;
   private final Revisions revisions;
   private final Queries queries;
+  private final Budget budget;
   private Role role = Role.SPARE;
   private long roleSinceMs = Time.FOREVER;
   private long polledMs = Time.DAWN;
@@ -98,6 +99,7 @@ public final class Coordinator {
       Topology topology,
       Script script,
       Plan plan,
+      long budgetBytes,
       Network network,
       Function<byte[], CompletableFuture<?>> log) {
     this.node = node;
@@ -127,6 +129,7 @@ public final class Coordinator {
         new Reception(node, topology, network, ledger, sites, docket, uplinks, gaps, planner);
     revisions = new Revisions(ledger, docket, uplinks, proposals);
     queries = new Queries(topology, this::send);
+    budget = new Budget(budgetBytes, sites, docket, uplinks);
   }
 
   // Clients.
@@ -192,6 +195,7 @@ public final class Coordinator {
     return new Stats(
         docket.judges().stream().mapToLong(judge -> judge.board().keys()).sum(),
         docket.judges().stream().mapToLong(judge -> judge.board().cases().size()).sum(),
+        budget.heldBytes(),
         roles.unreachable().size());
   }
 
@@ -262,6 +266,8 @@ public final class Coordinator {
       requests
           .requests()
           .forEach(request -> uplinks.request(target, request, requests.urgent(), nowMs));
+    } else if (source == null && target != null && relay.message() instanceof Message.Throttle) {
+      uplinks.throttle(target, nowMs);
     } else if (source == null && target != null && relay.message() instanceof Message.Subscribe) {
       // A teammate has missed some of its share, and only a snapshot can make up for that.
       if (target.hasCursor()) {
@@ -321,6 +327,9 @@ public final class Coordinator {
     gaps.poll(isActive(), nowMs);
     if (isActive()) {
       plan(nowMs);
+    }
+    if (role != Role.SPARE) {
+      budget.poll(nowMs);
     }
     uplinks.flushUrgent();
     proposals.flush(nowMs);

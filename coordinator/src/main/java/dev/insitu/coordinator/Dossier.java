@@ -58,20 +58,25 @@ final class Dossier {
     terms[party] = next;
   }
 
-  void add(Sighting sighting) {
+  void add(Sighting sighting, Holdings holdings) {
+    holdings.countCover(this, -1);
     if (sightings.isEmpty()) {
       sightings = new ArrayList<>(2);
     }
     sightings.add(Sighting.indexOf(sightings, sighting.timeMs() + 1), sighting);
+    holdings.count(key, sighting, 1);
+    holdings.countCover(this, 1);
   }
 
   /** Drops all that one site has said. */
-  void forget(SiteView site) {
+  void forget(SiteView site, Holdings holdings) {
     if (partyOf(site.index) >= 0) {
       setTerms(site.index, Terms.SILENT);
     }
     if (!sightings.isEmpty()) {
+      holdings.countCover(this, -1);
       sightings.removeIf(sighting -> sighting.site() == site);
+      holdings.countCover(this, 1);
     }
   }
 
@@ -79,10 +84,11 @@ final class Dossier {
     return sites.length == 0 && sightings.isEmpty();
   }
 
-  void forgetBefore(long timeMs) {
+  void forgetBefore(long timeMs, Holdings holdings) {
     int kept = 0;
     for (int party = 0; party < sites.length; party++) {
       Terms rest = terms[party].forgetBefore(timeMs);
+      holdings.change(sites[party], key, terms[party], rest);
       if (!rest.equals(Terms.SILENT)) {
         sites[kept] = sites[party];
         terms[kept++] = rest;
@@ -93,11 +99,14 @@ final class Dossier {
       terms = Arrays.copyOf(terms, kept);
     }
     int expired = Sighting.indexOf(sightings, timeMs);
+    holdings.countCover(this, -1);
+    sightings.subList(0, expired).forEach(sighting -> holdings.count(key, sighting, -1));
     if (expired == sightings.size()) {
       sightings = List.of();
     } else {
       sightings.subList(0, expired).clear();
     }
+    holdings.countCover(this, 1);
   }
 
   /** The most that the pushed events and the claims in a span weigh together. */

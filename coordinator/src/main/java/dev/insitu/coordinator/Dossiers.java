@@ -23,9 +23,11 @@ final class Dossiers {
           .toList();
   private final ArrayDeque<Dossier> sweep = new ArrayDeque<>();
   private final ClaimTable claims;
+  private final Holdings holdings;
   private double sweepCredit;
 
-  Dossiers(int sites) {
+  Dossiers(int sites, Holdings holdings) {
+    this.holdings = holdings;
     this.claims = new ClaimTable(sites);
   }
 
@@ -59,7 +61,8 @@ final class Dossiers {
 
   void forget(SiteView site) {
     claims.forget(site);
-    parts.forEach(part -> part.values().forEach(dossier -> dossier.forget(site)));
+    parts.forEach(part -> part.values().forEach(dossier -> dossier.forget(site, holdings)));
+    holdings.forget(site);
   }
 
   /** Does its share of the sweep for the time that has passed. */
@@ -70,7 +73,7 @@ final class Dossiers {
     for (; sweepCredit >= 1 && !sweep.isEmpty(); sweepCredit--) {
       Dossier dossier = sweep.remove();
       dossier.swept = false;
-      dossier.forgetBefore(floorMs);
+      dossier.forgetBefore(floorMs, holdings);
       settle(dossier, referred.test(dossier));
     }
   }

@@ -52,6 +52,7 @@ final class Uplinks {
 
     long subscribedMs = Time.DAWN;
     long catalogSentMs = Time.DAWN;
+    long throttledMs = Time.DAWN;
     int probes;
 
     Uplink(SiteView site) {
@@ -184,6 +185,15 @@ final class Uplinks {
     }
     if (uplink.requests.size() >= REQUESTS_PER_MESSAGE) {
       uplink.flush();
+    }
+  }
+
+  /** Has every member of the site refuse batches, or renews that in good time. */
+  void throttle(SiteView site, long nowMs) {
+    Uplink uplink = uplinks.get(site.index);
+    if (Math.abs(nowMs - uplink.throttledMs) >= Message.Throttle.LEASE_MS / 4) {
+      uplink.throttledMs = nowMs;
+      uplink.members.forEach(member -> uplink.send(uplink.path, member, new Message.Throttle()));
     }
   }
 

@@ -38,6 +38,9 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
   private static final byte[] NO_RESULT = {};
   private static final String NO_ACTIVE_TEAM = "no team of coordinators is known to be judging";
 
+  /** Sites within their share may take as much again. The rest is for alerts and the collector. */
+  private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
   private final Chassis chassis;
   private final LongPolls longPolls = new LongPolls();
   private final RuleChanges ruleChanges;
@@ -67,6 +70,12 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
         "insitu_alert_records_total", "Records in the log", () -> coordinator.ledger().size());
     metrics.coreGauge("insitu_coordinator_keys", "Keys known", () -> coordinator.stats().keys());
     metrics.coreGauge(
+        "insitu_coordinator_held_bytes",
+        "Their estimated memory",
+        () -> coordinator.stats().heldBytes());
+    metrics.coreGauge(
+        "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> BUDGET_BYTES);
+    metrics.coreGauge(
         "insitu_coordinator_open_keys", "Keys being judged", () -> coordinator.stats().openKeys());
     metrics.coreGauge(
         "insitu_unreachable_sites",
@@ -81,6 +90,7 @@ final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
         config.topology(),
         chassis.script(),
         config.plan(),
+        BUDGET_BYTES,
         chassis.pacemaker(),
         entry -> chassis.log().append(entry));
   }

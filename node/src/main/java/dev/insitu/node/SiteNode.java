@@ -79,6 +79,8 @@ final class SiteNode implements Role, SiteApi {
     metrics.coreGauge("insitu_site_held_bytes", "Their estimated memory", site::heldBytes);
     metrics.coreGauge("insitu_site_full", "1 while the heap is full", () -> isFull() ? 1 : 0);
     metrics.coreGauge(
+        "insitu_site_throttled", "1 while a coordinator is full", () -> site.isThrottled() ? 1 : 0);
+    metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
   }
 
@@ -191,6 +193,10 @@ final class SiteNode implements Role, SiteApi {
     boolean repeat = batch.identity() != null && site.receiptFor(batch.identity()).isPresent();
     if (isFull() && !repeat) {
       throw Problem.overloaded("this member's memory is full until some events expire");
+    }
+    if (site.isThrottled() && !repeat) {
+      throw Problem.overloaded(
+          "a coordinator's memory is full, and this site has more than its share of it");
     }
     return saves.save(encoded, batch.identity() != null);
   }

@@ -216,14 +216,14 @@ public final class Lane {
     return List.of(values);
   }
 
-  /** The event that a site pushed, with its key back in place. */
-  public Event restore(String site, Statement.Push push) {
+  /** The event that a site pushed, with its key back in place: a copy that others can share. */
+  public Event restore(String site, String key, Statement.Push push) {
     int keyColumn = anyRule().keyColumn();
     Value[] values = push.values().toArray(Value[]::new);
     values[keyColumn] =
         stream().columns().get(keyColumn).type() == Schema.Type.INT
-            ? new Value.Int(Long.parseLong(push.key()))
-            : new Value.Text(push.key());
+            ? new Value.Int(Long.parseLong(key))
+            : new Value.Text(key);
     return new Event(push.timeMs(), site, List.of(values));
   }
 

@@ -67,6 +67,12 @@ public sealed interface Message {
   /** The lanes that sites must filter for. */
   record Catalog(int version, List<LaneSpec> lanes) implements Message {}
 
+  /** To every member: a coordinator is short of memory, so save nothing new for a while. */
+  record Throttle() implements Message {
+    /** It lapses unless it is renewed, because a site that is cut off must go on saving. */
+    public static final long LEASE_MS = 10_000;
+  }
+
   // Among coordinators.
 
   /**

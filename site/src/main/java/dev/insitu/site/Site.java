@@ -55,6 +55,7 @@ public final class Site {
   private @Nullable String detoured;
 
   private long helloMs;
+  private long throttledMs = Time.FOREVER;
   private long nowMs = Time.DAWN;
 
   /** The log is given as a way to append to it that fails unless this member leads. */
@@ -91,6 +92,11 @@ public final class Site {
    */
   public boolean isReady() {
     return state != null && (caughtUp || state.lanes().isEmpty());
+  }
+
+  /** Whether new batches must be refused, because a coordinator has no room for more of ours. */
+  public boolean isThrottled() {
+    return Math.abs(nowMs - throttledMs) < Message.Throttle.LEASE_MS;
   }
 
   /** A log entry for batches from {@link Saves#encode}. Its result holds their receipts. */
@@ -248,10 +254,14 @@ public final class Site {
   // Coordinators.
 
   public void receive(String from, Message message) {
-    if (!leading || state == null || Topology.indexOf(topology.teams(), from) < 0) {
+    if (Topology.indexOf(topology.teams(), from) < 0) {
       return;
     }
     Message content = message instanceof Message.Relay relay ? relay.message() : message;
+    throttledMs = content instanceof Message.Throttle ? nowMs : throttledMs;
+    if (!leading || state == null) {
+      return;
+    }
     if (content instanceof Message.Subscribe subscription) {
       subscribe(
           state, message instanceof Message.Relay relay ? relay.from() : from, from, subscription);

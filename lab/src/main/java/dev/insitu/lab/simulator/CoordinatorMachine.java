@@ -54,6 +54,12 @@ final class CoordinatorMachine extends Machine {
 
   private Coordinator newCoordinator() {
     return new Coordinator(
-        name, world.topology, world.script, world.plan, this, entry -> log.append(this, entry));
+        name,
+        world.topology,
+        world.script,
+        world.plan,
+        world.budgetBytes,
+        this,
+        entry -> log.append(this, entry));
   }
 }

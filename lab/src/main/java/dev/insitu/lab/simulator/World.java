@@ -36,6 +36,9 @@ final class World {
   /** Whether all members of a site follow its log. If none will fail, one is enough, and faster. */
   final boolean replays;
 
+  /** The memory of each coordinator that starts from now on. */
+  long budgetBytes = Long.MAX_VALUE;
+
   Reader reader = (coordinator, offset, record) -> {};
   private final Map<String, Machine> machines = new LinkedHashMap<>();
 

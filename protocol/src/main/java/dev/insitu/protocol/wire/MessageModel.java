@@ -33,7 +33,8 @@ final class MessageModel {
           new Message.Follow(0),
           new Message.Entries(0, List.of(), 0, false),
           new Message.Append(0, MirrorModel.BLANK_ENTRY),
-          new Message.Outcome(0, false, 0));
+          new Message.Outcome(0, false, 0),
+          new Message.Throttle());
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -90,7 +91,7 @@ final class MessageModel {
       return overviews.get().code(shown);
     } else if (given instanceof Message.OfLog ofLog) {
       return mirroring.get().code(ofLog);
-    } else if (given instanceof Message.Hello) {
+    } else if (given instanceof Message.Hello || given instanceof Message.Throttle) {
       return given;
     }
     return queries.get().code(given);

@@ -69,7 +69,7 @@ final class Samples {
     return switch (random.nextInt(18)) {
       case 17 -> ofLog();
       case 16 -> forPeople();
-      case 0 -> new Message.Hello();
+      case 0 -> flag() ? new Message.Hello() : new Message.Throttle();
       case 1 -> new Message.Subscribe(oneOf(Message.Subscribe.Pace.values()), number(), number());
       case 2 -> catalog();
       case 3 ->
