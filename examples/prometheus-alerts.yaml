@@ -56,6 +56,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses events until some expire. Give it more memory."
 
+      - alert: InsituCoordinatorNearlyFull
+        expr: insitu_coordinator_held_bytes > 0.8 * insitu_coordinator_budget_bytes
+        labels: {severity: page}
+        annotations:
+          summary: "When {{ $labels.instance }} is full, the sites that fill it will refuse events."
+
       - alert: InsituSavesAreSlow
         expr: |
           histogram_quantile(0.99, sum by (group, le) (

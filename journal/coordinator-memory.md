@@ -1,0 +1,114 @@
+# A coordinator's memory
+
+## The problem
+
+A flood of light keys stays under the sites' allowances. A flood of heavy events is pushed, and a
+coordinator must keep each for its window and the hour in which a late event may join it. Nothing
+bounded that.
+
+We tried it on real processes, with the check of the budget switched off: two sites, three
+coordinators, heaps of 128 MB, and 5,000 heavy calls a second from new numbers at one site. The
+active coordinator died of `OutOfMemoryError` within 60 s. The standby took over, asked for the same
+events, and died within 70 s. The site's own limit set in only at 255,000 events, as an event costs a
+site less than it costs a coordinator.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+- **Drop sightings and write a gap.** It loses matches, and lets anyone hide a fraud behind a flood.
+- **Hand lone sightings back to their site, as claims.** A claim takes a tenth of the memory, but is
+  as unbounded, and the rule that an event is sent once would go.
+- **Spill to disk.** It moves the bound to the disk, and puts a disk under a core that has none.
+- **Backpressure.** What is not saved need not be judged, and senders already handle 429.
+
+## What was built
+
+`Holdings` keeps an estimate for each site and lane, which changes as statements come and expire.
+When the sum is over the budget, `Budget` sends a `Throttle` to every member of each site that holds
+more than the budget divided by the number of sites. Members then refuse new batches for 10 s, and
+the coordinator renews that every 2.5 s. Under the budget nothing is sent. A site that is cut off
+saves again when the lease ends.
+
+Sites under their share can still fill it while the others wait, so the bound is twice the budget.
+That is why the budget is a third of the heap. Max-min shares would spare a large honest site when a
+small one floods. But sites that flood one after another could then take the whole, a half, a third
+and so on: 6.6 budgets at 400 sites.
+
+With the budget, the same real run got its first 429 after 20 s, at 100,000 events. All three members
+refused from then on, and the other site had all of its 80 batches saved. The estimate stayed at
+45.8 MB against a budget of 44.7 MB; the active coordinator's live heap was 68 MB, and the idle ones'
+27 MB. Two more calls from one of the flood's numbers, at the other site, raised their alert in 0.6 s.
+
+`FloodTest` does this in the simulator, with teams of two. It also sees the refusal end when the flood
+has expired, the count return to about nothing, and the alerts equal the reference's.
+
+## What it does not do
+
+- What a site has saved will arrive, budget or not: the backlog of a slow or cut link, and what a new
+  rule finds in the cache. Only the sites' own caches bound that.
+- A standby is not fed by a site that pushes nearly everything. After a takeover it throttles only once
+  it has read a budget's worth of the snapshot, and the site may save meanwhile.
+- A flooded site refuses honest events too, for up to 80 minutes. So does any other site that is over
+  an equal share, for as long as the total is over the budget.
+- Open cases and the alert log are not counted. Nor are claims that a snapshot has voided, which stay
+  in the table until their key is touched again.
+
+## Bytes of heap
+
+`HoldingsTest` measures the heap after a collection, around 200,000 statements, with keys of 12
+characters.
+
+| | measured | estimated |
+| --- | --- | --- |
+| a key with one claim | 47 | 52 |
+| a key with two claims | 55 | 104 |
+| a pushed event, one of a hundred of its key | 216 | 205 |
+| an exhibit whose key is seen once | 458 | 456 |
+
+The goal for a key with claims was 100. The estimate charges each claimant for the whole entry. To
+charge one would need to know when its claim is voided, which the table learns only later.
+
+The events of a key now share the key's text, which by the objects' sizes saves 56 bytes on each but the
+first. A lone sighting is no cheaper. Its exhibit columns can't be dropped, since a late event can still
+make it evidence. Packing it into one array, as claims are, would cut it several times, and was not
+tried.
+
+In whole simulated runs we compared class histograms with and without the active coordinator. After
+100 minutes of 20,000 phones at 40 sites under the three example rules, it held 3.8 MB (estimated:
+5.2) on ordinary traffic, and 31.7 MB (33.7) in a storm. Both had stopped growing by minute 90.
+
+A first attempt used the parallel collector's count of used heap, and made the estimate look less than
+half of the truth. It also gave 21 MB for 2,000 keys: the method was wrong, not the estimate.
+
+## Processor time in a storm: a miss
+
+The goal is 50,000 watched events a second a core. We wrapped the simulator's calls to `Coordinator`
+in readings of the thread's CPU time, less what it spent sending, so codecs and the collector are
+left out. The main rule, 40 sites, 100,000 phones, and a storm from the start:
+
+| minutes | pushed events | CPU of the active coordinator | events a core-second |
+| --- | --- | --- | --- |
+| 10 to 15 | 33,895 | 3.22 s | 10,500 |
+| 15 to 20 | 37,794 | 2.63 s | 14,400 |
+| 20 to 25 | 40,913 | 2.81 s | 14,600 |
+
+An earlier run, on a busier machine, gave 9,200 to 10,900, and the standby 28,000 to 35,000. The
+machine was shared, and the simulated sites ran on the same thread and through the same caches, so a
+real coordinator may do better. In a profile, 68% of the samples were in `BudgetFilter.mayHit`, and 52%
+in `Tally.distribution`. Phones that hover at the threshold are the ones that cheap bounds can't
+settle, and each new event has the distribution worked out afresh.
+
+## The cost of a site, from 40 to 4,000
+
+Simulated: the main rule, ordinary traffic, three coordinators, and 50 phones a site, which make 3.3
+events a second. The figures are for each site, over minutes 10 to 20.
+
+| sites | upkeep, bytes a second | records, bytes a second | the active coordinator's CPU, µs a second |
+| --- | --- | --- | --- |
+| 40 | 378 | 0.25 | 6.8 |
+| 400 | 276 | 0.25 | 5.2 |
+| 4,000 | 266 | 0.27 | 6.2 |
+
+Upkeep falls because the coordinators' talk among themselves is spread over more sites. Its first five
+minutes, with the handshakes, cost 533, 428 and 412.
