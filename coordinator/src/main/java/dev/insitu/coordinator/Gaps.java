@@ -83,6 +83,9 @@ final class Gaps {
             site,
             Math.min(ledger.owedFromMs(site.name), Math.min(oldestMs, oldestBeforeMs)),
             nowMs);
+      } else if (active && ledger.owedFromMs(site.name) < Time.FOREVER) {
+        // It may have come back while this team only stood by.
+        note(site, ledger.owedFromMs(site.name), nowMs);
       }
     }
     debts
