@@ -72,3 +72,11 @@ events are stamped early for up to 4 seconds, which the contract allows.
 request every 10 to 1,500 ms, delays of up to 80 ms, and every seventh request held for up to 2
 seconds. In 10,000 tries, every request before the step or 5 seconds after it was accepted, with an
 error of at most 250 ms.
+
+## A later find
+
+The property test failed once on a fresh seed. A sender with a request every 1.5 s, whose clock was set
+back by about 90 ms, hovered at the edge of agreement and got a 503 long after the 5 s. An estimate that
+is within 240 ms of the sample is now used even when it is not trusted. In six million cases aimed at such
+senders, failures fell from 8,473 to 53. In the rest a delayed request happens to second a wrong shift,
+which then stands for one request just past the 5 s. That is not mended.

@@ -17,6 +17,11 @@ public final class SenderClocks {
   /** A sample at most this far above the estimate confirms it. */
   private static final long AGREEMENT_MS = 100;
 
+  /**
+   * An estimate this far below a sample is within the promise, whether that is a delay or a step.
+   */
+  private static final long HARMLESS_MS = 240;
+
   /** A smaller gain is ignored, since each change of shift can reorder neighbouring events. */
   private static final long LEAST_GAIN_MS = 20;
 
@@ -58,7 +63,10 @@ public final class SenderClocks {
     if (!estimate.absorb(sampleMs, arrivedMs) && prompt) {
       estimate.challenge(sampleMs, sentAtMs, arrivedMs);
     }
-    return estimate.isTrusted(arrivedMs) ? OptionalLong.of(estimate.shiftMs) : OptionalLong.empty();
+    boolean nearEnough = prompt && sampleMs <= estimate.shiftMs + HARMLESS_MS;
+    return estimate.isTrusted(arrivedMs) || nearEnough
+        ? OptionalLong.of(estimate.shiftMs)
+        : OptionalLong.empty();
   }
 
   /** A higher shift that the samples since the last confirmation suggest. */

@@ -1,0 +1,58 @@
+# The ordeal
+
+`insitu ordeal` runs the real cores on a simulated network under random rules, traffic and faults, and
+holds the history against every promise. Raft itself is a model there; the real one has its own tests.
+
+The cores gave the reference's alerts the first time that they ran without faults. With faults, 6% of
+the first 2,000 seeds broke a promise. No seed has ever shown a wrong probability or a double alert.
+Nearly every bug was in deciding who is reachable, which had looked like the easy part.
+
+## Wrong or missing answers
+
+- **A hearing that never ended.** Standing claims leave doubt for all time, and a rule without `QUIET`
+  walked it one window at a time. It showed as slow seeds, and then hung a real coordinator.
+- **A status from before a takeover.** A new judge said "live" before it had heard from a site that was
+  cut off. Pulses now say how fresh they are, and a stale status is a 503.
+- **Revisions that never came.** Their work in hand pointed at knowledge that a team drops when it turns
+  spare. And a revision that was certain from part of its window concluded that the returning site had
+  no events in it.
+- **A revision without its last event,** when a second site was away by then.
+- **A gap that began too late.** A late event at one site can need another that has been away for long.
+  The coordinator that knew this had since failed. What a missing site owes is now in the ledger.
+- **Gaps without an outage,** from a standby's old news and from too little slack past the hour.
+- **Healthy sites named as unheard,** by a coordinator whose own location had just been cut off and
+  healed, by one that resumed from a pause and relayed stale subscriptions, and by a teammate that never
+  learned that its gateway's question had been answered.
+- **Two cluster times.** If all coordinators restarted while no site was in reach, they founded a new
+  one, and sites kept the old for ten minutes.
+
+## Late answers
+
+- A key that waited for a beat was not looked at again while a lazy pull for its future was out.
+- A site that could send but not receive never got a new rule, and held that rule up for everyone.
+- Trying the direct path again cut off a working detour, and a slow detour was undone by the next probe.
+- A site that restarted with a fast wall clock saved events in the future, where they had to wait.
+- A standby waited for the silence of a team that had already told it that it was giving up.
+- A new lane took over sooner than an event may be dated ahead.
+
+One fix made things far worse before it was mended itself. We let a site start afresh if the team's
+contact with the others came late, and for teammates it always came late.
+
+## What is left
+
+Every delay is bounded, but delays add up. A site that falls silent holds verdicts for 0.75 s, a takeover
+takes about 1 s at long round trips, and a beat is 0.5 s. When a coordinator fails in the same second as
+a site, an alert can pass 2 s. We shortened the grace from 0.9 s and let a new judge inherit who was
+overdue, which removed most of these. Going further means calling slow sites unreachable, which trades a
+late answer for a wrong one.
+
+The default mode is as it was when it first failed, and still reports these seeds as broken. We added
+`--apart`, in which no fault begins within 4 s of another, to tell single faults from coincidences.
+
+RESULTS
+
+## What it could not see
+
+The simulator charges nothing for processor time. On real machines a coordinator that was slow to take in
+a snapshot found the site overdue, subscribed again, and got the snapshot from the start, for minutes on
+end. The independent check found that; see `independent-check.md`.
