@@ -25,6 +25,12 @@ final class Reception {
   /** Other teams confirm their contact within this long of a site falling silent, if they can. */
   private static final long PROVEN_WITHIN_MS = 500;
 
+  /**
+   * When several sites are late at once the fault may be here, and their links get this to
+   * reconnect.
+   */
+  private static final long RECONNECT_MS = 450;
+
   private static final long STEADY_MS = 1_200;
 
   private static final int MOST_EARLY = 256;
@@ -40,6 +46,7 @@ final class Reception {
   private final Gaps gaps;
   private final Planner planner;
   private boolean reconnected;
+  private long suspectedMs = Time.DAWN;
 
   /** The sites with reports that wait, the longest waiting first. */
   private final ArrayDeque<SiteView> queued = new ArrayDeque<>();
@@ -152,6 +159,15 @@ final class Reception {
    * itself.
    */
   boolean watch(long contactMs, long listenedMs, long nowMs) {
+    long overdue =
+        sites.stream()
+            .filter(site -> site.reachable && site.isOverdue(topology.beatMs(), listenedMs))
+            .count();
+    if (overdue > 1) {
+      suspectedMs = nowMs;
+    }
+    long graceMs =
+        GRACE_MS + (Math.abs(nowMs - suspectedMs) < GRACE_MS + RECONNECT_MS ? RECONNECT_MS : 0);
     boolean changed = false;
     for (SiteView site : sites) {
       long owingSinceMs = site.owingSinceMs(topology.beatMs());
@@ -165,7 +181,7 @@ final class Reception {
         site.progressMs = nowMs;
         site.askedMs = Time.FOREVER;
       } else {
-        changed |= set(site, listenedMs - owingSinceMs <= GRACE_MS, nowMs);
+        changed |= set(site, listenedMs - owingSinceMs <= graceMs, nowMs);
       }
     }
     return changed;
