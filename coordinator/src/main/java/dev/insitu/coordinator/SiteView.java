@@ -13,7 +13,7 @@ final class SiteView {
   /** Reports this old or this large show that the site's line is busy. */
   private static final long LAGGING_MS = 800;
 
-  private static final int BULK = 1024;
+  private static final int BULK = 512;
 
   /** An answer is owed only after the time that a request needs to get there and back. */
   private static final long ROUND_TRIP_MS = 200;

@@ -158,6 +158,10 @@ final class Uplinks {
   /** Sends what was waiting for the site's next reports, which have just been taken in. */
   void reply(SiteView site, long nowMs) {
     Uplink uplink = uplinks.get(site.index);
+    if (uplink.probes == 1 && !uplink.path.equals(node)) {
+      // The site keeps the detour that it heard last, but only this one is known to work both ways.
+      uplink.subscribe(uplink.path, List.of(uplink.leader), nowMs);
+    }
     uplink.probes = 0;
     if (!uplink.isUrgent && nowMs - uplink.gatheringSinceMs >= (uplink.isOwn() ? GATHER_MS : 0)) {
       uplink.flush();

@@ -23,6 +23,11 @@ final class Feed {
   /** Merged reports share one time, so that time is only so rough. */
   private static final int MOST_MERGED = 64;
 
+  /** Even of bulky events, so many cross a slow line before its site is thought silent. */
+  private static final int NOTES_PER_MESSAGE = 1024;
+
+  private static final int LAZY_NOTES_PER_BEAT = 4 * NOTES_PER_MESSAGE;
+
   private static final int MOST_LATE_MINUTES = 1 << 24;
 
   private final SiteState state;
@@ -64,7 +69,7 @@ final class Feed {
     long partsHad = Subscribe.SNAPSHOT - next;
     if (begun != null
         && partsHad >= 0
-        && partsHad * Reporter.NOTES_PER_REPORT <= begun.notes.size()
+        && partsHad * NOTES_PER_MESSAGE <= begun.notes.size()
         && state.backlog().reaches(begun.next)) {
       begun.part = (int) partsHad;
       snapshot = begun;
@@ -83,6 +88,7 @@ final class Feed {
     if (!isLive() && nowMs < dueMs && dueMs - nowMs <= LAZY_MS) {
       return;
     }
+    int sent = 0;
     while (snapshot != null || next != state.backlog().next() || !greeted) {
       if (congested.getAsBoolean()) {
         return;
@@ -96,7 +102,8 @@ final class Feed {
       send.accept(reports);
       retainedUntilMs = reports.kind() == Reports.Kind.STREAM ? retainedUntilMs : nowMs + LAZY_MS;
       greeted = true;
-      if (!isLive() && reports.statements().size() > Reporter.NOTES_PER_REPORT / 2) {
+      sent += reports.statements().size();
+      if (!isLive() && sent >= LAZY_NOTES_PER_BEAT - NOTES_PER_MESSAGE / 2) {
         // Bulk for a standby must leave the site's link free for the live feed most of the time.
         dueMs = afterBeat(nowMs);
         return;
@@ -120,7 +127,7 @@ final class Feed {
     for (; next < state.backlog().next(); next++) {
       Backlog.Filed report = state.backlog().get(next);
       if (next - first == MOST_MERGED
-          || (next > first && notes.size() + report.notes().size() > Reporter.NOTES_PER_REPORT)) {
+          || (next > first && notes.size() + report.notes().size() > NOTES_PER_MESSAGE)) {
         break;
       }
       notes.addAll(report.notes());
@@ -173,8 +180,8 @@ final class Feed {
   }
 
   private Reports nextPart(Snapshot taken) {
-    int from = taken.part * Reporter.NOTES_PER_REPORT;
-    int until = Math.min(taken.notes.size(), from + Reporter.NOTES_PER_REPORT);
+    int from = taken.part * NOTES_PER_MESSAGE;
+    int until = Math.min(taken.notes.size(), from + NOTES_PER_MESSAGE);
     boolean last = until == taken.notes.size();
     snapshot = last ? null : taken;
     return new Reports(
