@@ -13,9 +13,7 @@ import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -29,14 +27,6 @@ import java.util.function.Function;
  * <p>All calls must come from one thread.
  */
 public final class Coordinator {
-  /** The sites' reports of one beat arrive within about this long, and are judged together. */
-  private static final long GATHER_MS = 100;
-
-  private static final long PASS_EVERY_MS = 20;
-
-  /** The events that one pass may look at: some tens of milliseconds of work. */
-  private static final long PASS_EFFORT = 60_000;
-
   /** A longer time between polls means that this process was paused, or its clock stepped. */
   private static final long PAUSE_MS = 350;
 
@@ -63,7 +53,6 @@ public final class Coordinator {
   private final Plan plan;
   private final Network network;
   private final List<SiteView> sites = new ArrayList<>();
-  private final Map<String, SiteView> siteOfMember = new HashMap<>();
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
   private final Ledger ledger;
   private final Proposals proposals;
@@ -76,6 +65,8 @@ public final class Coordinator {
   private final Revisions revisions;
   private final Queries queries;
   private final Budget budget;
+  private final Router router;
+  private final Passes passes;
   private Role role = Role.SPARE;
   private long roleSinceMs = Time.FOREVER;
   private long polledMs = Time.DAWN;
@@ -85,13 +76,7 @@ public final class Coordinator {
 
   private long idleMs;
   private long resumedMs;
-  private long passedMs = Time.DAWN;
   private long talliedMs = Time.DAWN;
-  private long wokenBeat;
-  private long judgedBeat;
-
-  /** Whether the last pass left cases due. */
-  private boolean behind;
 
   /** The rules and the plan count only if the log has none yet. */
   public Coordinator(
@@ -108,9 +93,7 @@ public final class Coordinator {
     this.plan = plan;
     this.network = network;
     for (Topology.Group group : topology.sites()) {
-      SiteView site = new SiteView(sites.size(), group.name());
-      sites.add(site);
-      group.members().forEach(member -> siteOfMember.put(member, site));
+      sites.add(new SiteView(sites.size(), group.name()));
     }
     ledger = new Ledger(topology, script.streams());
     proposals = new Proposals(log);
@@ -130,6 +113,8 @@ public final class Coordinator {
     revisions = new Revisions(ledger, docket, uplinks, proposals);
     queries = new Queries(topology, this::send);
     budget = new Budget(budgetBytes, sites, docket, uplinks);
+    router = new Router(node, topology, network, sites, reception, uplinks);
+    passes = new Passes(topology, sites, docket, reception, revisions, queries, uplinks);
   }
 
   // Clients.
@@ -216,13 +201,11 @@ public final class Coordinator {
     idleMs = Math.max(idleMs, nowMs - busyMs);
     busyMs = nowMs;
     roles.hear(from, nowMs);
-    SiteView site = siteOfMember.get(from);
-    if (message instanceof Message.Relay relay) {
-      if (site == null || relay.from().equals(from)) {
-        relay(from, relay, nowMs);
-      }
-    } else if (site != null) {
-      fromSite(site, from, node, message, nowMs);
+    if (router.isForSites(from, message)) {
+      // What waited out a pause of this process is stale, and would send a site back to old
+      // reports.
+      boolean fresh = nowMs - polledMs <= PAUSE_MS && nowMs - resumedMs > PAUSE_MS;
+      router.route(from, message, role == Role.SPARE, fresh, nowMs);
     } else if (message instanceof Message.Pulse pulse) {
       roles.receive(from, pulse, nowMs);
     } else if (message instanceof Message.KeyAnswer answer) {
@@ -235,54 +218,9 @@ public final class Coordinator {
           .ifPresent(inspection -> queries.begin(from, query.id(), inspection, nowMs));
     } else if (isActive()
         && isReady()
-        && !behind
+        && !passes.isBehind()
         && message instanceof Message.PendingQuery query) {
       send(from, new Message.PendingAnswer(query.id(), docket.pending(query, ledger, nowMs)));
-    }
-  }
-
-  private void relay(String carrier, Message.Relay relay, long nowMs) {
-    SiteView source = siteOfMember.get(relay.from());
-    SiteView target = siteOfMember.get(relay.to());
-    if (source != null && relay.to().equals(node) && !carrier.equals(relay.from())) {
-      fromSite(source, relay.from(), carrier, relay.message(), nowMs);
-    } else if (source != null
-        && Topology.indexOf(topology.teams(), relay.to()) >= 0
-        && !relay.to().equals(node)) {
-      network.send(relay.to(), relay);
-    } else if (source == null
-        && target != null
-        && Topology.indexOf(topology.teams(), carrier)
-            != Topology.indexOf(topology.teams(), node)) {
-      // What waited out a pause of this process is stale, and would send the site back to old
-      // reports.
-      if (nowMs - polledMs <= PAUSE_MS && nowMs - resumedMs > PAUSE_MS) {
-        network.send(relay.to(), relay);
-      }
-
-    } else if (source == null
-        && target != null
-        && relay.message() instanceof Message.Requests requests) {
-      requests
-          .requests()
-          .forEach(request -> uplinks.request(target, request, requests.urgent(), nowMs));
-    } else if (source == null && target != null && relay.message() instanceof Message.Throttle) {
-      uplinks.throttle(target, nowMs);
-    } else if (source == null && target != null && relay.message() instanceof Message.Subscribe) {
-      // A teammate has missed some of its share, and only a snapshot can make up for that.
-      if (target.hasCursor()) {
-        target.forget();
-        uplinks.resubscribe(target, true, nowMs);
-      }
-    }
-  }
-
-  private void fromSite(SiteView site, String leader, String path, Message message, long nowMs) {
-    if (role != Role.SPARE || !uplinks.isGatewayOf(site)) {
-      reception.receive(site, leader, path, message, nowMs);
-    } else if (message instanceof Message.Reports) {
-      uplinks.heard(site, leader, path);
-      uplinks.resubscribe(site, false, nowMs);
     }
   }
 
@@ -307,7 +245,7 @@ public final class Coordinator {
       roles.restartTimers(Math.max(idleMs, nowMs - busyMs), nowMs);
       resumedMs = nowMs;
       reception.restartTimers(nowMs);
-      passedMs = Time.DAWN;
+      passes.restartTimer();
     }
     idleMs = 0;
     busyMs = nowMs;
@@ -323,7 +261,7 @@ public final class Coordinator {
     while (!toSelf.isEmpty()) {
       receive(node, toSelf.remove(), nowMs);
     }
-    judge(nowMs);
+    passes.poll(isActive(), nowMs);
     gaps.poll(isActive(), nowMs);
     if (isActive()) {
       plan(nowMs);
@@ -354,46 +292,6 @@ public final class Coordinator {
       roleSinceMs = Time.FOREVER;
       sites.forEach(SiteView::forget);
       docket.clear(ledger.catalog());
-    }
-  }
-
-  /** Judges what is due, unless more of this beat's reports are about to come. */
-  private void judge(long nowMs) {
-    long beat = topology.beatOf(nowMs) - 1;
-    long closedBeat = beat;
-    for (SiteView site : sites) {
-      closedBeat = site.reachable ? Math.min(closedBeat, site.closedBeat) : closedBeat;
-    }
-    boolean gathering =
-        isActive() && closedBeat < beat && nowMs - topology.timeOf(beat) < GATHER_MS;
-    if (!behind && (gathering || nowMs - passedMs < PASS_EVERY_MS)) {
-      return;
-    }
-    passedMs = nowMs;
-    behind = false;
-    boolean news = reception.takeReconnected() || closedBeat != judgedBeat || beat != wokenBeat;
-    judgedBeat = closedBeat;
-    wokenBeat = beat;
-    Map<Board, Standpoint> standpoints = new HashMap<>();
-    Function<Board, Standpoint> standpointOf =
-        board ->
-            standpoints.computeIfAbsent(board, unused -> Standpoint.of(board, topology, nowMs));
-    for (Judge judge : docket.judges()) {
-      if (news && (isActive() || beat % 8 == 0)) {
-        judge.wakeWaiting(nowMs);
-      }
-      judge.wakeRaised(nowMs);
-      if (judge.board().hasDue()) {
-        judge.work(
-            standpointOf.apply(judge.board()), isActive(), new Windows.Effort(), PASS_EFFORT);
-        behind |= judge.board().hasDue();
-      }
-    }
-    if (isActive()) {
-      if (news) {
-        revisions.poll(standpointOf);
-      }
-      queries.answer(standpointOf, uplinks);
     }
   }
 

@@ -1,0 +1,95 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Decides when the judges work, and keeps each of their passes short. */
+final class Passes {
+  /** The sites' reports of one beat arrive within about this long, and are judged together. */
+  private static final long GATHER_MS = 100;
+
+  private static final long PASS_EVERY_MS = 20;
+
+  /** The events that one pass may look at: some tens of milliseconds of work. */
+  private static final long PASS_EFFORT = 60_000;
+
+  private final Topology topology;
+  private final List<SiteView> sites;
+  private final Docket docket;
+  private final Reception reception;
+  private final Revisions revisions;
+  private final Queries queries;
+  private final Uplinks uplinks;
+  private long passedMs = Time.DAWN;
+  private long wokenBeat;
+  private long judgedBeat;
+  private boolean behind;
+
+  Passes(
+      Topology topology,
+      List<SiteView> sites,
+      Docket docket,
+      Reception reception,
+      Revisions revisions,
+      Queries queries,
+      Uplinks uplinks) {
+    this.topology = topology;
+    this.sites = sites;
+    this.docket = docket;
+    this.reception = reception;
+    this.revisions = revisions;
+    this.queries = queries;
+    this.uplinks = uplinks;
+  }
+
+  /** Whether the last pass left cases due. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  void restartTimer() {
+    passedMs = Time.DAWN;
+  }
+
+  /** Judges what is due, unless more of this beat's reports are about to come. */
+  void poll(boolean active, long nowMs) {
+    long beat = topology.beatOf(nowMs) - 1;
+    long closedBeat = beat;
+    for (SiteView site : sites) {
+      closedBeat = site.reachable ? Math.min(closedBeat, site.closedBeat) : closedBeat;
+    }
+    boolean gathering = active && closedBeat < beat && nowMs - topology.timeOf(beat) < GATHER_MS;
+    if (!behind && (gathering || nowMs - passedMs < PASS_EVERY_MS)) {
+      return;
+    }
+    passedMs = nowMs;
+    behind = false;
+    boolean news = reception.takeReconnected() || closedBeat != judgedBeat || beat != wokenBeat;
+    judgedBeat = closedBeat;
+    wokenBeat = beat;
+    Map<Board, Standpoint> standpoints = new HashMap<>();
+    Function<Board, Standpoint> standpointOf =
+        board ->
+            standpoints.computeIfAbsent(board, unused -> Standpoint.of(board, topology, nowMs));
+    for (Judge judge : docket.judges()) {
+      if (news && (active || beat % 8 == 0)) {
+        judge.wakeWaiting(nowMs);
+      }
+      judge.wakeRaised(nowMs);
+      if (judge.board().hasDue()) {
+        judge.work(standpointOf.apply(judge.board()), active, new Windows.Effort(), PASS_EFFORT);
+        behind |= judge.board().hasDue();
+      }
+    }
+    if (active) {
+      if (news) {
+        revisions.poll(standpointOf);
+      }
+      queries.answer(standpointOf, uplinks);
+    }
+  }
+}
