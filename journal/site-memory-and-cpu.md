@@ -1,0 +1,99 @@
+# A site's memory and processor time
+
+A member must hold 100 minutes of 5,000 events a second in 700 MB and 48 bytes an event on disk, and
+restart within 30 s. About 78 minutes are retained, which is 23 million events, so there are some 20
+bytes of heap for each. One site must also save 150,000 events a second with a core for each member.
+
+Figures marked *core* come from `benchmarks/run soak`: one leader's core on a simulated clock, with
+the traffic of a mean site of 400 and no replication, HTTP or pulls. The others are from real processes.
+
+## Step 1: a trail for every key
+
+The first design (20fd855) kept each key's events in a `Trail`, in a hash map, and each batch in the
+bytes that it came in. After 15 minutes it held 557 MB, and was still growing (*core*). Most callees
+are seen once and never matter, yet each cost about 200 bytes.
+
+Now every event goes into a `KeyIndex`: chains through plain arrays, five bytes an event, with no keys
+in it. Each bucket also sums its events' weights, rounded upward. If the sums that cover a window are
+under the allowance, so is the key, and nothing more is done. Otherwise the key gets a trail, which is
+filled by following the chain and reading the events again. So a collision costs time and never a
+statement. A trail keeps only its last window and its pushed events, and recalls the rest when a pull
+or a late event needs them. Tables are sized once and expire whole, so nothing is rehashed.
+
+After the same 15 minutes that held 302 MB (9313c8b), and both had made exactly 78,126 statements.
+The price is that keys under the allowance can't be listed. Giving up the allowance must find them by
+reading the last window's events (`Audit`), and their number is estimated from a sample of events.
+
+## Step 2: the events themselves
+
+That left 23 bytes an event and 10 for two indexes: 770 MB for 23 million, before any trail. No
+encoding would have been enough, so old bytes had to leave the heap. But a second copy of 23 bytes
+beside the log would have used up the disk's 48. Both steps were needed:
+
+- A batch is packed into rows of equal size, each field just wide enough for that batch
+  (`RowLayout`). A call takes 13.9 bytes of log instead of 22.8, and any one can be read alone.
+  The gain rests on keys that are numbers and on short decimals. Other values are stored as before.
+- Rows and old index tables are appended to a `Tape`. Its newest pages stay in the heap, and the rest
+  go to scratch files that are never synced, and are rebuilt from the log at each start.
+
+The files are read with system calls, not mapped, so the operating system's cache of them is not part
+of the resident figure. It is still memory that the member likes to have. Without it, a pull or an
+event that reaches back more than a few minutes waits for the disk on the core thread. That case was not
+measured. The files have no checksums either, unlike the log.
+
+## Step 3: cache misses
+
+A profile of the *core* showed little arithmetic and much waiting for memory. A third of the time went
+to the filter, which walked a caller's window for each new event, nearly always to find that it fit.
+A trail now keeps the sum of all that it holds and a copy of its ceiling, and only a key for which
+that sum is too high reaches the filter. The statements are the same.
+
+## Step 4: long tasks
+
+- A new rule indexed a whole window in one task, and filtered all its keys in the next. Now each
+  member indexes at its own pace, 16,384 events at a time. The leader audits 512 keys a report, and
+  opens the lane with the last. A replay uses the same path, and fills no trails.
+- At 150,000 events a second a beat has 75,000, and indexing them in one task held up acknowledgements
+  for a tenth of a second (reckoned from 1.5 µs an event). A beat is now indexed in the same steps.
+- Followers keep their trails filled. Leaving that to the leader would save them work, but a new leader
+  would have to recall thousands of trails in its first beat. This was only reasoned, not built.
+
+## Step 5: the compiler
+
+We expected the site's own code to dominate a real member. At 5,000 events a second it does not: the
+core thread takes under 2% of a core, of 3 to 8% in all, and Ratis with gRPC takes most of the rest. In
+the first minute a member takes 17 to 38%, and the largest part is the JIT compiler. At 100,000 events
+a second the compiler took 37% of a core for the first half minute. So a cold member on one core can't take
+150,000 a second at once: it saved 124,000 a second and fell 10 s behind. Transparent huge pages made that
+135,000 (one run each). The capacity runs below therefore raise the rate over the first minute.
+
+## Results
+
+Each figure is from **one run on a shared machine**, so there is no spread to report.
+
+| goal | measured | how |
+| --- | --- | --- |
+| heap, flat | 239 MB at minute 80 and 240 MB at minute 100, with 23.9 million events | *core*, traffic generator included |
+| 700 MB resident | 611 MB at most, with `-Xmx448m` | real processes, one site, **23 minutes** |
+| 48 bytes on disk | about 38: 21.8 of scratch files, and 14.0 of log for 88 minutes instead of 78 | *core*; the log's part is reckoned, without Ratis's framing |
+| ready in 30 s | **missed**: 41 s for 23.4 million events, and 19 s for 7 million | real process on one core, files in the system's cache |
+| 150,000 a second | p50 3 ms, p99 80 ms, at most 251 ms over 114 s; 54% of a core where batches arrive, 33% at the others | real processes, a core each, one site, after a minute's ramp |
+| short tasks | the longest took 56 ms, collections included; 2.6 µs an event | *core*, with no new rule or pull |
+
+No real process ran for 100 minutes, and the read-back check of the 23-minute run was stopped before
+it finished. A lone site has a large allowance, so it keeps fewer trails than a site among 400.
+
+Under the same ramp, the first design used 83 to 100% of each member's core, about half of it for the
+collector. It had fallen behind, and was stopped before it finished, so it has no latency figure.
+
+The restart is slow because a member is not ready until it has indexed all that it holds, while the
+compiler shares its core. Indexing the last window first, and the rest while serving, should fix that.
+It was not built. Nor was the opening of a new lane timed at full size.
+
+## Mistakes
+
+- The index let a lane's first events pass under the site's share, assuming that a lane opens with it.
+  Another change then let lanes open with no allowance. Each was sound alone. It was found by reading
+  the merged code, not by a test (07459be).
+- `insitu bench` did not finish in five minutes at 150,000 events a second, so capacity is measured with
+  `Flood`, which checks no alerts.
