@@ -63,8 +63,8 @@ Neither run lost an event or gave a wrong probability. Both broke other promises
 
 ## Run 3, after the first fixes
 
-Commit 4aa79f3 got the first seven minutes of run 2's faults, with the same seed, load and limits, on
-fresh machines. The load went on for four minutes after the last fault. No thread dumps were taken;
+Commit 4aa79f3 got the first seven minutes of run 2's faults, with the same rates and limits, on
+fresh machines. Its traffic had another seed, 3 for run 2's 2. The load went on for four minutes after the last fault. No thread dumps were taken;
 six nodes were asked for their metrics every 2 s.
 
 | | run 3, commit 4aa79f3 |
@@ -98,6 +98,48 @@ Three things were still broken.
 3. **A successor passed over a known event once**, as in 7. The judge was killed at 134 s, a second before
    two sites came back. At 138 s its successor alerted with one of them unheard, although an alert from
    before the cut shows that site's event in the window. The revision followed 0.6 s later.
+
+## Run 4, all of run 2 again
+
+Commit 1e776a5 got all of run 2's faults, with run 2's seed, load and limits, on fresh machines. One
+thing differed: each node could send only 6 Mbit/s between sites and coordinators. Of 37 checks, 30
+held and 7 were broken.
+
+| | run 4, commit 1e776a5 |
+| --- | --- |
+| faults | 38, often overlapping |
+| events saved | 3.93 million |
+| acknowledged batches lost, changed or doubled | 0 of 76,800 |
+| acknowledgement p99, worst site, no member down | 26 ms |
+| longest pause in saving for one failed member | 607 ms |
+| records with a wrong probability, or doubled | 0 of 2,402 |
+| matches with no alert by the end | 0 of 2,375 |
+| alerts that were late | **1**, after 2.4 s |
+| sites wrongly named as unheard | 0 of 177 |
+| verdicts that should have waited for a site | **4 of 174** |
+| revisions that were owed and missing | 0 of 26 |
+| batches saved outside the cluster's time | **3,684 of 76,800** |
+| corrected times over 250 ms off | **2,040 of 48,063** |
+
+No takeover made an alert late, and none stuck: both pauses of the judge near the end were followed
+by a successor. Old and empty disks and the power loss of everything lost nothing. That is one run,
+so it doesn't show that the stall of run 2 can't recur.
+
+1. **A site that lost power while cut off lost the cluster's time again,** as in run 3: 13 s behind
+   until the cut ended, with 1,669 batches and 1,067 corrected times out of bounds.
+2. **After the power loss of everything, the sites disagreed about the time.** Two began to save 13 and
+   15 s behind, and within seconds all went on 9 s ahead, where two coordinators' wall clocks had been
+   set. The check counts 2 jumps, 2,015 batches and 973 corrected times. The batches had been sent
+   during the outage or just after it, and some may be counted only because the cluster's time moved
+   while they waited.
+3. **A new judge passed over known events,** twice at 251 s, just after the judge lost power during a cut,
+   and twice at 509 s, when all had restarted and one site was not yet heard. Each alert had that site
+   unheard although the window was known to hold its event, and each was revised on its return. At
+   251 s one answer also lacked a pending window.
+4. **One alert took 2,387 ms,** at 304 s, while all three disks of its only site were held to 20
+   operations a second.
+5. **One status still named a site as pending** at 510 s, 3.5 s after two of its members were ready
+   again and 0.4 s after the third.
 
 ## The check's own faults
 
