@@ -1,0 +1,29 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, and what we got wrong.
+
+**The filter**
+- [What a match is](match-semantics.md), and how its probability is found.
+- [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up.
+- [Hot keys](hot-keys.md).
+
+**Bytes on the wire**
+- [Teams, the standby and the beat](teams-and-takeover.md).
+- [The encoding](wire-encoding.md) and [the links](links.md) under it.
+- [Who votes in the alert log](alert-log-voters.md).
+- [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
+- [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).
+
+**Keeping data**
+- [The replication library](replication-library.md) and [the vote gate](vote-gate.md).
+- [What goes into a site's log](the-sites-log.md).
+- [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).
+- Memory and processor time of [a site](site-memory-and-cpu.md) and of [a coordinator](coordinator-memory.md).
+
+**Finding bugs**
+- [The reference, the traffic and the checker](reference-and-checker.md).
+- [The ordeal](the-ordeal.md) in the simulator, and [faults on real processes](faults-on-real-processes.md).
+- [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).
+
+**Running it**
+- [The console](console.md), [Kafka](kafka-exactly-once.md), and [adding and removing sites](changing-sites.md).
