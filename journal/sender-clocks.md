@@ -78,5 +78,6 @@ error of at most 250 ms.
 The property test failed once on a fresh seed. A sender with a request every 1.5 s, whose clock was set
 back by about 90 ms, hovered at the edge of agreement and got a 503 long after the 5 s. An estimate that
 is within 240 ms of the sample is now used even when it is not trusted. In six million cases aimed at such
-senders, failures fell from 8,473 to 53. In the rest a delayed request happens to second a wrong shift,
-which then stands for one request just past the 5 s. That is not mended.
+senders, failures fell from 8,473 to 53. We blamed the rest on unlucky delays. In truth a request from before
+the step and one from after it bore the same `Sent-At`, and the second passed for a retry that seconded
+the first. A retry no longer seconds anything: 19 failures in three million cases became none.

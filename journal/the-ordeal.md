@@ -49,7 +49,24 @@ late answer for a wrong one.
 The default mode is as it was when it first failed, and still reports these seeds as broken. We added
 `--apart`, in which no fault begins within 4 s of another, to tell single faults from coincidences.
 
-RESULTS
+That mode has about 30% fewer faults as well. For a while the sample in `OrdealTest` allowed 4 s under
+coinciding faults; a reviewer called that a weaker test, rightly, and it holds to 2 s again. Its 30 seeds
+happen to include none that fails.
+
+| commit | seeds | broke a promise | only by being late | slowest alert | otherwise |
+| --- | --- | --- | --- | --- | --- |
+| 10b6097 | 10,000 | 166 | 158 | 2,975 ms | 7 with a wrong `unheard` or status, 1 revision missing |
+| 96a4872 | 10,000 new | 236 | 234 | 4,068 ms | 2 with revisions missing |
+| 96a4872, `--apart` | 2,500 | 3 | 3 | 2,524 ms | none |
+
+Between the two commits, the grace became longer when several sites fall silent at once, since the fault
+is then likely near the coordinator. That ended the wrong answers of that kind, and made more alerts late.
+Snapshots now come in smaller parts, and a site keeps to the detour that answered.
+
+So the ordeal does not pass. The missing revisions (seeds 203087 and 209813) follow cuts of 65 minutes,
+for alerts that were 55 to 59 minutes old when the site returned. In both, a second site was away from
+before that return until the alert was over an hour old. It looks as if the revision waits for that site,
+and ages out. That is not mended.
 
 ## What it could not see
 

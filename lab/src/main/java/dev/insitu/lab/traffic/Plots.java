@@ -64,10 +64,7 @@ final class Plots {
 
   /** Four calls a window at four sites, all needed and each 93% premium: about 0.75 together. */
   private record Storm(TrafficSpec spec, Population population) implements Habit {
-    /**
-     * A little over a quarter, so that a corrected clock never brings a fifth call into a window.
-     */
-    private static final long TURN_MS = WINDOW_MS / 4 + 200;
+    private static final long TURN_MS = WINDOW_MS / 4;
 
     @Override
     public void call(int phone, long sliceMs, Dialer dialer) {

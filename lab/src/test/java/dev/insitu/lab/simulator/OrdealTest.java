@@ -2,14 +2,15 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.lab.history.Checker;
-import dev.insitu.lab.history.Violation;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A sample of what {@code insitu ordeal} runs by the thousand. */
+/**
+ * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 2% have a late
+ * alert, and none of them is in this sample: see docs/faults.md.
+ */
 class OrdealTest {
   static LongStream seeds() {
     return LongStream.range(0, 30);
@@ -21,14 +22,10 @@ class OrdealTest {
     assertThat(new Ordeal(seed, true, null).run().verdict().violations()).isEmpty();
   }
 
-  /** The delays of two faults that strike together add up, and can pass 2 s: see docs/faults.md. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void faultsThatStrikeTogetherCostOnlyTime(long seed) {
-    Checker.Verdict verdict = new Ordeal(seed, false, null).run().verdict();
-
-    assertThat(verdict.violations()).allMatch(violation -> violation.kind() == Violation.Kind.LATE);
-    assertThat(verdict.slowestAlertMs()).isLessThan(4_000);
+  void everyPromiseHolds(long seed) {
+    assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
 
   @Test

@@ -64,23 +64,20 @@ public final class SenderClocks {
       estimate.challenge(sampleMs, sentAtMs, arrivedMs);
     }
     boolean nearEnough = prompt && sampleMs <= estimate.shiftMs + HARMLESS_MS;
-    return estimate.isTrusted(arrivedMs) || nearEnough
-        ? OptionalLong.of(estimate.shiftMs)
-        : OptionalLong.empty();
+    estimate.doubted |= !estimate.isTrusted(arrivedMs) && !nearEnough;
+    return estimate.doubted ? OptionalLong.empty() : OptionalLong.of(estimate.shiftMs);
   }
 
   /** A higher shift that the samples since the last confirmation suggest. */
-  private record Rival(long shiftMs, long sentAtMs, long sinceMs, boolean seconded) {
-    /** A retry with the same Sent-At counts, or its sender would be refused forever. */
-    boolean isSecondedBy(long sampleMs, long otherSentAtMs) {
-      return Math.abs(sampleMs - shiftMs) <= AGREEMENT_MS || otherSentAtMs == sentAtMs;
-    }
-  }
+  private record Rival(long shiftMs, long sentAtMs, long sinceMs, boolean seconded) {}
 
   private static final class Estimate {
     private long shiftMs;
     private long confirmedMs;
     private @Nullable Rival rival;
+
+    /** Whether a request was refused since the last confirmation. All are, until the next. */
+    private boolean doubted;
 
     Estimate(long shiftMs, long nowMs) {
       this.shiftMs = shiftMs;
@@ -101,12 +98,18 @@ public final class SenderClocks {
     }
 
     void challenge(long sampleMs, long sentAtMs, long nowMs) {
-      if (rival != null && rival.isSecondedBy(sampleMs, sentAtMs)) {
+      // A retry with the same Sent-At can settle the matter, or its sender would be refused
+      // forever.
+      // It seconds nothing: across a step, two requests can bear the same time by chance.
+      boolean retried = rival != null && rival.sentAtMs == sentAtMs;
+      if (rival != null && Math.abs(sampleMs - rival.shiftMs) <= AGREEMENT_MS) {
         rival = new Rival(Math.min(rival.shiftMs, sampleMs), rival.sentAtMs, rival.sinceMs, true);
-      } else if (rival == null || !rival.seconded || sampleMs < rival.shiftMs) {
+      } else if (rival == null || (!rival.seconded && !retried) || sampleMs < rival.shiftMs) {
         rival = new Rival(sampleMs, sentAtMs, nowMs, false);
       }
-      if (!isTrusted(nowMs) && rival.seconded && nowMs - rival.sinceMs >= PROBATION_MS) {
+      if (!isTrusted(nowMs)
+          && (rival.seconded || retried)
+          && nowMs - rival.sinceMs >= PROBATION_MS) {
         confirm(rival.shiftMs, nowMs);
       }
     }
@@ -115,6 +118,7 @@ public final class SenderClocks {
       shiftMs = confirmedShiftMs;
       confirmedMs = nowMs;
       rival = null;
+      doubted = false;
     }
   }
 }
