@@ -27,7 +27,7 @@ final class Reception {
 
   /**
    * When several sites are late at once the fault may be here, and their links get this to
-   * reconnect.
+   * reconnect. The last of them has as long after the others.
    */
   private static final long RECONNECT_MS = 450;
 
@@ -166,8 +166,7 @@ final class Reception {
     if (overdue > 1) {
       suspectedMs = nowMs;
     }
-    long graceMs =
-        GRACE_MS + (Math.abs(nowMs - suspectedMs) < GRACE_MS + RECONNECT_MS ? RECONNECT_MS : 0);
+    long graceMs = GRACE_MS + (Math.abs(nowMs - suspectedMs) < RECONNECT_MS ? RECONNECT_MS : 0);
     boolean changed = false;
     for (SiteView site : sites) {
       long owingSinceMs = site.owingSinceMs(topology.beatMs());
