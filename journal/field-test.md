@@ -37,3 +37,7 @@ There were also 17,690 records, most of them from ten minutes after the storm se
 are exactly a quarter of a window apart, so a shift that falls by a millisecond puts five in one
 window. The stall moved senders to other members, with other estimates; we infer that this was the
 cause, and did not confirm it.
+
+We then made the storm's turn 200 ms longer, in 3691764. A reviewer objected that this changed the
+workload after a failed run, and it is a quarter of a window again. The runs in `full-size.md` had the
+longer turn, so they don't show that those 70 late alerts are mended.
