@@ -34,3 +34,17 @@ second here, and weighs so much only because there are so few events to share it
 raised none of the 192 alerts, and sent 175,006 (0ed5cb3) and 136,751 (f3664c1) bytes on the sites' links.
 A window is 12 million events, and a local cluster gives a coordinator 2 GB of heap. In a repeat one died
 for lack of memory. We take that to be the cause, but did not try a larger heap.
+
+## `central`, cold
+
+So it was measured from a cold start, alone on the same kind of machine, again three runs of each commit
+in turn: the same commands without the variable, with `--warm-up 8 --seconds 20 --frauds 30` and no
+history. Processor time includes the compilers' warming up. Each run timed 11 alerts.
+
+| plan | commit | bytes on sites' links | bytes among coordinators | acknowledgement p99 (ms) | alert p50 (ms) | slowest alert (ms) | events a core-second | promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `central` | 0ed5cb3 | 3,970 (3,971) | 266 (267) | 33 (34) | 500 (524) | 658 (697) | 5,461 (5,420) | 0 |
+| `central` | 480df78 | 3,968 (3,969) | 266 (266) | 39 (40) | 421 (505) | 657 (718) | 5,095 (4,846) | 0 |
+
+At 4,237 bytes in all in the worst run, `central` is under its aim of 6,000 for 1,000 events, for as long
+as its coordinators can hold what they are sent. The later commit takes 7% more processor time here.
