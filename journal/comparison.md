@@ -6,6 +6,25 @@ against the reference. [The benchmarks' README](../benchmarks/README.md) says wh
 
     git worktree add ../baseline 0ed5cb3
 
+## From a cold start
+
+Measured at 480df78, on 14 cores of a machine that had other work, over links of 1 Mbit/s:
+
+    benchmarks/run compare --dir /tmp/cold --baseline ../baseline --rules benchmarks/main-rule.sql \
+      --warm-up 10 --seconds 20 --frauds 30
+
+Three runs of each in turn: the median, and in brackets the worst.
+
+| system | bytes per 1,000 events | of those, on sites' links | alert p50 (ms) | slowest alert (ms) | cores at the centre | cores at all sites | alerts checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 377 (391) | 112 (113) | 574 (606) | 745 (763) | 0.18 (0.25) | 1.98 (2.63) | 39 | 0 |
+| adaptive | 380 (381) | 117 (117) | 584 (603) | 740 (757) | 0.19 (0.24) | 1.74 (2.20) | 39 | 0 |
+| central | 4,228 (4,230) | 3,964 (3,967) | 524 (642) | 786 (801) | 0.46 (0.59) | 2.40 (3.07) | 39 | 0 |
+| flink | 3,942 (3,943) | 3,942 (3,943) | 313 (338) | 514 (544) | 0.40 (0.41) | not measured | 39 | 0 |
+
+The runs are short, and no system holds a full window yet. On so few cores Insitu's nodes run without the
+optimizing compiler, and Flink with it.
+
 ## Warm, and incomplete
 
 At f3664c1, on seven cores of a busy machine:
