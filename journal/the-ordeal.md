@@ -57,11 +57,13 @@ happen to include none that fails.
 | --- | --- | --- | --- | --- | --- |
 | 10b6097 | 10,000 | 166 | 158 | 2,975 ms | 7 with a wrong `unheard` or status, 1 revision missing |
 | 96a4872 | 10,000 new | 236 | 234 | 4,068 ms | 2 with revisions missing |
+| 480df78 | the same 10,000 | 200 | 198 | 3,928 ms | the same 2 |
 | 96a4872, `--apart` | 2,500 | 3 | 3 | 2,524 ms | none |
 
-Between the two commits, the grace became longer when several sites fall silent at once, since the fault
+Between the first two commits, the grace became longer when several sites fall silent at once, since the fault
 is then likely near the coordinator. That ended the wrong answers of that kind, and made more alerts late.
-Snapshots now come in smaller parts, and a site keeps to the detour that answered.
+Snapshots now come in smaller parts, and a site keeps to the detour that answered. With the 2 s back in the
+test, its seed 12 failed by 10 ms: the longer grace outlived its reason. 480df78 ends it sooner.
 
 So the ordeal does not pass. The missing revisions (seeds 203087 and 209813) follow cuts of 65 minutes,
 for alerts that were 55 to 59 minutes old when the site returned. In both, a second site was away from
