@@ -48,3 +48,11 @@ history. Processor time includes the compilers' warming up. Each run timed 11 al
 
 At 4,237 bytes in all in the worst run, `central` is under its aim of 6,000 for 1,000 events, for as long
 as its coordinators can hold what they are sent. The later commit takes 7% more processor time here.
+
+## `central`, warm, with more heap
+
+We then ran the warm commands twice at 8b0e47c, which packs a coordinator's events, with `-Xmx10g` added
+to the variable. No alert was missed in either. In the first, the history's backlog was still draining
+when measuring began: 157 of 192 alerts were late, by tens of seconds, and 1,000 events cost 15,481 bytes.
+The second had `--warm-up 60`, cost 4,906 bytes and broke no promise. We don't know why its history's
+alerts were on time, as the warm-up comes after them. The 2 GB heap was not tried again.
