@@ -10,7 +10,7 @@ Measured on a quiet machine of 32 cores, three runs of each commit in turn. The 
 side, on ten cores each. The load and the check were f3664c1's for both.
 
     export INSITU_NODE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4
-    ./insitu cluster up --dir run --sites 4 --plan PLAN --rules benchmarks/main-rule.sql
+    ./insitu cluster up --dir run --sites 4 --plan PLAN --rules examples/main-rule.sql
     ./insitu bench --dir run --history 600 --warm-up 15 --seconds 40 --frauds 20
 
 That is the main rule at 5,000 events a second a site. Each figure is the median, with the worst in

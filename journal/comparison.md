@@ -10,7 +10,7 @@ against the reference. [The benchmarks' README](../benchmarks/README.md) says wh
 
 Measured at 480df78, on 14 cores of a machine that had other work, over links of 1 Mbit/s:
 
-    benchmarks/run compare --dir /tmp/cold --baseline ../baseline --rules benchmarks/main-rule.sql \
+    benchmarks/run compare --dir /tmp/cold --baseline ../baseline --rules examples/main-rule.sql \
       --warm-up 10 --seconds 20 --frauds 30
 
 Three runs of each in turn: the median, and in brackets the worst.
@@ -30,7 +30,7 @@ optimizing compiler, and Flink with it.
 At f3664c1, on seven cores of a busy machine:
 
     INSITU_NODE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4 benchmarks/run compare --dir /tmp/warm \
-      --baseline ../baseline --rules benchmarks/main-rule.sql \
+      --baseline ../baseline --rules examples/main-rule.sql \
       --history 600 --warm-up 15 --seconds 30 --frauds 20 --megabits 100 --parallelism 2
 
 We stopped it after two rounds, and give both. `central` could not hold a full window, as in

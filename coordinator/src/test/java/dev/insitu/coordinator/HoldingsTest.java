@@ -2,9 +2,6 @@ package dev.insitu.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Script;
@@ -26,17 +23,7 @@ class HoldingsTest {
           WHERE premium HAVING SUM(duration) > 2400 WITH PROBABILITY >= 0.8;""");
 
   private final List<SiteView> sites = List.of(new SiteView(0, "s0"), new SiteView(1, "s1"));
-  private final Board board =
-      new Board(
-          new Lane(
-              new LaneSpec(
-                  0,
-                  Plan.ADAPTIVE,
-                  Time.DAWN,
-                  Time.FOREVER,
-                  List.of(new LaneSpec.Member(SCRIPT.rules().get(0).text(), 1, 0, Time.FOREVER))),
-              SCRIPT.streams()),
-          sites);
+  private final Board board = Boards.forFirstRule(SCRIPT, sites);
 
   @Test
   void aKeyWithOneClaim() {
