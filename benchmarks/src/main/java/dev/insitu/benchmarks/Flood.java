@@ -2,7 +2,7 @@ package dev.insitu.benchmarks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.lab.bench.Sender;
+import dev.insitu.lab.client.Sender;
 import dev.insitu.lab.traffic.Cells;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
@@ -34,7 +34,10 @@ public final class Flood {
 
   private Flood() {}
 
-  /** Takes the member's address, the token, the events a second, and how many seconds' worth to send. */
+  /**
+   * Takes the member's address, the token, the events a second, and how many seconds' worth to
+   * send.
+   */
   public static void main(String[] arguments) throws InterruptedException {
     int rate = Integer.parseInt(arguments[2]);
     List<byte[]> bodies = bodies(rate, Integer.parseInt(arguments[3]));
@@ -64,7 +67,8 @@ public final class Flood {
                     if (failure != null || response.statusCode() >= 300) {
                       refused.incrementAndGet();
                     } else if (batchDueNanos - startNanos >= WARM_UP_NANOS) {
-                      waitsMs.recordValue(Math.max(0, System.nanoTime() - batchDueNanos) / 1_000_000);
+                      waitsMs.recordValue(
+                          Math.max(0, System.nanoTime() - batchDueNanos) / 1_000_000);
                     }
                     slots.release();
                   });

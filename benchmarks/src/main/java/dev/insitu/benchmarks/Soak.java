@@ -3,7 +3,7 @@ package dev.insitu.benchmarks;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.node.ScratchPages;
+import dev.insitu.node.site.ScratchPages;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;

@@ -14,15 +14,15 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns whatever went wrong into a few lines for a person, and an exit code for a script. */
-final class Failures {
+public final class Failures {
   /** The command could not do its work. */
-  static final int FAILED = 1;
+  public static final int FAILED = 1;
 
   /** The arguments, or a file that they name, are at fault. */
   static final int BAD_INPUT = 2;
 
   /** The command did its work, and found a site unreachable or a test failing. */
-  static final int FOUND_WANTING = 3;
+  public static final int FOUND_WANTING = 3;
 
   private Failures() {}
 

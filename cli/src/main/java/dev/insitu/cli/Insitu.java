@@ -1,5 +1,23 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.client.AlertsCommand;
+import dev.insitu.cli.client.ExplainCommand;
+import dev.insitu.cli.client.RulesCommand;
+import dev.insitu.cli.client.SendCommand;
+import dev.insitu.cli.client.StatusCommand;
+import dev.insitu.cli.lab.BenchCommand;
+import dev.insitu.cli.lab.DemoCommand;
+import dev.insitu.cli.lab.FieldCommand;
+import dev.insitu.cli.lab.OrdealCommand;
+import dev.insitu.cli.lab.ReferenceCommand;
+import dev.insitu.cli.lab.SimulateCommand;
+import dev.insitu.cli.lab.SweepCommand;
+import dev.insitu.cli.lab.TrafficCommand;
+import dev.insitu.cli.operations.ClusterCommand;
+import dev.insitu.cli.operations.DeployCommand;
+import dev.insitu.cli.operations.NodeCommand;
+import dev.insitu.cli.operations.ReplaceCommand;
+import dev.insitu.cli.operations.SiteCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;

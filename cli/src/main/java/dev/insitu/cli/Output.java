@@ -13,8 +13,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code --json} option, and the ways to print a result, for any command to mix in. */
-final class Output {
-  static final ObjectMapper JSON =
+public final class Output {
+  public static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private static final DateTimeFormatter CLOCK =
@@ -29,7 +29,7 @@ final class Output {
   private boolean json;
 
   /** Prints the value for a script, or else lets the text for a person be printed. */
-  void result(Object value, Runnable forPeople) {
+  public void result(Object value, Runnable forPeople) {
     if (json) {
       out().println(JSON.valueToTree(value).toString());
     } else {
@@ -39,16 +39,16 @@ final class Output {
   }
 
   /** Events are written by strangers, so their control characters never reach a terminal. */
-  void line(String text) {
+  public void line(String text) {
     out().println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
   }
 
-  void note(String text) {
+  public void note(String text) {
     command.commandLine().getErr().println(text);
   }
 
   /** The first row is the heading. */
-  void table(List<List<String>> rows) {
+  public void table(List<List<String>> rows) {
     int[] widths = new int[rows.get(0).size()];
     for (List<String> row : rows) {
       for (int i = 0; i < widths.length; i++) {
@@ -64,7 +64,7 @@ final class Output {
     }
   }
 
-  void paragraphs(List<Explanation.Paragraph> paragraphs) {
+  public void paragraphs(List<Explanation.Paragraph> paragraphs) {
     for (Explanation.Paragraph paragraph : paragraphs) {
       line("");
       StringBuilder text = margin(paragraph.title());
@@ -79,12 +79,12 @@ final class Output {
     }
   }
 
-  static String time(long epochMs) {
+  public static String time(long epochMs) {
     return CLOCK.format(Instant.ofEpochMilli(epochMs));
   }
 
   /** Whether the reader has gone, as after {@code | head}. */
-  boolean isClosed() {
+  public boolean isClosed() {
     return out().checkError() || System.out.checkError();
   }
 

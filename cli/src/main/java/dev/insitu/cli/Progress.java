@@ -9,11 +9,11 @@ import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 
 /** A progress bar on standard error if that is a terminal, and otherwise nothing. */
-final class Progress implements AutoCloseable {
+public final class Progress implements AutoCloseable {
   private final @Nullable ProgressBar bar;
   private long reached;
 
-  Progress(String task, long total, String unit) {
+  public Progress(String task, long total, String unit) {
     bar =
         !isTerminal(2)
             ? null
@@ -28,7 +28,7 @@ final class Progress implements AutoCloseable {
   }
 
   /** Java can only tell whether input and output are both terminals, so ask Linux first. */
-  static boolean isTerminal(int descriptor) {
+  public static boolean isTerminal(int descriptor) {
     try {
       String device = Path.of("/proc/self/fd/" + descriptor).toRealPath().toString();
       return device.startsWith("/dev/pts/") || device.startsWith("/dev/tty");
@@ -37,7 +37,7 @@ final class Progress implements AutoCloseable {
     }
   }
 
-  void reach(long done) {
+  public void reach(long done) {
     if (bar != null && done != reached) {
       reached = done;
       bar.stepTo(done);

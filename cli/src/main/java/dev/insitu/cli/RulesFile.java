@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** The {@code --rules} option, for any command to mix in. */
-final class RulesFile {
+public final class RulesFile {
   private static final Pattern DECLARATION = Pattern.compile("(?im)^\\s*CREATE\\s+STREAM\\b");
 
   @Option(
@@ -26,22 +26,22 @@ final class RulesFile {
       description = "The CREATE STREAM and CREATE RULE statements.")
   private Path file;
 
-  Script parse() throws IOException {
+  public Script parse() throws IOException {
     return parse(file);
   }
 
-  static Script parse(Path file) throws IOException {
+  public static Script parse(Path file) throws IOException {
     return parse(file, Script::parse);
   }
 
-  static Script examples() throws IOException {
+  public static Script examples() throws IOException {
     try (InputStream text = RulesFile.class.getResourceAsStream("/examples/rules.sql")) {
       return Script.parse(new String(text.readAllBytes(), StandardCharsets.UTF_8));
     }
   }
 
   /** The rules of a file that declares its streams, or else its one rule on a cluster's. */
-  static List<Rule> rulesFor(List<Schema> streams, Path file) throws IOException {
+  public static List<Rule> rulesFor(List<Schema> streams, Path file) throws IOException {
     return parse(
         file,
         text ->
@@ -50,7 +50,7 @@ final class RulesFile {
                 : List.of(Script.parseRule(text, streams)));
   }
 
-  static Rule named(List<Rule> rules, String name) {
+  public static Rule named(List<Rule> rules, String name) {
     return rules.stream()
         .filter(rule -> rule.name().equals(name))
         .findFirst()
@@ -70,12 +70,12 @@ final class RulesFile {
   }
 
   /** The file's path, once it is known to hold no mistake. */
-  Path checked() throws IOException {
+  public Path checked() throws IOException {
     parse();
     return file;
   }
 
-  static Schema onlyStream(Script script) {
+  public static Schema onlyStream(Script script) {
     List<Schema> streams = script.rules().stream().map(Rule::stream).distinct().toList();
     if (streams.size() != 1) {
       throw new IllegalArgumentException(

@@ -9,6 +9,7 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import dev.insitu.cli.client.Nodes;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

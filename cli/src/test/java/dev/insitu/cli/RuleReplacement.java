@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.reference.Match;
 import dev.insitu.lab.reference.Reference;

@@ -1,6 +1,9 @@
 package dev.insitu.node;
 
+import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.coordinator.CoordinatorNode;
+import dev.insitu.node.site.SiteNode;
 import java.io.IOException;
 import java.time.Clock;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.LinkEncoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;

@@ -2,8 +2,8 @@ package dev.insitu.benchmarks.peer;
 
 import dev.insitu.lab.bench.Bench;
 import dev.insitu.lab.bench.BenchReport;
-import dev.insitu.lab.bench.Clock;
-import dev.insitu.lab.bench.Crew;
+import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.Crew;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.Traffic.Kind;
 import dev.insitu.lab.cluster.shaper.Shaper;

@@ -3,7 +3,7 @@ package dev.insitu.benchmarks.peer;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.LinkDecoder;
+import dev.insitu.protocol.wire.link.LinkDecoder;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,5 +1,11 @@
 package dev.insitu.lab.bench;
 
+import dev.insitu.lab.client.Answers;
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.Crew;
+import dev.insitu.lab.client.LogReader;
+import dev.insitu.lab.client.Sender;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.Traffic;
 import dev.insitu.lab.history.Checker;

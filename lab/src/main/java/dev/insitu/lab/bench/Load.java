@@ -1,5 +1,9 @@
 package dev.insitu.lab.bench;
 
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.Crew;
+import dev.insitu.lab.client.Sender;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package dev.insitu.lab.bench;
 
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Metrics;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package dev.insitu.lab.field;
 
-import dev.insitu.lab.bench.Answers;
-import dev.insitu.lab.bench.Client;
-import dev.insitu.lab.bench.Clock;
-import dev.insitu.lab.bench.Crew;
-import dev.insitu.lab.bench.Sender;
+import dev.insitu.lab.client.Answers;
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.Crew;
+import dev.insitu.lab.client.Sender;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.lab.traffic.Traffic;

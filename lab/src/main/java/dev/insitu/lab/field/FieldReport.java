@@ -1,7 +1,7 @@
 package dev.insitu.lab.field;
 
 import dev.insitu.lab.bench.BenchReport;
-import dev.insitu.lab.bench.Clock;
+import dev.insitu.lab.client.Clock;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.field.Tally.Gauge;
 import dev.insitu.lab.field.Tally.Readings;

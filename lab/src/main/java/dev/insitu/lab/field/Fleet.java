@@ -1,6 +1,6 @@
 package dev.insitu.lab.field;
 
-import dev.insitu.lab.bench.Client;
+import dev.insitu.lab.client.Client;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.node.config.Deployment;
 import dev.insitu.node.config.DeploymentFolder;

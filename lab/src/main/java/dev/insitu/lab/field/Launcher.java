@@ -1,7 +1,7 @@
 package dev.insitu.lab.field;
 
-import dev.insitu.lab.bench.Client;
-import dev.insitu.lab.bench.Clock;
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Clock;
 import dev.insitu.lab.cluster.Daemon;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;

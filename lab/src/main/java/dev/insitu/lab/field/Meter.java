@@ -1,8 +1,8 @@
 package dev.insitu.lab.field;
 
-import dev.insitu.lab.bench.Client;
-import dev.insitu.lab.bench.Clock;
-import dev.insitu.lab.bench.Metrics;
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.Metrics;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.field.Tally.Gauge;
 import dev.insitu.lab.field.Tally.Sum;

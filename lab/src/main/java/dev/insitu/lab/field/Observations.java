@@ -1,7 +1,7 @@
 package dev.insitu.lab.field;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.insitu.lab.bench.Answers;
+import dev.insitu.lab.client.Answers;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.Command;

@@ -1,9 +1,9 @@
 package dev.insitu.lab.field;
 
-import dev.insitu.lab.bench.Client;
-import dev.insitu.lab.bench.Clock;
-import dev.insitu.lab.bench.Crew;
-import dev.insitu.lab.bench.Metrics;
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.Crew;
+import dev.insitu.lab.client.Metrics;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.insitu.lab.field;
 
-import dev.insitu.lab.bench.Sender;
+import dev.insitu.lab.client.Sender;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.site.SavedEvent;

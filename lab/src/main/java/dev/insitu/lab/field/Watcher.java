@@ -1,10 +1,10 @@
 package dev.insitu.lab.field;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.insitu.lab.bench.Client;
-import dev.insitu.lab.bench.Clock;
-import dev.insitu.lab.bench.Crew;
-import dev.insitu.lab.bench.LogReader;
+import dev.insitu.lab.client.Client;
+import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.Crew;
+import dev.insitu.lab.client.LogReader;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.history.Violation;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.wire.LinkDecoder;
-import dev.insitu.protocol.wire.LinkEncoder;
+import dev.insitu.protocol.wire.link.LinkDecoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -2,7 +2,7 @@ package dev.insitu.lab.field;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.lab.bench.Crew;
+import dev.insitu.lab.client.Crew;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.reference.Reference;

@@ -2,9 +2,9 @@ package dev.insitu.node.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.node.api.CoordinatorApi;
+import dev.insitu.node.api.RecordJson;
 import dev.insitu.node.config.KafkaSettings;
-import dev.insitu.node.http.CoordinatorApi;
-import dev.insitu.node.http.RecordJson;
 import dev.insitu.protocol.Command;
 import java.io.IOException;
 import java.util.List;

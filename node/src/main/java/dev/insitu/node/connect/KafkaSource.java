@@ -1,7 +1,7 @@
 package dev.insitu.node.connect;
 
+import dev.insitu.node.api.SiteApi;
 import dev.insitu.node.config.KafkaSettings;
-import dev.insitu.node.http.SiteApi;
 import dev.insitu.node.ingest.Intake;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * starved, requests wait in the kernel, and seem to arrive only once it runs again. Regular ticks
  * on the server's thread show when that may have happened.
  */
-final class ArrivalClock {
+public final class ArrivalClock {
   static final long TICK_MS = 50;
 
   /** A longer time between two ticks is a pause. */
@@ -17,7 +17,7 @@ final class ArrivalClock {
   private static final long AFTERMATH_MS = 250;
 
   /** A reading of the steady clock, and whether it was taken as soon as the request came. */
-  record Arrival(long steadyMs, boolean prompt) {}
+  public record Arrival(long steadyMs, boolean prompt) {}
 
   private final LongSupplier steadyMs;
   private long tickedMs;

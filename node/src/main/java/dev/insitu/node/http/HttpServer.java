@@ -18,14 +18,15 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's HTTP API, served by one thread that never blocks. */
+/** Serves routes on one thread, which never blocks. */
 public final class HttpServer implements AutoCloseable {
   /** So many connections past the limit are told why they are refused; others are just closed. */
   private static final int REFUSALS = 64;
@@ -45,30 +46,18 @@ public final class HttpServer implements AutoCloseable {
   public record Settings(
       InetSocketAddress address, Tokens tokens, Optional<HttpsFiles> https, HttpLimits limits) {}
 
-  public static HttpServer forSite(Settings settings, SiteApi site) throws IOException {
-    return new HttpServer(settings, site, new EventRoutes(site).routes());
-  }
-
-  public static HttpServer forCoordinator(Settings settings, CoordinatorApi coordinator)
+  /** Starts to serve these routes. The clock must never step. */
+  public HttpServer(
+      Settings settings, List<Route> routes, LongSupplier steadyMs, PrometheusRegistry metrics)
       throws IOException {
-    List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
-    routes.addAll(new RuleRoutes(coordinator).routes());
-    routes.addAll(new PendingRoutes(coordinator).routes());
-    routes.addAll(new ConsoleRoutes(coordinator).routes());
-    return new HttpServer(settings, coordinator, routes);
-  }
-
-  private HttpServer(Settings settings, NodeApi node, List<Route> ownRoutes) throws IOException {
-    List<Route> routes = new ArrayList<>(ownRoutes);
-    routes.addAll(new HealthRoutes(node).routes());
     tls = settings.https().isPresent() ? Https.load(settings.https().get()) : null;
     shared =
         new HttpConnection.Shared(
             new Router(routes, settings.tokens()),
             settings.limits(),
             new Upload.Room(settings.limits()),
-            new ArrivalClock(node::steadyMs),
-            new HttpMetrics(node.metrics()));
+            new ArrivalClock(steadyMs),
+            new HttpMetrics(metrics));
     thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
@@ -121,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
         .addLast(new HttpConnection(shared, connections <= limit));
   }
 
-  List<Route> routes() {
+  public List<Route> routes() {
     return shared.router().routes();
   }
 

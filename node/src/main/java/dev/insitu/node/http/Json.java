@@ -13,7 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** The pieces of JSON that several answers share. */
-final class Json {
+public final class Json {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private Json() {}
@@ -25,12 +25,12 @@ final class Json {
   }
 
   /** Writes the fields of an object that is already open. */
-  interface Fields {
+  public interface Fields {
     void write(JsonGenerator json) throws IOException;
   }
 
   /** One object on one line, in UTF-8. */
-  static byte[] object(Fields fields) {
+  public static byte[] object(Fields fields) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
     try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
       json.writeStartObject();
@@ -51,11 +51,12 @@ final class Json {
   }
 
   /** How many bytes an {@link #object} has so far. */
-  static int written(JsonGenerator json) {
+  public static int written(JsonGenerator json) {
     return ((ByteArrayOutputStream) json.getOutputTarget()).size() + json.getOutputBuffered();
   }
 
-  static void writeNames(JsonGenerator json, String field, List<String> names) throws IOException {
+  public static void writeNames(JsonGenerator json, String field, List<String> names)
+      throws IOException {
     json.writeArrayFieldStart(field);
     for (String name : names) {
       json.writeString(name);
@@ -64,7 +65,7 @@ final class Json {
   }
 
   /** Writes the event's time and columns as fields, in the form in which they are sent. */
-  static void writeEvent(JsonGenerator json, Schema stream, Event event) throws IOException {
+  public static void writeEvent(JsonGenerator json, Schema stream, Event event) throws IOException {
     json.writeNumberField("time", event.time());
     for (int column = 0; column < event.values().size(); column++) {
       json.writeFieldName(stream.columns().get(column).name());

@@ -13,7 +13,7 @@ public final class Problem extends RuntimeException {
   private final Map<String, Object> members = new LinkedHashMap<>();
   private final Map<String, String> headers = new HashMap<>();
 
-  Problem(int status, String detail) {
+  public Problem(int status, String detail) {
     super(detail, null, false, false);
     this.status = status;
   }
@@ -43,7 +43,7 @@ public final class Problem extends RuntimeException {
   }
 
   /** Adds a member to the document: a number or a text. */
-  Problem with(String member, Object value) {
+  public Problem with(String member, Object value) {
     members.put(member, value);
     return this;
   }

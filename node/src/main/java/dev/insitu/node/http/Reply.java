@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What a route answers. */
-sealed interface Reply {
+public sealed interface Reply {
   record Whole(int status, String mediaType, byte[] body, Map<String, String> headers)
       implements Reply {}
 

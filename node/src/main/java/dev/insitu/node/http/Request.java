@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
  * @param arguments the decoded parts of the path that the route's pattern leaves open
  * @param thread the server's one thread, on which every route starts
  */
-record Request(
+public record Request(
     List<String> arguments,
     Map<String, List<String>> query,
     HttpHeaders headers,
@@ -21,25 +21,25 @@ record Request(
     ArrivalClock.Arrival arrival,
     Executor thread) {
 
-  Optional<String> header(String name) {
+  public Optional<String> header(String name) {
     return Optional.ofNullable(headers.get(name));
   }
 
   /** The type of the body, without parameters such as its character set. */
-  String mediaType() {
+  public String mediaType() {
     return header("Content-Type").orElse("").split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
   }
 
-  Optional<String> parameter(String name) {
+  public Optional<String> parameter(String name) {
     return query.getOrDefault(name, List.of()).stream().findFirst();
   }
 
-  long number(String name, long otherwise) {
+  public long number(String name, long otherwise) {
     return parameter(name).map(text -> number(name, text)).orElse(otherwise);
   }
 
   /** The {@code limit} parameter. Asking for more than the most is no error. */
-  int limit(int otherwise, int most) {
+  public int limit(int otherwise, int most) {
     long limit = number("limit", otherwise);
     if (limit == 0) {
       throw Problem.badRequest("limit must be at least 1");
@@ -48,7 +48,7 @@ record Request(
   }
 
   /** Reads a number that is small enough to add others to. */
-  static long number(String name, String text) {
+  public static long number(String name, String text) {
     if (text.isEmpty() || text.length() > 18 || !text.chars().allMatch(c -> c >= '0' && c <= '9')) {
       throw Problem.badRequest(name + " must be a whole number, 0 or more");
     }

@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A method and a path, in whose pattern a part in braces stands for any one segment. */
-record Route(String method, String pattern, Access access, Handler handler) {
+public record Route(String method, String pattern, Access access, Handler handler) {
   /** Who may call it: anyone, the bearer of any token, or of one with the right of that name. */
-  enum Access {
+  public enum Access {
     ANYONE,
     ANY_TOKEN,
     INGEST,
@@ -17,7 +17,7 @@ record Route(String method, String pattern, Access access, Handler handler) {
   }
 
   /** Refuses a request by throwing a {@link Problem}, or by failing with one. */
-  interface Handler {
+  public interface Handler {
     CompletableFuture<Reply> handle(Request request);
   }
 

@@ -2,8 +2,8 @@ package dev.insitu.node.link;
 
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.wire.LinkDecoder;
-import dev.insitu.protocol.wire.LinkEncoder;
+import dev.insitu.protocol.wire.link.LinkDecoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -1,6 +1,6 @@
 package dev.insitu.node.link;
 
-import dev.insitu.protocol.wire.LinkEncoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.replication.peers.Peers;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;

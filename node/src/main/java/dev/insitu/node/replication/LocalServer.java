@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.replication.election.Standing;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 
 /** The few things that we ask of this member's own Ratis server. */
-final class LocalServer {
+public final class LocalServer {
   private static final long ADMIN_TIMEOUT_MS = 5000;
 
   private final RaftServer server;
@@ -43,15 +44,15 @@ final class LocalServer {
     return division.getInfo().isAlive() && division.getRaftLog().isOpened();
   }
 
-  long term() {
+  public long term() {
     return division.getInfo().getCurrentTerm();
   }
 
-  boolean isFollower() {
+  public boolean isFollower() {
     return division.getInfo().isFollower();
   }
 
-  boolean isLeader() {
+  public boolean isLeader() {
     return division.getInfo().isLeader();
   }
 
@@ -63,16 +64,16 @@ final class LocalServer {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }
 
-  long roleAgeMs() {
+  public long roleAgeMs() {
     return division.getInfo().getRoleInfoProto().getRoleElapsedTimeMs();
   }
 
   /** Each follower with the time since it last answered, if this member leads. */
-  List<ServerRpcProto> followers() {
+  public List<ServerRpcProto> followers() {
     return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
   }
 
-  TermIndex lastEntry() {
+  public TermIndex lastEntry() {
     return Optional.ofNullable(division.getRaftLog().getLastEntryTermIndex())
         .or(
             () ->
@@ -81,18 +82,18 @@ final class LocalServer {
         .orElse(Standing.EMPTY_LOG);
   }
 
-  long flushedIndex() {
+  public long flushedIndex() {
     return division.getRaftLog().getFlushIndex();
   }
 
   /** How many followers have written more than this member, if it leads. */
-  long followersAhead() {
+  public long followersAhead() {
     long[] matched = division.getInfo().getFollowerMatchIndices();
     long flushed = flushedIndex();
     return matched == null ? 0 : LongStream.of(matched).filter(index -> index > flushed).count();
   }
 
-  boolean hasUnflushedEntries() {
+  public boolean hasUnflushedEntries() {
     return flushedIndex() + 1 < division.getRaftLog().getNextIndex();
   }
 
@@ -125,7 +126,7 @@ final class LocalServer {
    * Calls an election now, as if the last leader had handed over. Ratis declines if this member has
    * no entry of its current term, as after a failed election, and its own timer then takes over.
    */
-  void stand() throws IOException {
+  public void stand() throws IOException {
     server.startLeaderElection(
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(
@@ -137,7 +138,7 @@ final class LocalServer {
             .build());
   }
 
-  void stepDown() throws IOException {
+  public void stepDown() throws IOException {
     server.transferLeadershipAsync(
         new TransferLeadershipRequest(
             client, server.getId(), group, calls.incrementAndGet(), null, ADMIN_TIMEOUT_MS));

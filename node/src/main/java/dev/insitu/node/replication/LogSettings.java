@@ -43,21 +43,21 @@ public record LogSettings(
     WIDE(250, 325, true, 128 << 10, 8, 500);
 
     /** The longest that a leader leaves a follower without a message. */
-    final long heartbeatMs;
+    public final long heartbeatMs;
 
     /** After this much silence a follower asks the others whether they still hear the leader. */
-    final long suspectAfterMs;
+    public final long suspectAfterMs;
 
     /** Whether a commit gets a message of its own, or waits for the next entry or heartbeat. */
-    final boolean announcesCommits;
+    public final boolean announcesCommits;
 
     /** A message to a follower takes no further entry once it has reached this size. */
-    final int batchBytes;
+    public final int batchBytes;
 
-    final int batchesInFlight;
+    public final int batchesInFlight;
 
     /** A disk that takes longer puts its member out of service. A judge can't afford to wait. */
-    final long diskPatienceMs;
+    public final long diskPatienceMs;
 
     Profile(
         long heartbeatMs,
@@ -75,11 +75,11 @@ public record LogSettings(
     }
   }
 
-  List<String> others() {
+  public List<String> others() {
     return members.keySet().stream().filter(name -> !name.equals(self)).sorted().toList();
   }
 
-  int majority() {
+  public int majority() {
     return members.size() / 2 + 1;
   }
 }

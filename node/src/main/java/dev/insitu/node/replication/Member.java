@@ -1,5 +1,16 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.replication.disk.LogFiles;
+import dev.insitu.node.replication.disk.LogStateMachine;
+import dev.insitu.node.replication.election.Standing;
+import dev.insitu.node.replication.election.VoteGate;
+import dev.insitu.node.replication.election.Watchdog;
+import dev.insitu.node.replication.peers.FollowerSender;
+import dev.insitu.node.replication.peers.Gatekeeper;
+import dev.insitu.node.replication.peers.MutualTls;
+import dev.insitu.node.replication.peers.PeerService;
+import dev.insitu.node.replication.peers.Peers;
+import dev.insitu.node.replication.peers.Transport;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

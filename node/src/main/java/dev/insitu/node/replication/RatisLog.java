@@ -1,5 +1,8 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.replication.disk.LogFiles;
+import dev.insitu.node.replication.disk.LogRepair;
+import dev.insitu.node.replication.election.VoteGate;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Optional;

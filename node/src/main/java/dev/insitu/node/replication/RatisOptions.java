@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.replication.peers.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,17 +17,18 @@ import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** Every setting in which we depart from Ratis's defaults. */
-final class RatisOptions {
+public final class RatisOptions {
   /** The largest entry with its envelope. */
-  static final SizeInBytes RECORD_LIMIT = SizeInBytes.valueOf(RatisLog.MAX_ENTRY_BYTES + 4096L);
+  public static final SizeInBytes RECORD_LIMIT =
+      SizeInBytes.valueOf(RatisLog.MAX_ENTRY_BYTES + 4096L);
 
-  static final SizeInBytes FLOW_WINDOW = SizeInBytes.valueOf("4MB");
-  static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("8MB");
+  public static final SizeInBytes FLOW_WINDOW = SizeInBytes.valueOf("4MB");
+  public static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("8MB");
 
-  /** Ratis's own election timer is only a backstop: {@link Succession} normally acts first. */
-  static final long BACKSTOP_MIN_MS = 1000;
+  /** Ratis's own election timer is only a backstop: {@code Succession} normally acts first. */
+  public static final long BACKSTOP_MIN_MS = 1000;
 
-  static final long BACKSTOP_MAX_MS = 1300;
+  public static final long BACKSTOP_MAX_MS = 1300;
 
   private static final String SHADED = "org.apache.ratis.thirdparty";
 

@@ -21,8 +21,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
  *
  * <p>An empty entry is a barrier. The replica never sees it, and its answer is its index.
  */
-final class ReplicaFeed {
-  static final long NOT_LEADING = -1;
+public final class ReplicaFeed {
+  public static final long NOT_LEADING = -1;
 
   private static final int MAX_QUEUED_ENTRIES = 64;
   private static final long MAX_QUEUED_BYTES = 8 << 20;
@@ -48,7 +48,7 @@ final class ReplicaFeed {
   }
 
   /** Blocks while the replica is far behind, which is what bounds the queue. */
-  CompletableFuture<ByteString> apply(long term, long index, ByteString entry) {
+  public CompletableFuture<ByteString> apply(long term, long index, ByteString entry) {
     if (rewritesHistory(term, index)) {
       abandon(new IllegalStateException("every copy of entry " + index + " has been lost"));
     }
@@ -118,12 +118,12 @@ final class ReplicaFeed {
   }
 
   /** The last entry applied, if others are waiting for the replica. */
-  synchronized OptionalLong busyAfter() {
+  public synchronized OptionalLong busyAfter() {
     return queued.isEmpty() ? OptionalLong.empty() : OptionalLong.of(appliedIndex);
   }
 
   /** The next entry will be the one after this marker. */
-  void resumeAfter(long markerIndex) {
+  public void resumeAfter(long markerIndex) {
     boolean missedEntries;
     synchronized (this) {
       missedEntries = started && markerIndex > handedIndex;
@@ -135,7 +135,7 @@ final class ReplicaFeed {
     }
   }
 
-  void lead(long term) {
+  public void lead(long term) {
     call(
         () -> {
           if (term != leadingTerm) {

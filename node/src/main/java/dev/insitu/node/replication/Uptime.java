@@ -3,10 +3,10 @@ package dev.insitu.node.replication;
 import java.util.concurrent.TimeUnit;
 
 /** A clock that starts at 0 and that no change to the machine's time can step. */
-final class Uptime {
+public final class Uptime {
   private final long startNanos = System.nanoTime();
 
-  long nowMs() {
+  public long nowMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 }

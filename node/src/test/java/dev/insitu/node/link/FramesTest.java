@@ -3,7 +3,7 @@ package dev.insitu.node.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.insitu.protocol.wire.LinkEncoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;

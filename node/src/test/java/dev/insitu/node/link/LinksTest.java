@@ -17,7 +17,7 @@ import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Relay;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.LinkEncoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;

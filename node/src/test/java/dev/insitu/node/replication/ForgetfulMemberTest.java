@@ -5,6 +5,7 @@ import static dev.insitu.node.replication.Group.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.node.replication.election.VoteGate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -168,17 +169,17 @@ class ForgetfulMemberTest {
     }
 
     @Override
-    boolean knowsTermFloor() {
+    public boolean knowsTermFloor() {
       return true;
     }
 
     @Override
-    boolean admitsSomeCandidate() {
+    public boolean admitsSomeCandidate() {
       return true;
     }
 
     @Override
-    boolean admitsCandidate(long term, TermIndex lastEntry) {
+    public boolean admitsCandidate(long term, TermIndex lastEntry) {
       return true;
     }
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
 import dev.insitu.node.replication.LogSettings.Profile;
+import dev.insitu.node.replication.disk.LogFiles;
+import dev.insitu.node.replication.election.VoteGate;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

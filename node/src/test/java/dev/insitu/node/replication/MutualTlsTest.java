@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.TlsFiles;
+import dev.insitu.node.replication.election.Standing;
+import dev.insitu.node.replication.peers.MutualTls;
+import dev.insitu.node.replication.peers.PeerService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

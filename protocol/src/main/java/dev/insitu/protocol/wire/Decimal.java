@@ -1,23 +1,23 @@
 package dev.insitu.protocol.wire;
 
 /** A double that a few decimal places give exactly, as most probabilities in events are. */
-record Decimal(long digits, int places) {
-  static final int MAX_PLACES = 6;
+public record Decimal(long digits, int places) {
+  public static final int MAX_PLACES = 6;
 
   private static final double[] TENS = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
   private static final double LARGEST = 1e9;
 
   /** Whether this many places give the very same bits. */
-  static boolean fits(double value, int places) {
+  public static boolean fits(double value, int places) {
     return value >= 0 && value <= LARGEST && Double.compare(at(value, places).value(), value) == 0;
   }
 
-  static Decimal at(double value, int places) {
+  public static Decimal at(double value, int places) {
     return new Decimal(Math.round(value * TENS[places]), places);
   }
 
   /** The form without trailing zeros, of a value that fits {@link #MAX_PLACES}. */
-  static Decimal shortest(double value) {
+  public static Decimal shortest(double value) {
     long digits = at(value, MAX_PLACES).digits;
     int places = MAX_PLACES;
     while (places > 0 && digits % 10 == 0) {
@@ -27,7 +27,7 @@ record Decimal(long digits, int places) {
     return new Decimal(digits, places);
   }
 
-  double value() {
+  public double value() {
     return digits / TENS[places];
   }
 }

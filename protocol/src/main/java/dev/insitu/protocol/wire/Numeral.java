@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shape twice the number of digits, and one more if there is a sign
  */
-record Numeral(int shape, long number) {
+public record Numeral(int shape, long number) {
   static final int MAX_DIGITS = 18;
   static final int MIN_SHAPE = 2;
   static final int MAX_SHAPE = 2 * MAX_DIGITS + 1;
 
-  static @Nullable Numeral parse(String text) {
+  public static @Nullable Numeral parse(String text) {
     int sign = text.startsWith("+") ? 1 : 0;
     int digits = text.length() - sign;
     if (digits < 1 || digits > MAX_DIGITS) {
@@ -29,7 +29,7 @@ record Numeral(int shape, long number) {
     return new Numeral(2 * digits + sign, number);
   }
 
-  String text() {
+  public String text() {
     WireException.require(shape >= MIN_SHAPE && shape <= MAX_SHAPE, "unknown shape of number");
     int sign = shape & 1;
     char[] text = new char[sign + shape / 2];

@@ -8,7 +8,7 @@ public final class WireException extends RuntimeException {
     super(message);
   }
 
-  static void require(boolean condition, String otherwise) {
+  public static void require(boolean condition, String otherwise) {
     if (!condition) {
       throw new WireException(otherwise);
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.link.LinkDecoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -7,6 +7,9 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.link.LinkDecoder;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import dev.insitu.rules.Value;
 import java.util.Arrays;
 import java.util.Collections;
@@ -49,7 +52,7 @@ class LinkCodecTest {
             reports(Collections.nCopies(LinkDecoder.MAX_BATCH + 1, CLAIM)),
             reports(Collections.nCopies(3000, wide)),
             reports(List.of(new Statement.Claim(1, "k", 0, 64))),
-            new Message.KeyQuery(1, "r", "k".repeat(LinkDecoder.MAX_TEXT_CHARS + 1)),
+            new Message.KeyQuery(1, "r", "k".repeat(Coder.MAX_TEXT_CHARS + 1)),
             new Message.Relay("a", "b", relay))) {
       assertThatThrownBy(() -> encode(message)).isInstanceOf(WireException.class);
     }

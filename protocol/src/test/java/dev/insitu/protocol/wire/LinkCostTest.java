@@ -6,6 +6,7 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.link.LinkEncoder;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;

@@ -1,0 +1,93 @@
+package dev.insitu.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.Output;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "alerts", description = "Prints the alert log of a cluster.")
+public final class AlertsCommand implements Callable<Integer> {
+  /** The widths are fixed, as rows are printed before the next ones are known. */
+  private static final String ROW = "%-7s %-20s %-9s %-20s %-18s %-12s %s";
+
+  @Mixin Target target;
+
+  @Mixin Output output;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Waits for more, through any failover, until Ctrl-C.")
+  boolean follow;
+
+  @Option(names = "--from", paramLabel = "OFFSET", description = "The first record; 0 by default.")
+  long offset;
+
+  @Option(names = "--rule", paramLabel = "NAME", description = "Only this rule's, and all gaps.")
+  @Nullable String rule;
+
+  private boolean headed;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Nodes coordinators = target.coordinators();
+    boolean more = read(coordinators, 0);
+    while ((more || follow) && !output.isClosed()) {
+      try {
+        more = read(coordinators, follow ? Nodes.LONG_POLL_MS : 0);
+      } catch (IOException outage) {
+        if (!follow) {
+          throw outage;
+        }
+        output.note("still trying, as " + outage.getMessage());
+      }
+    }
+    return 0;
+  }
+
+  /** Prints the next page, and returns whether it had any record. */
+  private boolean read(Nodes coordinators, long waitMs) throws IOException, InterruptedException {
+    JsonNode page = coordinators.get("/v1/alerts?from=%d&wait=%d".formatted(offset, waitMs));
+    for (JsonNode record : page.get("records")) {
+      if (rule == null || record.path("rule").asText(rule).equals(rule)) {
+        output.result(record, () -> print(record));
+      }
+    }
+    offset = page.get("next").asLong();
+    return !page.get("records").isEmpty();
+  }
+
+  private void print(JsonNode record) {
+    if (!headed) {
+      headed = true;
+      output.line(ROW.formatted("OFFSET", "END", "TYPE", "RULE", "KEY", "PROBABILITY", "UNHEARD"));
+    }
+    String type = record.get("type").asText();
+    if (type.equals("gap")) {
+      output.line(
+          "%-7s %-20s %-9s matches at %s since %s may be missing"
+              .formatted(
+                  record.get("offset"),
+                  Output.time(record.get("until").asLong()),
+                  type,
+                  record.get("site").asText(),
+                  Output.time(record.get("from").asLong())));
+      return;
+    }
+    List<String> unheard = record.get("unheard").valueStream().map(JsonNode::asText).toList();
+    output.line(
+        ROW.formatted(
+                record.get("offset"),
+                Output.time(record.get("end").asLong()),
+                type,
+                record.get("rule").asText(),
+                record.get("key").asText(),
+                "%.4f".formatted(record.get("probability").asDouble()),
+                String.join(" ", unheard))
+            .stripTrailing());
+  }
+}

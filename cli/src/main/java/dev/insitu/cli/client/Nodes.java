@@ -1,0 +1,116 @@
+package dev.insitu.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.Output;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Nodes of which any can serve a call. They are tried in turn, for as long as a failover takes. */
+public final class Nodes {
+  static final long LONG_POLL_MS = 5_000;
+
+  private static final Duration CALL_LIMIT = Duration.ofMillis(LONG_POLL_MS + 3_000);
+  private static final Duration GIVE_UP = Duration.ofSeconds(10);
+  private static final long RETRY_PAUSE_MS = 200;
+  private static final Set<Integer> WORTH_A_RETRY = Set.of(429, 503);
+
+  /** A node has answered that the call is at fault, with this problem document. */
+  static final class Refused extends IllegalArgumentException {
+    final transient JsonNode problem;
+
+    Refused(JsonNode problem) {
+      super(problem.path("detail").asText());
+      this.problem = problem;
+    }
+  }
+
+  private final List<String> urls;
+  private final String token;
+  private final HttpClient http;
+  private int preferred;
+
+  public Nodes(List<String> urls, String token, @Nullable Path authority) throws IOException {
+    this.urls = urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
+    this.token = token;
+    HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    http = (authority == null ? client : client.sslContext(trusting(authority))).build();
+  }
+
+  static String segment(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  public JsonNode get(String path) throws IOException, InterruptedException {
+    return call("GET", path, "");
+  }
+
+  /** The call must be safe to repeat. Headers are given as names and values in turn. */
+  public JsonNode call(String method, String path, String body, String... headers)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    for (int attempt = 1; ; attempt++) {
+      String url = urls.get(preferred);
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(URI.create(url + path))
+              .timeout(CALL_LIMIT)
+              .header("Authorization", "Bearer " + token)
+              .method(method, HttpRequest.BodyPublishers.ofString(body));
+      try {
+        return send((headers.length == 0 ? request : request.headers(headers)).build());
+      } catch (IOException failure) {
+        preferred = (preferred + 1) % urls.size();
+        if (attempt >= urls.size() && System.nanoTime() - startNanos > GIVE_UP.toNanos()) {
+          String reason = failure.getMessage() == null ? "can't connect" : failure.getMessage();
+          throw new IOException("no node serves; the last was %s: %s".formatted(url, reason));
+        }
+        Thread.sleep(RETRY_PAUSE_MS);
+      }
+    }
+  }
+
+  private JsonNode send(HttpRequest request) throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    JsonNode answer = Output.JSON.readTree(response.body());
+    if (response.statusCode() == 200) {
+      return answer;
+    }
+    if (WORTH_A_RETRY.contains(response.statusCode()) || response.statusCode() >= 500) {
+      throw new IOException(answer.path("detail").asText());
+    }
+    throw new Refused(answer);
+  }
+
+  private static SSLContext trusting(Path authority) throws IOException {
+    try (InputStream pem = Files.newInputStream(authority)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      store.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException unreadable) {
+      throw new IllegalArgumentException(authority + " holds no certificate");
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.insitu.cli.client;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import dev.insitu.cli.RulesFile;
+import dev.insitu.lab.reference.Match;
+import dev.insitu.lab.reference.Reference;
+import dev.insitu.lab.traffic.Cells;
+import dev.insitu.node.config.ConfigException;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A file of tests for rules. Each is some events, and all the alerts that they are due. */
+record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
+  private static final String SHAPE =
+      "a file has rules and tests; a test has name, rule, events and alerts; an alert has key, end"
+          + " and probability";
+
+  /** Expected probabilities are written by hand, to three places. */
+  private static final double TOLERANCE = 0.0005;
+
+  record Case(String name, String rule, String events, @Nullable List<Alert> alerts) {}
+
+  /** What is left out is not compared. */
+  record Alert(String key, @Nullable Long end, @Nullable Double probability) {
+    boolean admits(Alert actual) {
+      return actual.key.equals(key)
+          && (end == null || end.equals(actual.end))
+          && (probability == null || Math.abs(probability - actual.probability) <= TOLERANCE);
+    }
+
+    @Override
+    public String toString() {
+      return "key \"%s\"".formatted(key)
+          + (end == null ? "" : ", end " + end)
+          + (probability == null ? "" : ", probability %.4f".formatted(probability));
+    }
+  }
+
+  record Outcome(
+      String file, String name, boolean passed, List<Alert> missing, List<Alert> unexpected) {}
+
+  static List<Outcome> run(Path file) throws IOException {
+    RuleTests suite = read(file);
+    List<Rule> rules = RulesFile.parse(file.resolveSibling(suite.rules)).rules();
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Case test : suite.tests) {
+      try {
+        outcomes.add(run(file, test, RulesFile.named(rules, test.rule)));
+      } catch (IllegalArgumentException | CsvParseException mistake) {
+        throw new IllegalArgumentException(
+            "%s, test '%s': %s".formatted(file, test.name, mistake.getMessage()));
+      }
+    }
+    return outcomes;
+  }
+
+  private static RuleTests read(Path file) throws IOException {
+    try {
+      RuleTests suite = new YAMLMapper().readValue(Files.readString(file), RuleTests.class);
+      if (suite == null
+          || suite.rules == null
+          || suite.tests == null
+          || suite.tests.stream().anyMatch(test -> test == null || test.events == null)) {
+        throw new ConfigException(file, 1, 1, "rules, tests or a test's events are missing", SHAPE);
+      }
+      return suite;
+    } catch (JsonProcessingException mistake) {
+      JsonLocation place = Objects.requireNonNullElse(mistake.getLocation(), JsonLocation.NA);
+      String reason =
+          mistake instanceof UnrecognizedPropertyException unknown
+              ? "there is no setting named " + unknown.getPropertyName()
+              : "this is not the YAML of a test";
+      throw new ConfigException(file, place.getLineNr(), place.getColumnNr(), reason, SHAPE);
+    }
+  }
+
+  private static Outcome run(Path file, Case test, Rule rule) {
+    List<Alert> unexpected = new ArrayList<>();
+    for (Match match : new Reference(rule).alerts(events(test.events, rule.stream()))) {
+      unexpected.add(new Alert(match.key(), match.endMs(), match.probability()));
+    }
+    List<Alert> missing = new ArrayList<>();
+    for (Alert expected : Objects.requireNonNullElse(test.alerts, List.<Alert>of())) {
+      unexpected.stream()
+          .filter(expected::admits)
+          .findFirst()
+          .ifPresentOrElse(unexpected::remove, () -> missing.add(expected));
+    }
+    boolean passed = missing.isEmpty() && unexpected.isEmpty();
+    return new Outcome(file.toString(), test.name, passed, missing, unexpected);
+  }
+
+  private static List<Event> events(String csv, Schema stream) {
+    List<Event> events = new ArrayList<>();
+    for (NamedCsvRecord row : CsvReader.builder().ofNamedCsvRecord(csv)) {
+      try {
+        long copies = row.findField("copies").map(Cells::wholeNumber).orElse(1L);
+        for (long copy = 0; copy < copies; copy++) {
+          events.add(event(row, copy, stream));
+        }
+      } catch (IllegalArgumentException | NoSuchElementException mistake) {
+        throw new IllegalArgumentException(
+            "line %d of its events: %s"
+                .formatted(row.getStartingLineNumber(), mistake.getMessage()));
+      }
+    }
+    events.sort(Comparator.comparingLong(Event::time));
+    return events;
+  }
+
+  private static Event event(NamedCsvRecord row, long copy, Schema stream) {
+    List<Value> values =
+        stream.columns().stream()
+            .map(column -> Cells.parse(column.type(), cell(row, column.name(), copy)))
+            .toList();
+    return new Event(Cells.time(cell(row, "time", copy)), cell(row, "site", copy), values);
+  }
+
+  private static String cell(NamedCsvRecord row, String column, long copy) {
+    return row.getField(column).replace("{n}", Long.toString(copy));
+  }
+}

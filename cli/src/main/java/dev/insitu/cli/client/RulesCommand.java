@@ -1,0 +1,119 @@
+package dev.insitu.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.Output;
+import dev.insitu.cli.RulesFile;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "rules",
+    description = "Checks and tests rules, and changes those of a running cluster.",
+    subcommands = RulesTestCommand.class)
+public final class RulesCommand {
+  @Command(description = "Lists a cluster's rules, and the sites that they can't hear.")
+  void list(@Mixin Target target, @Mixin Output output) throws IOException, InterruptedException {
+    JsonNode answer = target.coordinators().get("/v1/rules");
+    output.result(answer, () -> output.table(rows(answer.get("rules"))));
+  }
+
+  @Command(description = "Creates or replaces the rules of a file, in a running cluster.")
+  void put(
+      @Mixin Target target,
+      @Mixin Output output,
+      @Parameters(paramLabel = "FILE", description = "A rules file, or one CREATE RULE.") Path file,
+      @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this rule of the file.")
+          @Nullable String name)
+      throws IOException, InterruptedException {
+    Nodes coordinators = target.coordinators();
+    List<Schema> streams = streams(coordinators);
+    List<Rule> all = RulesFile.rulesFor(streams, file);
+    List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
+    for (Rule rule : rules) {
+      if (!streams.contains(rule.stream())) {
+        throw new IllegalArgumentException(
+            "the cluster has no stream %s with the columns that %s declares; streams are fixed when it starts"
+                .formatted(rule.stream().name(), file));
+      }
+    }
+    for (Rule rule : rules) {
+      report(output, "applies", coordinators.call("PUT", path(rule.name()), rule.text()));
+    }
+  }
+
+  @Command(description = "Deletes a rule from a running cluster. Its alerts stay.")
+  void delete(
+      @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    report(output, "no longer applies", target.coordinators().call("DELETE", path(name), ""));
+  }
+
+  @Command(description = "Finds mistakes in rules files. Needs no cluster.")
+  void check(
+      @Mixin Output output, @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files)
+      throws IOException {
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("FILE", "RULE", "STREAM", "KEY")));
+    List<Map<String, Object>> checked = new ArrayList<>();
+    for (Path file : files) {
+      for (Rule rule : RulesFile.parse(file).rules()) {
+        String key = rule.stream().columns().get(rule.keyColumn()).name();
+        List<String> filters = Filter.of(rule).stream().map(Filter::describe).toList();
+        rows.add(List.of(file.toString(), rule.name(), rule.stream().name(), key));
+        checked.add(Map.of("file", file.toString(), "name", rule.name(), "filters", filters));
+      }
+    }
+    output.result(Map.of("rules", checked), () -> output.table(rows));
+    output.note("no mistakes");
+  }
+
+  static List<Schema> streams(Nodes nodes) throws IOException, InterruptedException {
+    return List.of(
+        Output.JSON.treeToValue(nodes.get("/v1/streams").get("streams"), Schema[].class));
+  }
+
+  static List<List<String>> rows(JsonNode rules) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("RULE", "VERSION", "STATUS", "UNREACHABLE"));
+    for (JsonNode rule : rules) {
+      rows.add(
+          List.of(
+              rule.get("name").asText(),
+              rule.get("version").asText(),
+              rule.get("status").asText(),
+              rule.get("unreachable")
+                  .valueStream()
+                  .map(JsonNode::asText)
+                  .collect(Collectors.joining(" "))));
+    }
+    return rows;
+  }
+
+  private static String path(String rule) {
+    return "/v1/rules/" + Nodes.segment(rule);
+  }
+
+  private static void report(Output output, String effect, JsonNode change) {
+    long fromMs = change.get("effective_at").asLong();
+    output.result(
+        change,
+        () ->
+            output.line(
+                "version %s of %s %s from %s"
+                    .formatted(
+                        change.get("version"),
+                        change.get("name").asText(),
+                        effect,
+                        fromMs == 0 ? "the start" : Output.time(fromMs))));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.insitu.cli.client;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import dev.insitu.cli.Output;
+import dev.insitu.cli.Progress;
+import dev.insitu.lab.traffic.Cells;
+import dev.insitu.node.ingest.BatchFormat;
+import dev.insitu.rules.Schema;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "send", description = "Saves the events of a file at a cluster's sites.")
+public final class SendCommand implements Callable<Integer> {
+  @Mixin Target target;
+
+  @Mixin Output output;
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A CSV with a header, or a .ndjson or .jsonl file.")
+  Path file;
+
+  @Option(names = "--stream", paramLabel = "NAME", description = "Needed if there are several.")
+  @Nullable String streamName;
+
+  @Option(
+      names = "--site",
+      description = "With --dir, the site for all events, in place of a CSV's site column.")
+  @Nullable String site;
+
+  @Option(names = "--end-now", description = "Moves a CSV's times so that the latest is now.")
+  boolean endNow;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Schema stream = stream();
+    Shipment shipment =
+        file.toString().matches(".*\\.(ndjson|jsonl)") ? sendLines(stream) : sendRows(stream);
+    Map<String, Long> saved = shipment.finish();
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("SITE", "SAVED")));
+    saved.forEach((name, count) -> rows.add(List.of(name, "%,d".formatted(count))));
+    output.result(Map.of("saved", saved), () -> output.table(rows));
+    return 0;
+  }
+
+  private Schema stream() throws IOException, InterruptedException {
+    List<Schema> streams = RulesCommand.streams(target.nodesOf(site));
+    List<Schema> meant =
+        streams.stream().filter(it -> streamName == null || it.name().equals(streamName)).toList();
+    if (meant.size() != 1) {
+      throw new IllegalArgumentException(
+          "give --stream one of " + streams.stream().map(Schema::name).toList());
+    }
+    return meant.get(0);
+  }
+
+  private Shipment sendLines(Schema stream) throws IOException, InterruptedException {
+    if (endNow || (site == null && target.isLocal())) {
+      throw new IllegalArgumentException(
+          "JSON is sent as it is, to one site: give --site, and no --end-now");
+    }
+    Shipment shipment = new Shipment(file, target, stream.name(), BatchFormat.NDJSON, "");
+    try (BufferedReader lines = Files.newBufferedReader(file)) {
+      long number = 0;
+      for (String line; (line = lines.readLine()) != null; ) {
+        number++;
+        if (!line.isBlank()) {
+          shipment.add(site == null ? "" : site, number, line + "\n");
+        }
+      }
+    }
+    return shipment;
+  }
+
+  /** Only the stream's columns are sent, so a file may have others. */
+  private Shipment sendRows(Schema stream) throws IOException, InterruptedException {
+    List<String> header = new ArrayList<>(List.of("time"));
+    stream.columns().forEach(column -> header.add(column.name()));
+    long shiftMs = endNow ? System.currentTimeMillis() - latestMs() : 0;
+    Shipment shipment = new Shipment(file, target, stream.name(), BatchFormat.CSV, line(header));
+    try (Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
+      eachRow(
+          row -> {
+            List<String> cells = new ArrayList<>();
+            String time = row.findField("time").orElse("");
+            cells.add(time.isEmpty() ? "" : Long.toString(Cells.time(time) + shiftMs));
+            stream.columns().forEach(column -> cells.add(row.getField(column.name())));
+            shipment.add(siteOf(row), row.getStartingLineNumber(), line(cells));
+            progress.reach(shipment.characters() >> 20);
+          });
+    }
+    return shipment;
+  }
+
+  private String siteOf(NamedCsvRecord row) {
+    return site != null ? site : target.isLocal() ? row.getField("site") : "";
+  }
+
+  private long latestMs() throws IOException, InterruptedException {
+    long[] latestMs = {0};
+    eachRow(row -> latestMs[0] = Math.max(latestMs[0], Cells.time(row.getField("time"))));
+    return latestMs[0];
+  }
+
+  private interface RowAction {
+    void accept(NamedCsvRecord row) throws IOException, InterruptedException;
+  }
+
+  private void eachRow(RowAction action) throws IOException, InterruptedException {
+    long line = 1;
+    try (CsvReader<NamedCsvRecord> rows =
+        CsvReader.builder().detectBomHeader(true).ofNamedCsvRecord(file)) {
+      for (NamedCsvRecord row : rows) {
+        line = row.getStartingLineNumber();
+        action.accept(row);
+      }
+    } catch (Shipment.Rejected placed) {
+      throw placed;
+    } catch (CsvParseException malformed) {
+      throw new IllegalArgumentException(
+          "%s, after line %d: a row does not fit the header".formatted(file, line));
+    } catch (IllegalArgumentException | NoSuchElementException mistake) {
+      throw new IllegalArgumentException(
+          "%s, line %d: %s".formatted(file, line, mistake.getMessage()));
+    }
+  }
+
+  private static String line(List<String> cells) throws IOException {
+    StringWriter text = new StringWriter();
+    try (CsvWriter csv = CsvWriter.builder().bufferSize(0).build(text)) {
+      csv.writeRecord(cells);
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.insitu.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.node.ingest.BatchFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * The rows of one file on their way to sites. Each batch has its own idempotency key, so it is
+ * saved once however often it is tried. All sites' batches leave together, to stay near time order.
+ */
+final class Shipment {
+  private static final int MOST_ROWS = 5_000;
+  private static final int MOST_CHARACTERS = 1 << 20;
+
+  /** A site refused a batch. The message has the line of the file. */
+  static final class Rejected extends IllegalArgumentException {
+    Rejected(String message) {
+      super(message);
+    }
+  }
+
+  private final Path file;
+  private final Target target;
+  private final String path;
+  private final BatchFormat format;
+  private final String header;
+  private final Map<String, Batch> batches = new LinkedHashMap<>();
+  private final Map<String, Long> saved = new TreeMap<>();
+  private long characters;
+  private long sentCharacters;
+  private int heldRows;
+
+  /** One site's rows, and for each line of their text the line of the file that it came from. */
+  private record Batch(Nodes members, StringBuilder text, List<Long> fileLines) {}
+
+  Shipment(Path file, Target target, String stream, BatchFormat format, String header) {
+    this.file = file;
+    this.target = target;
+    this.path = "/v1/streams/" + Nodes.segment(stream) + "/events";
+    this.format = format;
+    this.header = header;
+  }
+
+  void add(String site, long fileLine, String row) throws IOException, InterruptedException {
+    if (!batches.containsKey(site)) {
+      batches.put(site, new Batch(target.nodesOf(site), new StringBuilder(), new ArrayList<>()));
+    }
+    Batch batch = batches.get(site);
+    batch.text.append(row);
+    row.lines().forEach(line -> batch.fileLines.add(fileLine));
+    characters += row.length();
+    if (++heldRows == MOST_ROWS || characters - sentCharacters >= MOST_CHARACTERS) {
+      flush();
+    }
+  }
+
+  long characters() {
+    return characters;
+  }
+
+  /** Sends the rest, and returns how many events each site has saved. */
+  Map<String, Long> finish() throws IOException, InterruptedException {
+    flush();
+    return saved;
+  }
+
+  private void flush() throws IOException, InterruptedException {
+    for (Batch batch : batches.values()) {
+      if (!batch.fileLines.isEmpty()) {
+        send(batch);
+        batch.text.setLength(0);
+        batch.fileLines.clear();
+      }
+    }
+    heldRows = 0;
+    sentCharacters = characters;
+  }
+
+  private void send(Batch batch) throws IOException, InterruptedException {
+    String[] headers = {
+      "Content-Type", format.mediaType(), "Idempotency-Key", UUID.randomUUID().toString()
+    };
+    try {
+      JsonNode receipt = batch.members.call("POST", path, header + batch.text, headers);
+      saved.merge(receipt.get("site").asText(), receipt.get("count").asLong(), Long::sum);
+    } catch (Nodes.Refused refused) {
+      throw new Rejected(describe(refused.problem, batch) + savedSoFar());
+    } catch (IOException unconfirmed) {
+      throw new IOException(unconfirmed.getMessage() + savedSoFar() + ", and one batch may be");
+    }
+  }
+
+  private String describe(JsonNode problem, Batch batch) {
+    int index = problem.path("line").asInt() - 1 - (header.isEmpty() ? 0 : 1);
+    return index < 0 || index >= batch.fileLines.size()
+        ? problem.path("detail").asText()
+        : "%s, line %d: %s"
+            .formatted(file, batch.fileLines.get(index), problem.path("reason").asText());
+  }
+
+  private String savedSoFar() {
+    return "%n  %,d events were saved".formatted(saved.values().stream().mapToLong(n -> n).sum());
+  }
+}

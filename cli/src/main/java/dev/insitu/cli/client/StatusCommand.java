@@ -1,0 +1,60 @@
+package dev.insitu.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.insitu.cli.Failures;
+import dev.insitu.cli.Output;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "status",
+    description = "Shows the sites and rules of a cluster. Exits with 3 if a site is unreachable.")
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin Target target;
+
+  @Mixin Output output;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Nodes coordinators = target.coordinators();
+    ObjectNode status = (ObjectNode) coordinators.get("/v1/overview");
+    status.remove("traffic");
+    status.set("rules", coordinators.get("/v1/rules").get("rules"));
+    long reachable =
+        status.get("sites").valueStream().filter(site -> site.get("reachable").asBoolean()).count();
+    output.result(status, () -> print(status, reachable));
+    return reachable == status.get("sites").size() ? 0 : Failures.FOUND_WANTING;
+  }
+
+  private void print(JsonNode status, long reachable) {
+    output.line(
+        "%d of %d sites are reachable. The coordinators at %s judge."
+            .formatted(reachable, status.get("sites").size(), status.get("active").asText()));
+    output.line("");
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("SITE", "STATE", "LAG", "CLOCK", "EVENTS", "BYTES", "IF CENTRAL"));
+    for (JsonNode site : status.get("sites")) {
+      rows.add(
+          List.of(
+              site.get("name").asText(),
+              site.get("reachable").asBoolean() ? "reachable" : "unreachable",
+              figure(site, "lag_ms", "%,d ms"),
+              figure(site, "clock_offset_ms", "%+,d ms"),
+              figure(site, "events_per_minute", "%,d/min"),
+              figure(site, "bytes_per_minute", "%,d/min"),
+              figure(site, "central_bytes_per_minute", "%,d/min")));
+    }
+    output.table(rows);
+    output.line("");
+    output.table(RulesCommand.rows(status.get("rules")));
+  }
+
+  private static String figure(JsonNode site, String field, String format) {
+    return site.has(field) ? format.formatted(site.get(field).asLong()) : "-";
+  }
+}

@@ -1,0 +1,81 @@
+package dev.insitu.cli.client;
+
+import dev.insitu.lab.cluster.LocalCluster;
+import dev.insitu.lab.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which cluster to speak to, for any command to mix in. */
+final class Target {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:INSITU_DIR}",
+      description = "The folder of a cluster on this machine; or set INSITU_DIR.")
+  private @Nullable Path folder;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      defaultValue = "${env:INSITU_URL}",
+      description = "In place of --dir, the nodes to try in turn; or set INSITU_URL.")
+  private @Nullable List<String> urls;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Holds the token for --url; or set INSITU_TOKEN.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--authority",
+      paramLabel = "FILE",
+      defaultValue = "${env:INSITU_AUTHORITY}",
+      description = "The certificate to trust for https; or set INSITU_AUTHORITY.")
+  private @Nullable Path authority;
+
+  /** Whether one folder tells the addresses of all sites. */
+  boolean isLocal() {
+    return folder != null;
+  }
+
+  Nodes coordinators() throws IOException {
+    return nodesOf(null);
+  }
+
+  /** The members of a site of a local cluster, or for null its coordinators; else those given. */
+  Nodes nodesOf(@Nullable String site) throws IOException {
+    if (folder != null) {
+      LocalCluster cluster = LocalCluster.at(folder);
+      List<LocalNode> nodes = cluster.nodes();
+      List<String> members =
+          nodes.stream().filter(it -> Objects.equals(it.site(), site)).map(LocalNode::url).toList();
+      if (members.isEmpty()) {
+        throw new IllegalArgumentException(
+            "the cluster has no site '%s'; it has %s"
+                .formatted(
+                    site,
+                    nodes.stream()
+                        .map(LocalNode::site)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList()));
+      }
+      return new Nodes(members, cluster.token(), authority);
+    }
+    if (urls == null || urls.isEmpty()) {
+      throw new IllegalArgumentException("say which cluster is meant, with --dir or --url");
+    }
+    String token = tokenFile != null ? Files.readString(tokenFile) : System.getenv("INSITU_TOKEN");
+    if (token == null) {
+      throw new IllegalArgumentException("--url needs a token, in INSITU_TOKEN or --token-file");
+    }
+    return new Nodes(urls, token.strip(), authority);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.insitu.cli.lab;
+
+import dev.insitu.lab.field.Performance;
+import dev.insitu.lab.field.Programme;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "run",
+    description = "Plays this machine's part of a run, and measures it. Times are from the start.",
+    showDefaultValues = true)
+final class FieldRunCommand implements Callable<Integer> {
+  @Mixin private FieldCommand.Machine machine;
+
+  @Option(
+      names = "--start",
+      required = true,
+      paramLabel = "EPOCH_SECONDS",
+      description = "The same on all machines, and at least 10 s ahead.")
+  private long start;
+
+  @Option(names = "--seed", description = "Decides all that is random.")
+  private long seed = 1;
+
+  @Option(names = "--phones", paramLabel = "N", description = "Each calls every 15 s on average.")
+  private int phones = 30_000_000;
+
+  @Option(names = "--storm-at", paramLabel = "SECONDS", description = "When the storm sets in.")
+  private long stormAt = 780;
+
+  @Option(names = "--hot-at", paramLabel = "SECONDS", description = "When a number is rushed.")
+  private long hotAt = 1500;
+
+  @Option(names = "--callers", paramLabel = "N", description = "How many phones dial it.")
+  private int callers = 100_000;
+
+  @Option(names = "--seconds", paramLabel = "SECONDS", description = "When the calls end.")
+  private long seconds = 1620;
+
+  @Option(
+      names = "--kill",
+      paramLabel = "SECONDS=SITE",
+      description = "Kills a site's leader, or an active 'coordinator', for 20 s.")
+  private Map<Long, String> kills = new TreeMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<Programme.Kill> planned = new ArrayList<>();
+    kills.forEach(
+        (at, victim) ->
+            planned.add(new Programme.Kill(victim.equals("coordinator") ? "" : victim, at * 1000)));
+    Programme programme =
+        new Programme(
+            seed,
+            phones,
+            start * 1000,
+            stormAt * 1000,
+            hotAt * 1000,
+            callers,
+            seconds * 1000,
+            planned);
+    new Performance(machine.host(), programme).give();
+    System.err.println("played to the end");
+    return 0;
+  }
+}

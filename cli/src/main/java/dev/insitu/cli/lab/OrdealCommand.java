@@ -1,0 +1,81 @@
+package dev.insitu.cli.lab;
+
+import dev.insitu.lab.history.Checker;
+import dev.insitu.lab.history.Violation;
+import dev.insitu.lab.simulator.Ordeal;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "ordeal",
+    description =
+        "Holds simulated clusters against every promise, under random rules, traffic and faults.")
+public final class OrdealCommand implements Callable<Integer> {
+  private static final int SHOWN_PER_SEED = 3;
+
+  @Spec CommandSpec command;
+
+  @Option(names = "--seed", description = "The first seed. The same seed gives the same run.")
+  long seed;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")
+  int seeds = 1;
+
+  @Option(
+      names = "--apart",
+      description = "No fault begins within 4 s of another beginning or ending.")
+  boolean apart;
+
+  @Option(names = "--diary", description = "Prints every fault, message and record.")
+  boolean diary;
+
+  @Override
+  public Integer call() {
+    PrintWriter out = command.commandLine().getOut();
+    List<Checker.Verdict> verdicts =
+        LongStream.range(seed, seed + seeds).parallel().mapToObj(one -> run(one, out)).toList();
+    long failed = verdicts.stream().filter(verdict -> !verdict.violations().isEmpty()).count();
+    out.printf(
+        "%,d seeds, %,d alerts, the slowest unexcused in %,d ms; %,d seeds broke a promise, %,d of them only by being late%n",
+        seeds,
+        verdicts.stream().mapToLong(Checker.Verdict::alerts).sum(),
+        verdicts.stream().mapToLong(Checker.Verdict::slowestAlertMs).max().orElse(0),
+        failed,
+        verdicts.stream()
+            .map(Checker.Verdict::violations)
+            .filter(
+                all ->
+                    !all.isEmpty()
+                        && all.stream().allMatch(one -> one.kind() == Violation.Kind.LATE))
+            .count());
+    return failed == 0 ? 0 : 1;
+  }
+
+  private Checker.Verdict run(long one, PrintWriter out) {
+    Checker.Verdict verdict;
+    try {
+      verdict = new Ordeal(one, apart, diary ? out::println : null).run().verdict();
+    } catch (RuntimeException crash) {
+      verdict =
+          new Checker.Verdict(
+              List.of(
+                  new Violation(
+                      Violation.Kind.CRASH,
+                      crash + " at " + List.of(crash.getStackTrace()).stream().limit(4).toList())),
+              0,
+              List.of());
+    }
+    verdict.violations().stream()
+        .limit(SHOWN_PER_SEED)
+        .forEach(violation -> out.println("seed " + one + ": " + violation));
+    out.flush();
+    return new Checker.Verdict(
+        verdict.violations(), verdict.alerts(), List.of(verdict.slowestAlertMs()));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.insitu.cli.lab;
+
+import dev.insitu.cli.Progress;
+import dev.insitu.cli.RulesFile;
+import dev.insitu.lab.reference.Match;
+import dev.insitu.lab.reference.Matcher;
+import dev.insitu.lab.reference.Reference;
+import dev.insitu.lab.traffic.Trace;
+import dev.insitu.node.api.RecordJson;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "reference",
+    description = "Prints the alerts that a trace is due, worked out centrally; one record a line.")
+public final class ReferenceCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Mixin RulesFile rules;
+
+  @Parameters(
+      paramLabel = "TRACE",
+      description = "A CSV in time order, with time and site columns.")
+  Path traceFile;
+
+  private long alerts;
+
+  @Override
+  public Integer call() throws IOException {
+    Script script = rules.parse();
+    RecordJson json = new RecordJson(script.streams());
+    Consumer<Match> print =
+        match -> command.commandLine().getOut().println(json.render(alerts++, match.toAlert()));
+    List<Matcher> matchers =
+        script.rules().stream().map(rule -> new Matcher(new Reference(rule), print)).toList();
+    Map<String, Long> savedBySite = new HashMap<>();
+    long events = 0;
+    try (Trace trace = Trace.open(traceFile, RulesFile.onlyStream(script));
+        Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
+      while (trace.hasNext()) {
+        Event event = trace.next();
+        long seq = savedBySite.merge(event.site(), 1L, Long::sum) - 1;
+        matchers.forEach(matcher -> matcher.accept(seq, event));
+        progress.reach(trace.charactersRead() >> 20);
+        events++;
+      }
+      matchers.forEach(Matcher::finish);
+    }
+    command.commandLine().getErr().printf("%,d events, %,d alerts%n", events, alerts);
+    return 0;
+  }
+}

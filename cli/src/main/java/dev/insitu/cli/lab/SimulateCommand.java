@@ -1,0 +1,104 @@
+package dev.insitu.cli.lab;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.insitu.cli.Progress;
+import dev.insitu.cli.RulesFile;
+import dev.insitu.lab.simulator.Replay;
+import dev.insitu.lab.simulator.Usage;
+import dev.insitu.lab.traffic.Trace;
+import dev.insitu.node.api.RecordJson;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "simulate",
+    description =
+        "Plays a trace through the real site and coordinator code on a simulated network.")
+public final class SimulateCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Mixin RulesFile rules;
+
+  @Option(names = "--plan", description = "adaptive (the default), even or central.")
+  Plan plan = Plan.ADAPTIVE;
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Where to write the traffic of each minute, as JSON.")
+  @Nullable Path report;
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "Default: 3.")
+  int coordinators = 3;
+
+  @Option(
+      names = "--beat",
+      paramLabel = "MS",
+      description = "How often sites report. Default: ${DEFAULT-VALUE}.")
+  int beatMs = Topology.DEFAULT_BEAT_MS;
+
+  @Option(
+      names = "--seed",
+      description = "Chooses the round trips. The same seed gives the same run.")
+  long seed;
+
+  @Parameters(
+      paramLabel = "TRACE",
+      description = "A CSV in time order, with time and site columns.")
+  Path traceFile;
+
+  private long records;
+
+  @Override
+  public Integer call() throws IOException {
+    Script script = rules.parse();
+    Schema stream = RulesFile.onlyStream(script);
+    RecordJson json = new RecordJson(script.streams());
+    Replay replay =
+        new Replay(
+            script,
+            stream,
+            Trace.sites(traceFile),
+            new Replay.Settings(plan, coordinators, beatMs, seed),
+            record -> command.commandLine().getOut().println(json.render(records++, record)));
+    Replay.Outcome outcome;
+    try (Trace trace = Trace.open(traceFile, stream);
+        Progress progress = new Progress("simulate", Files.size(traceFile) >> 20, " MB")) {
+      outcome =
+          replay.play(
+              Stream.generate(() -> trace)
+                  .takeWhile(Trace::hasNext)
+                  .map(Trace::next)
+                  .peek(event -> progress.reach(trace.charactersRead() >> 20))
+                  .iterator());
+    }
+    if (report != null) {
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .writeValue(report.toFile(), outcome);
+    }
+    Usage total = Usage.sum(outcome.minutes());
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "%,d events, %,d alerts, the slowest in %,d ms; %,d bytes of records and %,d of upkeep%n",
+            total.events, records, outcome.slowestAlertMs(), total.recordBytes, total.upkeepBytes);
+    return 0;
+  }
+}

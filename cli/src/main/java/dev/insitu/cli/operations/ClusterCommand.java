@@ -1,0 +1,66 @@
+package dev.insitu.cli.operations;
+
+import dev.insitu.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cluster",
+    description = "Runs a whole cluster on this machine, behind shaped links.",
+    subcommands = {ClusterUpCommand.class, ClusterTrafficCommand.class})
+public final class ClusterCommand {
+  private static final String PLACE = "A site, or a location of coordinators.";
+
+  /** The {@code --dir} option. */
+  static final class Folder {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The folder for the cluster's files.")
+    Path path;
+
+    LocalCluster cluster() throws IOException {
+      return LocalCluster.at(path);
+    }
+  }
+
+  @Command(description = "Starts a dead node again, without waiting for it.")
+  void start(@Mixin Folder folder, @Parameters(paramLabel = "NODE") String node)
+      throws IOException {
+    folder.cluster().start(node);
+  }
+
+  @Command(description = "Silently stops all traffic between one place and the others.")
+  void cut(
+      @Mixin Folder folder,
+      @Option(names = "--one-way", description = "Stop only what the place sends.") boolean oneWay,
+      @Parameters(paramLabel = "SITE", description = PLACE) String place)
+      throws IOException {
+    if (oneWay) {
+      folder.cluster().cutOneWay(place);
+    } else {
+      folder.cluster().cut(place);
+    }
+  }
+
+  @Command(description = "Ends a cut.")
+  void heal(
+      @Mixin Folder folder, @Parameters(paramLabel = "SITE", description = PLACE) String place)
+      throws IOException {
+    folder.cluster().heal(place);
+  }
+
+  @Command(description = "Stops everything, and leaves the files.")
+  void down(@Mixin Folder folder) throws IOException {
+    if (LocalCluster.existsAt(folder.path)) {
+      folder.cluster().down();
+    } else {
+      System.err.println("no cluster was started in " + folder.path);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.insitu.cli.operations;
+
+import dev.insitu.node.Node;
+import dev.insitu.node.Redactor;
+import dev.insitu.node.config.ConfigException;
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.rules.RuleException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one member of a site, or one coordinator.")
+public final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's own file, as 'deploy' writes it.")
+  private Path file;
+
+  @Option(
+      names = "--clock-error",
+      paramLabel = "MS",
+      description = "For tests: read the machine's clock so far ahead.")
+  private long clockErrorMs;
+
+  /** A node survives being killed at any moment, so a signal needs no orderly way out. */
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = NodeConfig.read(file);
+    System.setErr(Redactor.around(System.err, config.secrets()));
+    start(config).end().join();
+    return 0;
+  }
+
+  private Node start(NodeConfig config) throws IOException {
+    try {
+      return Node.start(config, Clock.offset(Clock.systemUTC(), Duration.ofMillis(clockErrorMs)));
+    } catch (RuleException mistake) {
+      throw new ConfigException(config.rules(), mistake);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.insitu.cli.operations;
+
+import dev.insitu.node.config.Deployment;
+import dev.insitu.node.config.DeploymentFolder;
+import dev.insitu.node.config.Endpoints;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "replace",
+    description = {
+      "Moves the nodes of a failed machine to a new one.",
+      "Prints a line for each node that moved, as 'deploy' does."
+    })
+public final class ReplaceCommand implements Callable<Integer> {
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The folder that 'deploy' wrote.")
+  private Path root;
+
+  @Parameters(index = "0", paramLabel = "OLD_HOST")
+  private String oldHost;
+
+  @Parameters(index = "1", paramLabel = "NEW_HOST")
+  private String newHost;
+
+  @Override
+  public Integer call() throws IOException {
+    DeploymentFolder folder = new DeploymentFolder(root);
+    Deployment before = Deployment.read(folder.deploymentFile());
+    Deployment after = before.replacing(oldHost, newHost);
+
+    for (String node : after.addresses().keySet()) {
+      Endpoints at = after.addresses().get(node);
+      if (!at.equals(before.addresses().get(node))) {
+        folder.certifyHost(node, after);
+        System.out.printf("%s %s %s %s%n", newHost, node, folder.url(at), folder.nodeFile(node));
+      }
+    }
+    folder.save(after);
+    System.err.printf(
+        "Give every machine the new %s, start these nodes on %s, and keep %s switched off.%n",
+        folder.deploymentFile(), newHost, oldHost);
+    return 0;
+  }
+}

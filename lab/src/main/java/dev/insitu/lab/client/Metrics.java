@@ -1,0 +1,37 @@
+package dev.insitu.lab.client;
+
+import dev.insitu.lab.cluster.LocalNode;
+import java.io.IOException;
+import java.util.List;
+
+/** One reading of a node's Prometheus metrics. */
+public record Metrics(List<String> lines) {
+  public static Metrics of(Client client, LocalNode node) throws IOException, InterruptedException {
+    return new Metrics(client.getText(node, "/metrics").lines().toList());
+  }
+
+  /** Whether the node leads its replicated log: its site's, or the coordinators'. */
+  public boolean leads() {
+    return sum("insitu_log_leading") > 0;
+  }
+
+  public boolean isActiveCoordinator() {
+    return sum("insitu_coordinator_active") > 0;
+  }
+
+  public long recordsSent() {
+    return sum("insitu_link_records_total{reach=\"distant\"}");
+  }
+
+  public long framesSent() {
+    return sum("insitu_link_frames_total{reach=\"distant\"}");
+  }
+
+  private long sum(String series) {
+    return (long)
+        lines.stream()
+            .filter(line -> line.startsWith(series))
+            .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+            .sum();
+  }
+}

@@ -1,0 +1,171 @@
+package dev.insitu.lab.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.lab.traffic.Cells;
+import dev.insitu.lab.traffic.Traffic;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.site.SavedEvent;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One site's telephone switch, with a clock that is off. It sends each batch when it is due,
+ * whatever became of the earlier ones, and repeats it under one idempotency key until it is saved.
+ */
+public final class Sender {
+  public static final String PATH = "/v1/streams/calls/events";
+  private static final String HEADER = "time,caller,callee,duration,premium,abroad\n";
+  private static final long BATCH_MS = 50;
+  private static final int MOST_BATCH_EVENTS = 2_000;
+  private static final int BATCHES_AHEAD = 250;
+  private static final int LIVE_IN_FLIGHT = 64;
+  private static final int BACKFILL_IN_FLIGHT = 3;
+
+  /** Twice what a healthy site may take; then another member is tried. */
+  private static final long LIVE_PATIENCE_MS = 500;
+
+  private static final long BACKFILL_PATIENCE_MS = 5_000;
+
+  /**
+   * A saved batch.
+   *
+   * @param dueMs when it should have been sent; waits count from then, so that none is hidden
+   * @param silenceMs for how long the site had been owing an acknowledgement without giving any
+   */
+  public record Ack(List<SavedEvent> events, long dueMs, long atMs, long silenceMs) {}
+
+  public interface Listener {
+    void acknowledged(Ack ack);
+  }
+
+  private final Client.Group members;
+  private final Crew crew;
+  private final Listener listener;
+  private final long skewMs;
+  private int unanswered;
+  private long silentSinceMs;
+
+  public Sender(Client.Group members, Crew crew, long skewMs, Listener listener) {
+    this.members = members;
+    this.crew = crew;
+    this.skewMs = skewMs;
+    this.listener = listener;
+  }
+
+  /** Sends the calls before {@code untilMs} as fast as they are taken. Time 0 is the origin. */
+  public void backfill(Iterator<Event> calls, long originMs, long untilMs)
+      throws InterruptedException {
+    Semaphore slots = new Semaphore(BACKFILL_IN_FLIGHT);
+    BlockingQueue<List<Event>> batches = prepare(calls, untilMs, Time.FOREVER);
+    for (List<Event> batch; !(batch = batches.take()).isEmpty(); ) {
+      launch(batch, originMs, Clock.nowMs(), BACKFILL_PATIENCE_MS, slots);
+    }
+    slots.acquire(BACKFILL_IN_FLIGHT);
+  }
+
+  /** Sends calls as they happen until told to stop, and returns once all are saved. */
+  public void play(Iterator<Event> calls, long originMs, BooleanSupplier stop)
+      throws InterruptedException {
+    Semaphore slots = new Semaphore(LIVE_IN_FLIGHT);
+    BlockingQueue<List<Event>> batches = prepare(calls, Time.FOREVER, BATCH_MS);
+    for (List<Event> batch; !stop.getAsBoolean() && !(batch = batches.take()).isEmpty(); ) {
+      long dueMs = originMs + batch.get(batch.size() - 1).time();
+      Clock.sleepUntil(dueMs);
+      launch(batch, originMs, dueMs, LIVE_PATIENCE_MS, slots);
+    }
+    slots.acquire(LIVE_IN_FLIGHT);
+  }
+
+  /** Calls are generated in bursts, so another thread works ahead. An empty batch is the last. */
+  private BlockingQueue<List<Event>> prepare(Iterator<Event> calls, long untilMs, long spanMs) {
+    BlockingQueue<List<Event>> batches = new ArrayBlockingQueue<>(BATCHES_AHEAD);
+    crew.start(
+        () -> {
+          List<Event> batch = new ArrayList<>();
+          for (Event call; calls.hasNext() && (call = calls.next()).time() < untilMs; ) {
+            if (batch.size() == MOST_BATCH_EVENTS
+                || (!batch.isEmpty() && call.time() >= batch.get(0).time() + spanMs)) {
+              batches.put(batch);
+              batch = new ArrayList<>();
+            }
+            batch.add(call);
+          }
+          batches.put(batch);
+          batches.put(List.of());
+        });
+    return batches;
+  }
+
+  private void launch(List<Event> calls, long originMs, long dueMs, long limitMs, Semaphore slots)
+      throws InterruptedException {
+    slots.acquire();
+    asked();
+    crew.start(
+        () -> {
+          save(calls, originMs + skewMs, dueMs, limitMs);
+          slots.release();
+        });
+  }
+
+  private void save(List<Event> calls, long offsetMs, long dueMs, long limitMs)
+      throws IOException, InterruptedException {
+    byte[] body = csv(calls, offsetMs);
+    String key = UUID.randomUUID().toString();
+    JsonNode receipt =
+        members.insist(
+            PATH,
+            limitMs,
+            request ->
+                request
+                    .header("Content-Type", "text/csv")
+                    .header("Idempotency-Key", key)
+                    .header("Source", "switch")
+                    .header("Sent-At", Long.toString(Clock.nowMs() + skewMs))
+                    .POST(BodyPublishers.ofByteArray(body)));
+    long atMs = Clock.nowMs();
+    long silenceMs = answered(atMs);
+    long seq = receipt.path("first").asLong();
+    long savedAtMs = receipt.path("saved_at").asLong();
+    long shiftedMs = offsetMs + receipt.path("shift").asLong();
+    List<SavedEvent> saved = new ArrayList<>(calls.size());
+    for (Event call : calls) {
+      Event event = new Event(call.time() + shiftedMs, call.site(), call.values());
+      saved.add(new SavedEvent(seq++, savedAtMs, event));
+    }
+    listener.acknowledged(new Ack(saved, dueMs, atMs, silenceMs));
+  }
+
+  private synchronized void asked() {
+    if (unanswered++ == 0) {
+      silentSinceMs = Clock.nowMs();
+    }
+  }
+
+  private synchronized long answered(long atMs) {
+    long silenceMs = Math.max(0, atMs - silentSinceMs);
+    silentSinceMs += silenceMs;
+    unanswered--;
+    return silenceMs;
+  }
+
+  /** The calls are {@link Traffic#CALLS}. */
+  private static byte[] csv(List<Event> calls, long offsetMs) {
+    StringBuilder text = new StringBuilder(64 * calls.size()).append(HEADER);
+    for (Event call : calls) {
+      text.append(call.time() + offsetMs);
+      call.values().forEach(value -> Cells.append(text.append(','), value));
+      text.append('\n');
+    }
+    return text.toString().getBytes(StandardCharsets.UTF_8);
+  }
+}

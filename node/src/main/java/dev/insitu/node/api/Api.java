@@ -1,0 +1,32 @@
+package dev.insitu.node.api;
+
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Route;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts the HTTP server of each kind of node, with the routes that it has. */
+public final class Api {
+  private Api() {}
+
+  public static HttpServer forSite(HttpServer.Settings settings, SiteApi site) throws IOException {
+    return serve(settings, site, new EventRoutes(site).routes());
+  }
+
+  public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)
+      throws IOException {
+    List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
+    routes.addAll(new RuleRoutes(coordinator).routes());
+    routes.addAll(new PendingRoutes(coordinator).routes());
+    routes.addAll(new ConsoleRoutes(coordinator).routes());
+    return serve(settings, coordinator, routes);
+  }
+
+  private static HttpServer serve(HttpServer.Settings settings, NodeApi node, List<Route> own)
+      throws IOException {
+    List<Route> routes = new ArrayList<>(own);
+    routes.addAll(new HealthRoutes(node).routes());
+    return new HttpServer(settings, routes, node::steadyMs, node.metrics());
+  }
+}

@@ -1,0 +1,47 @@
+package dev.insitu.node.api;
+
+import dev.insitu.node.console.Explanation;
+import dev.insitu.node.console.Observatory;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.rules.Rule;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP API needs of a coordinator. */
+public interface CoordinatorApi extends NodeApi {
+  /** A rule in force, and the sites that it covers but can't hear. */
+  record RuleState(String name, int version, String text, List<String> unreachable) {}
+
+  /** The version that was created or deleted, and the first window end that the change affects. */
+  record RuleChange(int version, long fromMs) {}
+
+  /** How many records the alert log has, and how the sites are doing. */
+  record Standing(long records, Observatory.View view) {}
+
+  /**
+   * The first records of the alert log from an offset on. If there are none, it waits up to so long
+   * for one.
+   */
+  CompletableFuture<List<Command.Published>> records(long offset, int limit, long waitMs);
+
+  CompletableFuture<List<RuleState>> rules();
+
+  CompletableFuture<RuleChange> putRule(Rule rule);
+
+  CompletableFuture<RuleChange> deleteRule(String name);
+
+  /** How the rule would be watched if it were put now. */
+  Explanation explain(Rule rule);
+
+  CompletableFuture<Rule> ruleOf(Command.Alert alert);
+
+  /** Has the samples of traffic after this instant. */
+  CompletableFuture<Standing> overview(long sinceMs);
+
+  CompletableFuture<KeyStatus> keyStatus(String rule, String key);
+
+  /** The first pending windows after a cursor. An empty key stands for all keys. */
+  CompletableFuture<List<PendingWindow>> pending(String key, PendingWindow.Cursor after, int limit);
+}

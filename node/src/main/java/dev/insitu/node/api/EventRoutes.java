@@ -1,0 +1,161 @@
+package dev.insitu.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.node.http.Json;
+import dev.insitu.node.http.Problem;
+import dev.insitu.node.http.Reply;
+import dev.insitu.node.http.Request;
+import dev.insitu.node.http.Route;
+import dev.insitu.node.ingest.BadBatch;
+import dev.insitu.node.ingest.BatchFormat;
+import dev.insitu.node.ingest.Intake;
+import dev.insitu.node.ingest.SenderClocks;
+import dev.insitu.rules.Schema;
+import dev.insitu.site.Batch;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.SavedEvent;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Saves a site's events, and reads them back. */
+final class EventRoutes {
+  private static final String PATH = "/v1/streams/{stream}/events";
+  private static final int MAX_SOURCES = 10_000;
+  private static final int MAX_SOURCE_LENGTH = 128;
+  private static final int DEFAULT_PAGE = 1000;
+  private static final int MAX_PAGE = 5000;
+
+  /** A page ends with the event that takes it past this size. */
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final SiteApi site;
+  private final SenderClocks senderClocks = new SenderClocks(MAX_SOURCES);
+
+  EventRoutes(SiteApi site) {
+    this.site = site;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("POST", PATH, Route.Access.INGEST, this::save),
+        new Route("GET", PATH, Route.Access.READ, this::read));
+  }
+
+  private CompletableFuture<Reply> save(Request request) {
+    Schema stream = stream(request);
+    BatchFormat format =
+        BatchFormat.of(request.mediaType())
+            .orElseThrow(() -> new Problem(415, "send application/x-ndjson or text/csv"));
+    HealthRoutes.requireServing(site);
+    Optional<Batch.Identity> identity =
+        request.header("Idempotency-Key").map(key -> identify(key, stream, request.body()));
+    long nowMs = site.clusterMs(request.arrival().steadyMs());
+    long shiftMs = shiftMs(request, nowMs);
+    BitSet summed = site.summedColumns(stream.name());
+    Intake intake = new Intake(site.site(), stream, summed, nowMs, shiftMs);
+    try {
+      var events = format.decode(request.body(), intake);
+      return site.save(new Batch(stream.name(), identity.orElse(null), shiftMs, events))
+          .thenApply(this::answer);
+    } catch (BadBatch bad) {
+      Problem problem =
+          Problem.badRequest(bad.getMessage())
+              .with("line", bad.line())
+              .with("reason", bad.reason());
+      // What is bad now may have been saved before it grew too old, or before a rule summed it.
+      return site.receiptFor(identity.orElseThrow(() -> problem))
+          .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));
+    }
+  }
+
+  private static Batch.Identity identify(String key, Schema stream, byte[] body) {
+    if (key.isEmpty()) {
+      throw Problem.badRequest("Idempotency-Key is empty");
+    }
+    ByteBuffer ofKey = ByteBuffer.wrap(Digests.sha256(key.getBytes(UTF_8)));
+    ByteBuffer ofBody =
+        ByteBuffer.wrap(Digests.sha256((stream.name() + "\n").getBytes(UTF_8), body));
+    return new Batch.Identity(ofKey.getLong(), ofKey.getLong(), ofBody.getLong());
+  }
+
+  private long shiftMs(Request request, long nowMs) {
+    Optional<String> source = request.header("Source");
+    Optional<Long> sentAtMs =
+        request.header("Sent-At").map(text -> Request.number("Sent-At", text));
+    if (source.isEmpty() || sentAtMs.isEmpty()) {
+      return 0;
+    }
+    if (source.get().length() > MAX_SOURCE_LENGTH) {
+      throw Problem.badRequest("Source is longer than " + MAX_SOURCE_LENGTH + " characters");
+    }
+    return senderClocks
+        .shiftMs(source.get(), sentAtMs.get(), nowMs, request.arrival().prompt())
+        .orElseThrow(
+            () ->
+                Problem.unavailable(
+                    "either this request was held up or the sender's clock was set back;"
+                        + " send it again with a new Sent-At"));
+  }
+
+  private Reply answer(Receipt receipt) {
+    if (receipt instanceof Receipt.Saved saved) {
+      return Reply.json(
+          json -> {
+            json.writeStringField("site", site.site());
+            json.writeNumberField("first", saved.firstSeq());
+            json.writeNumberField("count", saved.count());
+            json.writeNumberField("saved_at", saved.savedAtMs());
+            json.writeNumberField("shift", saved.shiftMs());
+          });
+    }
+    if (receipt instanceof Receipt.KeyReused) {
+      throw new Problem(422, "another body was saved under this Idempotency-Key");
+    }
+    throw receipt instanceof Receipt.TooOld
+        ? Problem.badRequest("an event is too old: it passed an hour while it waited to be saved")
+        : Problem.unavailable("the batch was not saved");
+  }
+
+  private CompletableFuture<Reply> read(Request request) {
+    Schema stream = stream(request);
+    long fromSeq = request.number("from", 0);
+    int limit = request.limit(DEFAULT_PAGE, MAX_PAGE);
+    HealthRoutes.requireServing(site);
+    return site.read(stream.name(), fromSeq, limit)
+        .thenApplyAsync(events -> page(stream, fromSeq, events), request.thread());
+  }
+
+  private static Reply page(Schema stream, long fromSeq, List<SavedEvent> events) {
+    return Reply.json(
+        json -> {
+          long nextSeq = fromSeq;
+          json.writeArrayFieldStart("events");
+          for (int i = 0; i < events.size() && Json.written(json) < PAGE_BYTES; i++) {
+            SavedEvent saved = events.get(i);
+            json.writeStartObject();
+            json.writeNumberField("seq", saved.seq());
+            json.writeNumberField("saved_at", saved.savedAtMs());
+            Json.writeEvent(json, stream, saved.event());
+            json.writeEndObject();
+            nextSeq = saved.seq() + 1;
+          }
+          json.writeEndArray();
+          json.writeNumberField("next", nextSeq);
+        });
+  }
+
+  private Schema stream(Request request) {
+    for (Schema stream : site.streams()) {
+      if (stream.name().equals(request.arguments().get(0))) {
+        return stream;
+      }
+    }
+    String known = site.streams().stream().map(Schema::name).collect(Collectors.joining(", "));
+    throw Problem.notFound("there is no such stream; this cluster has " + known);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.insitu.node.api;
+
+import dev.insitu.node.http.Problem;
+import dev.insitu.rules.Schema;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the HTTP API needs of any node. No call may block. A call that can't be served throws a
+ * {@link Problem}, or returns a future that fails with one.
+ */
+public interface NodeApi {
+  /** Why the node does not serve now, if it doesn't. */
+  Optional<String> hindrance();
+
+  List<Schema> streams();
+
+  /** A clock that never steps, counted from any origin. */
+  long steadyMs();
+
+  PrometheusRegistry metrics();
+}

@@ -1,0 +1,73 @@
+package dev.insitu.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.node.http.Json;
+import dev.insitu.node.http.Problem;
+import dev.insitu.node.http.Reply;
+import dev.insitu.node.http.Request;
+import dev.insitu.node.http.Route;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.PendingWindow.Cursor;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists the windows that wait for unreachable sites, a page at a time. */
+final class PendingRoutes {
+  private static final int MAX_PAGE = 500;
+
+  private final CoordinatorApi coordinator;
+
+  PendingRoutes(CoordinatorApi coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  List<Route> routes() {
+    return List.of(new Route("GET", "/v1/pending", Route.Access.READ, this::list));
+  }
+
+  private CompletableFuture<Reply> list(Request request) {
+    int limit = request.limit(MAX_PAGE, MAX_PAGE);
+    Cursor after = request.parameter("after").map(PendingRoutes::decode).orElse(Cursor.START);
+    // One more than is shown tells whether another page follows.
+    return coordinator
+        .pending(request.parameter("key").orElse(""), after, limit + 1)
+        .thenApplyAsync(windows -> page(windows, limit), request.thread());
+  }
+
+  private static Reply page(List<PendingWindow> windows, int limit) {
+    return Reply.json(
+        json -> {
+          json.writeArrayFieldStart("windows");
+          for (PendingWindow window : windows.subList(0, Math.min(limit, windows.size()))) {
+            json.writeStartObject();
+            json.writeStringField("rule", window.rule());
+            json.writeStringField("key", window.key());
+            json.writeNumberField("end", window.endMs());
+            json.writeNumberField("at_least", window.atLeast());
+            Json.writeNames(json, "waiting_for", window.waitingFor());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+          if (windows.size() > limit) {
+            json.writeStringField("next", encode(windows.get(limit - 1).cursor()));
+          }
+        });
+  }
+
+  /** The key comes last, as only it may hold the separator. */
+  private static String encode(Cursor cursor) {
+    String text = cursor.endMs() + "/" + cursor.rule() + "/" + cursor.key();
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(text.getBytes(UTF_8));
+  }
+
+  private static Cursor decode(String encoded) {
+    try {
+      String[] parts = new String(Base64.getUrlDecoder().decode(encoded), UTF_8).split("/", 3);
+      return new Cursor(parts[1], parts[2], Long.parseLong(parts[0]));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException notOurs) {
+      throw Problem.badRequest("after must be the 'next' of an earlier page");
+    }
+  }
+}

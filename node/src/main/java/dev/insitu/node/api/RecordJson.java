@@ -1,0 +1,61 @@
+package dev.insitu.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.node.http.Json;
+import dev.insitu.protocol.Command;
+import dev.insitu.rules.Schema;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Renders the records of the alert log as users see them. Safe for concurrent use. */
+public final class RecordJson {
+  private final Map<String, Schema> streams;
+
+  public RecordJson(List<Schema> streams) {
+    this.streams = streams.stream().collect(Collectors.toMap(Schema::name, stream -> stream));
+  }
+
+  /** The record as one line of JSON, without a line break. */
+  public String render(long offset, Command.Published record) {
+    return new String(Json.object(json -> writeFields(json, offset, record)), UTF_8);
+  }
+
+  void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {
+    json.writeNumberField("offset", offset);
+    if (record instanceof Command.Alert alert) {
+      writeAlert(json, alert);
+    } else if (record instanceof Command.Gap gap) {
+      json.writeStringField("type", "gap");
+      json.writeStringField("site", gap.site());
+      json.writeNumberField("from", gap.fromMs());
+      json.writeNumberField("until", gap.untilMs());
+      json.writeNumberField("raised_at", gap.raisedAtMs());
+    }
+  }
+
+  private void writeAlert(JsonGenerator json, Command.Alert alert) throws IOException {
+    json.writeStringField("type", alert.revision() ? "revision" : "alert");
+    json.writeStringField("id", alert.id());
+    json.writeStringField("rule", alert.rule());
+    json.writeNumberField("version", alert.version());
+    json.writeStringField("key", alert.key());
+    json.writeNumberField("end", alert.endMs());
+    json.writeNumberField("probability", alert.probability());
+    json.writeNumberField("as_of", alert.asOfMs());
+    json.writeNumberField("raised_at", alert.raisedAtMs());
+    Json.writeNames(json, "unheard", alert.unheard());
+    json.writeArrayFieldStart("events");
+    for (Command.Exhibit exhibit : alert.evidence()) {
+      json.writeStartObject();
+      json.writeStringField("site", exhibit.event().site());
+      json.writeNumberField("seq", exhibit.seq());
+      Json.writeEvent(json, streams.get(alert.stream()), exhibit.event());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}

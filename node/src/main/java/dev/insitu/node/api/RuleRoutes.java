@@ -1,0 +1,114 @@
+package dev.insitu.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.node.http.Json;
+import dev.insitu.node.http.Problem;
+import dev.insitu.node.http.Reply;
+import dev.insitu.node.http.Request;
+import dev.insitu.node.http.Route;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleException;
+import dev.insitu.rules.Script;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists and changes rules, and gives their verdict on one key. */
+final class RuleRoutes {
+  private static final int MAX_RULE_BYTES = 64 << 10;
+
+  private final CoordinatorApi coordinator;
+
+  RuleRoutes(CoordinatorApi coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/rules", Route.Access.READ, this::list),
+        new Route("POST", "/v1/explain", Route.Access.READ, this::explain),
+        new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put),
+        new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete),
+        new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus));
+  }
+
+  private CompletableFuture<Reply> list(Request request) {
+    return coordinator.rules().thenApply(RuleRoutes::listing);
+  }
+
+  private static Reply listing(List<CoordinatorApi.RuleState> rules) {
+    return Reply.json(
+        json -> {
+          json.writeArrayFieldStart("rules");
+          for (CoordinatorApi.RuleState rule : rules) {
+            json.writeStartObject();
+            json.writeStringField("name", rule.name());
+            json.writeStringField("status", rule.unreachable().isEmpty() ? "live" : "pending");
+            Json.writeNames(json, "unreachable", rule.unreachable());
+            json.writeNumberField("version", rule.version());
+            json.writeStringField("text", rule.text());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private CompletableFuture<Reply> put(Request request) {
+    String name = request.arguments().get(0);
+    Rule rule = parse(request.body());
+    if (!rule.name().equals(name)) {
+      throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
+    }
+    return coordinator.putRule(rule).thenApply(change -> changed(name, change));
+  }
+
+  private CompletableFuture<Reply> explain(Request request) {
+    return CompletableFuture.completedFuture(Reply.of(coordinator.explain(parse(request.body()))));
+  }
+
+  private Rule parse(byte[] text) {
+    if (text.length > MAX_RULE_BYTES) {
+      throw Problem.tooLarge("a rule may have at most " + MAX_RULE_BYTES + " bytes");
+    }
+    try {
+      return Script.parseRule(new String(text, UTF_8), coordinator.streams());
+    } catch (RuleException mistake) {
+      throw Problem.badRequest(mistake.getMessage())
+          .with("line", mistake.line())
+          .with("column", mistake.column())
+          .with("reason", mistake.reason())
+          .with("hint", mistake.hint());
+    }
+  }
+
+  private CompletableFuture<Reply> delete(Request request) {
+    String name = request.arguments().get(0);
+    return coordinator.deleteRule(name).thenApply(change -> changed(name, change));
+  }
+
+  private static Reply changed(String name, CoordinatorApi.RuleChange change) {
+    return Reply.json(
+        json -> {
+          json.writeStringField("name", name);
+          json.writeNumberField("version", change.version());
+          json.writeNumberField("effective_at", change.fromMs());
+        });
+  }
+
+  private CompletableFuture<Reply> keyStatus(Request request) {
+    return coordinator
+        .keyStatus(request.arguments().get(0), request.arguments().get(1))
+        .thenApply(RuleRoutes::verdict);
+  }
+
+  private static Reply verdict(KeyStatus status) {
+    return Reply.json(
+        json -> {
+          json.writeStringField("status", status.verdict().name().toLowerCase(Locale.ROOT));
+          json.writeNumberField("probability", status.probability());
+          Json.writeNames(json, "unheard", status.unheard());
+        });
+  }
+}

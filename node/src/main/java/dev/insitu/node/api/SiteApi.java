@@ -1,0 +1,29 @@
+package dev.insitu.node.api;
+
+import dev.insitu.site.Batch;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.SavedEvent;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP API needs of a site's member. */
+public interface SiteApi extends NodeApi {
+  String site();
+
+  /** The cluster time at a reading of {@link #steadyMs}. */
+  long clusterMs(long steadyMs);
+
+  /** The columns of this stream that some rule adds up. */
+  BitSet summedColumns(String stream);
+
+  /** Completes once the batch is durable. If it fails, the batch may or may not be saved. */
+  CompletableFuture<Receipt> save(Batch batch);
+
+  /** The answer that a batch with this idempotency key got, at any member. */
+  CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);
+
+  /** The first events from a number on, of all that were acknowledged before the call. */
+  CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit);
+}

@@ -1,0 +1,243 @@
+package dev.insitu.node.chassis;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.connect.Crew;
+import dev.insitu.node.http.HttpLimits;
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Problem;
+import dev.insitu.node.link.Links;
+import dev.insitu.node.replication.LogSettings;
+import dev.insitu.node.replication.RatisLog;
+import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.node.replication.mirror.MirrorFeed;
+import dev.insitu.node.replication.mirror.MirrorLog;
+import dev.insitu.node.replication.mirror.Mirroring;
+import dev.insitu.protocol.ClusterClock;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.time.Clock;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every node has around its core: a thread, a clock, links, a log and an HTTP server. */
+public final class Chassis implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Chassis.class);
+  private static final long POLL_MS = 10;
+  private static final long METRICS_MS = 500;
+
+  /** How long a client's call may wait for the core, the log or other nodes. */
+  private static final long PATIENCE_MS = 5000;
+
+  private final NodeConfig config;
+  private final Script script;
+  private final long originNanos = System.nanoTime();
+  private final CoreThread core = new CoreThread();
+  private final Links links;
+  private final Pacemaker pacemaker;
+  private final Vigil vigil;
+  private final ClusterClock clock;
+  private final NodeMetrics metrics = new NodeMetrics();
+  private volatile Role role;
+  private volatile ReplicatedLog log;
+  private volatile Optional<Mirroring> mirroring = Optional.empty();
+  private volatile HttpServer http;
+  private volatile Crew crew;
+
+  public Chassis(NodeConfig config, Clock wall) throws IOException {
+    this.config = config;
+    this.script = Script.parse(Files.readString(config.rules()));
+    this.links = new Links(config, core, this::receive);
+    this.pacemaker = new Pacemaker(links);
+    this.vigil = new Vigil(core, pacemaker::repeat);
+    this.clock =
+        new ClusterClock(config.name(), config.topology(), links, wall.millis(), steadyMs());
+  }
+
+  public void start(Role role) throws IOException {
+    this.role = role;
+    // The log may call its replica before it is returned, and the replica may call the log.
+    CompletableFuture<Void> opened = new CompletableFuture<>();
+    core.execute(opened::join);
+    try {
+      log = openLog(new GuardedReplica(role, core));
+    } finally {
+      opened.complete(null);
+    }
+    metrics.describe(config.name(), links, log);
+    InetSocketAddress address = config.listen().http().resolve();
+    http =
+        role.serve(
+            new HttpServer.Settings(address, config.tokens(), config.https(), HttpLimits.DEFAULT));
+    if (config.https().isEmpty() && !address.getAddress().isLoopbackAddress()) {
+      LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
+    }
+    links.open();
+    crew = new Crew(role.connectors(), this::leadsLog, metrics.registry());
+    core.repeat(POLL_MS, this::poll);
+    core.repeat(METRICS_MS, metrics::copyFromCore);
+    vigil.start();
+    LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
+  }
+
+  private ReplicatedLog openLog(ReplicatedLog.Replica replica) throws IOException {
+    Topology topology = config.topology();
+    if (config.isCoordinator() && !topology.voters().contains(config.name())) {
+      MirrorLog mirror =
+          new MirrorLog(topology.leadOf(config.name()), links, replica, this::steadyMs);
+      mirroring = Optional.of(mirror);
+      return mirror;
+    }
+    List<String> mirrors = topology.mirrorsOf(config.name());
+    if (mirrors.isEmpty()) {
+      return RatisLog.open(logSettings(), replica, core);
+    }
+    MirrorFeed feed = new MirrorFeed(mirrors, links, replica, this::log, core, this::steadyMs);
+    mirroring = Optional.of(feed);
+    return RatisLog.open(logSettings(), feed, core);
+  }
+
+  private LogSettings logSettings() {
+    boolean wide = config.isCoordinator();
+    List<String> members = wide ? config.topology().voters() : config.group().members();
+    return new LogSettings(
+        wide ? "coordinators" : config.group().name(),
+        config.name(),
+        config.data().resolve("log"),
+        config.listen().replication().resolve(),
+        members.stream()
+            .collect(toMap(name -> name, name -> () -> config.peers().of(name).replication())),
+        Optional.of(
+            new LogSettings.Tls(
+                config.tls().certificate(), config.tls().key(), config.tls().authority())),
+        wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL);
+  }
+
+  private void receive(String from, Message message) {
+    if (message instanceof Message.OfLog ofLog) {
+      mirroring.ifPresent(end -> end.receive(from, ofLog));
+    } else if (!clock.receive(from, message, steadyMs())) {
+      role.receive(from, message);
+    }
+  }
+
+  private boolean leadsLog() {
+    return log.leader().filter(config.name()::equals).isPresent() && hindrance().isEmpty();
+  }
+
+  private void poll() {
+    vigil.onPoll();
+    clock.poll(steadyMs());
+    mirroring.ifPresent(Mirroring::poll);
+    role.poll();
+  }
+
+  /** Why the log or the core can't serve now, if it can't. */
+  public Optional<String> hindrance() {
+    return log.failure()
+        .or(vigil::hindrance)
+        .or(
+            () ->
+                log.isCaughtUp()
+                    ? Optional.empty()
+                    : Optional.of("this node is catching up with the others of its group"));
+  }
+
+  /** Asks the core once it has applied all that was committed before this call. */
+  public <T> CompletableFuture<T> askUpToDate(Supplier<T> question) {
+    return forClient(
+        log.barrier().thenCompose(passed -> core.ask(question)),
+        "this node can't reach a majority of its group");
+  }
+
+  /** The outcome as a client should hear it: in bounded time, and any failure as a problem. */
+  public <T> CompletableFuture<T> forClient(CompletableFuture<T> outcome, String excuse) {
+    return outcome
+        .copy()
+        .orTimeout(PATIENCE_MS, MILLISECONDS)
+        .exceptionally(
+            failure -> {
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
+              throw cause instanceof Problem problem
+                  ? problem
+                  : Problem.unavailable(log.failure().orElse(excuse));
+            });
+  }
+
+  /** The wall clock counts only once, at the start; this one never steps. */
+  public long steadyMs() {
+    return (System.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  public long nowMs() {
+    return clock.now(steadyMs());
+  }
+
+  public NodeConfig config() {
+    return config;
+  }
+
+  public Script script() {
+    return script;
+  }
+
+  public CoreThread core() {
+    return core;
+  }
+
+  public Links links() {
+    return links;
+  }
+
+  public Pacemaker pacemaker() {
+    return pacemaker;
+  }
+
+  /** The time by which a site saves and closes. */
+  public long savingMs() {
+    return clock.notAhead(steadyMs());
+  }
+
+  public ClusterClock clock() {
+    return clock;
+  }
+
+  public ReplicatedLog log() {
+    return log;
+  }
+
+  public NodeMetrics metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void close() {
+    vigil.close();
+    if (crew != null) {
+      crew.close();
+    }
+    if (http != null) {
+      http.close();
+    }
+    if (log != null) {
+      log.close();
+    }
+    core.close();
+    if (role != null) {
+      role.close();
+    }
+    links.close();
+  }
+}

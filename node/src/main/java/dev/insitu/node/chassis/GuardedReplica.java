@@ -1,0 +1,40 @@
+package dev.insitu.node.chassis;
+
+import dev.insitu.node.replication.ReplicatedLog;
+import java.util.function.Supplier;
+
+/** Stops the whole node if its replica throws, where the log would only stop itself. */
+record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
+    implements ReplicatedLog.Replica {
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    return call(() -> replica.apply(index, entry));
+  }
+
+  @Override
+  public void reset() {
+    run(replica::reset);
+  }
+
+  @Override
+  public void onLeadership(boolean leading) {
+    run(() -> replica.onLeadership(leading));
+  }
+
+  private void run(Runnable task) {
+    call(
+        () -> {
+          task.run();
+          return null;
+        });
+  }
+
+  private <T> T call(Supplier<T> task) {
+    try {
+      return task.get();
+    } catch (RuntimeException | Error bug) {
+      core.fail(bug);
+      throw bug;
+    }
+  }
+}

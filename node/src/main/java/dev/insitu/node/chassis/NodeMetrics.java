@@ -1,0 +1,89 @@
+package dev.insitu.node.chassis;
+
+import dev.insitu.node.link.LinkCounters;
+import dev.insitu.node.link.Links;
+import dev.insitu.node.replication.ReplicatedLog;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * A node's metrics. Figures of the core are copied out on its own thread, and scraped from there.
+ */
+public final class NodeMetrics {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final List<Runnable> copies = new ArrayList<>();
+
+  public PrometheusRegistry registry() {
+    return registry;
+  }
+
+  void describe(String self, Links links, ReplicatedLog log) {
+    for (LinkCounters.Count count : LinkCounters.Count.values()) {
+      String name = count.name().toLowerCase(Locale.ROOT);
+      CounterWithCallback.builder()
+          .name("insitu_link_" + name + "_total")
+          .help("Of links within this location or to others: " + name.replace('_', ' '))
+          .labelNames("reach")
+          .callback(
+              totals -> {
+                totals.call(links.near().get(count), "near");
+                totals.call(links.distant().get(count), "distant");
+              })
+          .register(registry);
+    }
+    gauge(
+        "insitu_log_leading",
+        "1 while this node leads its group's log",
+        () -> log.leader().filter(self::equals).isPresent() ? 1 : 0);
+    gauge("insitu_log_term", "Rises with every election in this node's group", log::term);
+    gauge("insitu_log_caught_up", "1 once the log has caught up", () -> log.isCaughtUp() ? 1 : 0);
+    gauge(
+        "insitu_log_failed",
+        "1 while the log can't be used",
+        () -> log.failure().isPresent() ? 1 : 0);
+    Runtime runtime = Runtime.getRuntime();
+    gauge(
+        "insitu_heap_used_bytes",
+        "Heap in use",
+        () -> runtime.totalMemory() - runtime.freeMemory());
+    gauge("insitu_heap_limit_bytes", "The most that the heap may grow to", runtime::maxMemory);
+  }
+
+  /** A figure that any thread may read. */
+  void gauge(String name, String help, DoubleSupplier figure) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(value -> value.call(figure.getAsDouble()))
+        .register(registry);
+  }
+
+  /** A figure that only the core thread may read. */
+  public void coreGauge(String name, String help, LongSupplier figure) {
+    Gauge gauge = Gauge.builder().name(name).help(help).withoutExemplars().register(registry);
+    copies.add(() -> gauge.set(figure.getAsLong()));
+  }
+
+  /** A total that only the core thread may read. */
+  public void coreCounter(String name, String help, LongSupplier total) {
+    AtomicLong copy = new AtomicLong();
+    CounterWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(value -> value.call(copy.get()))
+        .register(registry);
+    copies.add(() -> copy.set(total.getAsLong()));
+  }
+
+  void copyFromCore() {
+    copies.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.insitu.node.chassis;
+
+import dev.insitu.node.connect.Connector;
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.protocol.Message;
+import java.io.IOException;
+import java.util.List;
+
+/** What makes a {@link Chassis} a site's member or a coordinator. It runs on the core thread. */
+public interface Role extends ReplicatedLog.Replica {
+  /** Called once, on the thread that starts the node. */
+  HttpServer serve(HttpServer.Settings settings) throws IOException;
+
+  /** What it runs while it leads its log. Called once, on the thread that starts the node. */
+  List<Connector> connectors();
+
+  void receive(String from, Message message);
+
+  void poll();
+
+  /** Called once the core thread has ended. */
+  default void close() {}
+}

@@ -1,0 +1,292 @@
+package dev.insitu.node.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.Ledger;
+import dev.insitu.node.api.Api;
+import dev.insitu.node.api.CoordinatorApi;
+import dev.insitu.node.chassis.Chassis;
+import dev.insitu.node.chassis.NodeMetrics;
+import dev.insitu.node.chassis.Role;
+import dev.insitu.node.config.Connections;
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.connect.Connector;
+import dev.insitu.node.connect.KafkaSink;
+import dev.insitu.node.connect.Webhook;
+import dev.insitu.node.console.Explanation;
+import dev.insitu.node.console.Observatory;
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Problem;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a {@link Coordinator} to the alert log, its links and its clients. */
+public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+  private static final byte[] NO_RESULT = {};
+  private static final String NO_ACTIVE_TEAM = "no team of coordinators is known to be judging";
+
+  /** Sites within their share may take as much again. The rest is for alerts and the collector. */
+  private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  private final Chassis chassis;
+  private final LongPolls longPolls = new LongPolls();
+  private final RuleChanges ruleChanges;
+  private final Observatory observatory;
+  private Coordinator coordinator;
+  private boolean active;
+
+  /** Whether it has ever been ready, and so knows the cluster's rules and time. */
+  private boolean begun;
+
+  private volatile boolean ready;
+
+  public CoordinatorNode(Chassis chassis) {
+    this.chassis = chassis;
+    coordinator = newCoordinator();
+    ruleChanges = new RuleChanges(chassis, this::ledger);
+    observatory =
+        new Observatory(
+            chassis.config().name(),
+            chassis.config().topology(),
+            chassis.links(),
+            () -> active,
+            () -> coordinator.contacts());
+    NodeMetrics metrics = chassis.metrics();
+    metrics.coreGauge("insitu_coordinator_active", "1 if its team judges", () -> active ? 1 : 0);
+    metrics.coreCounter(
+        "insitu_alert_records_total", "Records in the log", () -> coordinator.ledger().size());
+    metrics.coreGauge("insitu_coordinator_keys", "Keys known", () -> coordinator.stats().keys());
+    metrics.coreGauge(
+        "insitu_coordinator_held_bytes",
+        "Their estimated memory",
+        () -> coordinator.stats().heldBytes());
+    metrics.coreGauge(
+        "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> BUDGET_BYTES);
+    metrics.coreGauge(
+        "insitu_coordinator_open_keys", "Keys being judged", () -> coordinator.stats().openKeys());
+    metrics.coreGauge(
+        "insitu_unreachable_sites",
+        "Sites not heard",
+        () -> coordinator.stats().unreachableSites());
+  }
+
+  private Coordinator newCoordinator() {
+    NodeConfig config = chassis.config();
+    return new Coordinator(
+        config.name(),
+        config.topology(),
+        chassis.script(),
+        config.plan(),
+        BUDGET_BYTES,
+        chassis.pacemaker(),
+        entry -> chassis.log().append(entry));
+  }
+
+  /** The ledger, for a question about rules. */
+  private Ledger ledger() {
+    if (!begun) {
+      throw Problem.unavailable(hindrance().orElse(NO_ACTIVE_TEAM));
+    }
+    return coordinator.ledger();
+  }
+
+  @Override
+  public HttpServer serve(HttpServer.Settings settings) throws IOException {
+    return Api.forCoordinator(settings, this);
+  }
+
+  @Override
+  public List<Connector> connectors() {
+    Connections connections = chassis.config().connections();
+    List<Connector> connectors = new ArrayList<>();
+    connections
+        .kafka()
+        .ifPresent(
+            kafka -> connectors.add(new KafkaSink(kafka, kafka.alerts().orElseThrow(), this)));
+    connections.webhook().ifPresent(webhook -> connectors.add(new Webhook(webhook, this, this)));
+    return connectors;
+  }
+
+  @Override
+  public CompletableFuture<Long> posted() {
+    return chassis.askUpToDate(() -> coordinator.ledger().posted());
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count) {
+    return chassis.forClient(
+        chassis.log().append(CommandCodec.encode(List.of(new Command.Posted(count)))),
+        "the coordinators' log did not confirm an entry");
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    coordinator.apply(entry);
+    longPolls.wake(coordinator.ledger().size(), steadyMs());
+    return NO_RESULT;
+  }
+
+  @Override
+  public void reset() {
+    begun = false;
+    ready = false;
+    coordinator = newCoordinator();
+  }
+
+  /** Which team judges has nothing to do with who leads the log. */
+  @Override
+  public void onLeadership(boolean leading) {}
+
+  @Override
+  public void receive(String from, Message message) {
+    if (message instanceof Message.ForPeople shown) {
+      observatory.receive(from, shown, chassis.nowMs());
+    } else {
+      coordinator.receive(from, message, chassis.nowMs());
+    }
+  }
+
+  @Override
+  public void poll() {
+    boolean caughtUp = chassis.log().isCaughtUp();
+    if (caughtUp) {
+      coordinator.poll(chassis.nowMs());
+    } else {
+      chassis.pacemaker().forget();
+    }
+    if (active != (caughtUp && coordinator.isActive())) {
+      active = !active;
+      LOG.info(active ? "This coordinator now judges" : "This coordinator no longer judges");
+    }
+    chassis.clock().lead(active, steadyMs());
+    ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
+    begun |= ready;
+    observatory.poll(chassis.nowMs());
+    longPolls.wake(coordinator.ledger().size(), steadyMs());
+  }
+
+  @Override
+  public Optional<String> hindrance() {
+    return chassis.hindrance().or(() -> ready ? Optional.empty() : Optional.of(NO_ACTIVE_TEAM));
+  }
+
+  /** Needs only the log, so that past alerts can be read even while no team judges. */
+  @Override
+  public CompletableFuture<List<Command.Published>> records(long offset, int limit, long waitMs) {
+    return askAndWait(
+        () -> {
+          boolean waits = waitMs > 0 && offset >= coordinator.ledger().size();
+          return (waits ? longPolls.await(offset, steadyMs() + waitMs) : completedFuture(null))
+              .thenApply(due -> coordinator.ledger().read(offset, limit));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<RuleState>> rules() {
+    return askAndWait(() -> completedFuture(ruleStates()));
+  }
+
+  private List<RuleState> ruleStates() {
+    Ledger ledger = ledger();
+    return coordinator
+        .ruleStatuses(chassis.nowMs())
+        .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_TEAM))
+        .stream()
+        .map(
+            status -> {
+              Ledger.Versioned known = RuleChanges.find(ledger, status.name());
+              return new RuleState(
+                  status.name(), known.version(), known.rule().text(), status.unreachable());
+            })
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<RuleChange> putRule(Rule rule) {
+    return ruleChanges.put(rule);
+  }
+
+  @Override
+  public CompletableFuture<RuleChange> deleteRule(String name) {
+    return ruleChanges.delete(name);
+  }
+
+  @Override
+  public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
+    return askActiveTeam(
+        () -> {
+          RuleChanges.find(ledger(), rule);
+          return coordinator.keyStatus(rule, key, chassis.nowMs());
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit) {
+    return askActiveTeam(() -> coordinator.pending(key, after, limit, chassis.nowMs()));
+  }
+
+  @Override
+  public CompletableFuture<Standing> overview(long sinceMs) {
+    return askActiveTeam(
+        () ->
+            observatory
+                .ask(sinceMs, chassis.nowMs())
+                .thenApply(view -> new Standing(coordinator.ledger().size(), view)));
+  }
+
+  @Override
+  public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
+    return askAndWait(() -> completedFuture(coordinator.ledger().ruleOf(alert)));
+  }
+
+  @Override
+  public Explanation explain(Rule rule) {
+    ruleChanges.checkSites(rule);
+    NodeConfig config = chassis.config();
+    return Explanation.of(rule, List.of(rule), config.plan(), config.topology().roster());
+  }
+
+  private <T> CompletableFuture<T> askActiveTeam(Supplier<CompletableFuture<T>> question) {
+    return chassis.forClient(askAndWait(question), "the coordinators that judge did not answer");
+  }
+
+  private <T> CompletableFuture<T> askAndWait(Supplier<CompletableFuture<T>> question) {
+    return chassis
+        .hindrance()
+        .map(reason -> CompletableFuture.<T>failedFuture(Problem.unavailable(reason)))
+        .orElseGet(() -> chassis.core().ask(question).thenCompose(Function.identity()));
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return chassis.script().streams();
+  }
+
+  @Override
+  public long steadyMs() {
+    return chassis.steadyMs();
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return chassis.metrics().registry();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.insitu.node.replication.election;
+
+import dev.insitu.node.replication.peers.Peers;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The latest word from each of the other members. Safe for concurrent use. */
+final class Survey {
+  private final List<String> others;
+  private final Map<String, Outcome> latest = new HashMap<>();
+
+  private record Outcome(long askedAtMs, Optional<Standing> answer) {}
+
+  Survey(List<String> others) {
+    this.others = others;
+  }
+
+  /** Asks everyone, without waiting for earlier answers, so that news is at most one trip old. */
+  void ask(Peers peers, boolean starting, long nowMs) {
+    for (String name : others) {
+      peers
+          .askStanding(name, starting)
+          .whenComplete((answer, failure) -> record(name, nowMs, answer));
+    }
+  }
+
+  private synchronized void record(String name, long askedAtMs, @Nullable Standing answer) {
+    latest.merge(
+        name,
+        new Outcome(askedAtMs, Optional.ofNullable(answer)),
+        (known, fresh) -> fresh.askedAtMs() >= known.askedAtMs() ? fresh : known);
+  }
+
+  /** The answers to questions that were put at this time or later. */
+  synchronized Map<String, Standing> answersSince(long sinceMs) {
+    Map<String, Standing> answers = new HashMap<>();
+    latest.forEach(
+        (name, outcome) ->
+            outcome
+                .answer()
+                .filter(answer -> outcome.askedAtMs() >= sinceMs)
+                .ifPresent(answer -> answers.put(name, answer)));
+    return answers;
+  }
+
+  /** The members that have neither answered nor proved unreachable since this time. */
+  synchronized List<String> awaitedSince(long sinceMs) {
+    return others.stream()
+        .filter(name -> !latest.containsKey(name) || latest.get(name).askedAtMs() < sinceMs)
+        .toList();
+  }
+}

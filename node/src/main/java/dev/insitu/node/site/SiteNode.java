@@ -1,0 +1,247 @@
+package dev.insitu.node.site;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import dev.insitu.node.api.Api;
+import dev.insitu.node.api.SiteApi;
+import dev.insitu.node.chassis.Chassis;
+import dev.insitu.node.chassis.NodeMetrics;
+import dev.insitu.node.chassis.Role;
+import dev.insitu.node.config.KafkaSettings;
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.connect.Connector;
+import dev.insitu.node.connect.KafkaSource;
+import dev.insitu.node.console.Stethoscope;
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Problem;
+import dev.insitu.node.replication.RatisLog;
+import dev.insitu.protocol.Message;
+import dev.insitu.rules.Schema;
+import dev.insitu.site.Batch;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.SavedEvent;
+import dev.insitu.site.Saves;
+import dev.insitu.site.Site;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Joins a {@link Site} to its log, its links and its clients. */
+public final class SiteNode implements Role, SiteApi {
+  /** Leaves room in an entry for its header. */
+  private static final int MAX_BATCH_BYTES = RatisLog.MAX_ENTRY_BYTES - 1024;
+
+  /**
+   * What the cache may take. The rest of the heap is for the log's buffers, the collector, a new
+   * rule's index, and what the other members accept meanwhile.
+   */
+  private static final long CACHE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
+  /**
+   * How much of that is for the newest pages. At 5,000 events a second, 32 MB hold five minutes.
+   */
+  private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 8;
+
+  /** How long one poll may spend on indexing after a replay, when no client is waiting. */
+  private static final long CATCH_UP_MS = 200;
+
+  private final Chassis chassis;
+  private final ScratchPages pages;
+
+  private final Stethoscope stethoscope;
+  private final Site site;
+  private final SaveQueue saves;
+  private boolean leading;
+
+  // What the HTTP thread needs to know of the core, as of its last poll.
+  private volatile boolean begun;
+  private volatile Map<String, BitSet> summedColumns;
+
+  public SiteNode(Chassis chassis) {
+    this.chassis = chassis;
+    NodeConfig config = chassis.config();
+    stethoscope = new Stethoscope(chassis.links(), chassis.links().distant());
+    pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
+    site =
+        new Site(
+            config.name(),
+            config.topology(),
+            streams(),
+            pages,
+            stethoscope,
+            entry -> chassis.log().appendAsLeader(entry));
+    saves = new SaveQueue(this::append, chassis::steadyMs);
+    NodeMetrics metrics = chassis.metrics();
+    metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
+    metrics.coreGauge("insitu_site_held_events", "Events that have not expired", site::heldEvents);
+    metrics.coreGauge("insitu_site_held_bytes", "Their estimated memory", site::heldBytes);
+    metrics.coreGauge("insitu_site_full", "1 while the heap is full", () -> isFull() ? 1 : 0);
+    metrics.coreGauge(
+        "insitu_site_throttled", "1 while a coordinator is full", () -> site.isThrottled() ? 1 : 0);
+    metrics.coreGauge(
+        "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
+  }
+
+  @Override
+  public HttpServer serve(HttpServer.Settings settings) throws IOException {
+    Rehearsal.ofSite(chassis.config(), streams());
+    return Api.forSite(settings, this);
+  }
+
+  @Override
+  public List<Connector> connectors() {
+    List<Connector> connectors = new ArrayList<>();
+    for (KafkaSettings kafka : chassis.config().connections().kafka().stream().toList()) {
+      for (KafkaSettings.Source source : kafka.sources()) {
+        connectors.add(
+            new KafkaSource(kafka, source, this, () -> chassis.askUpToDate(site::bookmarks)));
+      }
+    }
+    return connectors;
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    return site.apply(index, entry);
+  }
+
+  @Override
+  public void reset() {
+    begun = false;
+    site.reset();
+  }
+
+  @Override
+  public void onLeadership(boolean leading) {
+    this.leading = leading;
+    site.onLeadership(leading);
+  }
+
+  @Override
+  public void receive(String from, Message message) {
+    site.receive(from, message);
+  }
+
+  @Override
+  public void poll() {
+    if (chassis.clock().isSet() && chassis.log().isCaughtUp()) {
+      site.poll(chassis.savingMs());
+      if (!site.isReady()) {
+        catchUp();
+      }
+      stethoscope.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
+      chassis.log().trimBefore(site.trimIndex());
+      summedColumns =
+          streams().stream()
+              .map(Schema::name)
+              .collect(
+                  toUnmodifiableMap(
+                      name -> name, name -> site.summedColumns(name, chassis.script().rules())));
+      begun = site.isReady();
+    }
+    saves.poll();
+  }
+
+  @Override
+  public void close() {
+    pages.close();
+  }
+
+  private void catchUp() {
+    long untilMs = chassis.steadyMs() + CATCH_UP_MS;
+    for (boolean behind = true; behind && chassis.steadyMs() < untilMs; ) {
+      behind = site.catchUp();
+    }
+  }
+
+  private CompletableFuture<List<Receipt>> append(List<byte[]> batches) {
+    return chassis
+        .log()
+        .append(site.entryFor(batches, chassis.savingMs()))
+        .whenCompleteAsync((result, failure) -> {}, chassis.core())
+        .thenApply(Saves::receipts);
+  }
+
+  @Override
+  public Optional<String> hindrance() {
+    if (!chassis.clock().isSet()) {
+      return Optional.of("this member is asking the coordinators for the time");
+    }
+    return chassis
+        .hindrance()
+        .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"));
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch) {
+    byte[] encoded = Saves.encode(batch);
+    if (encoded.length > MAX_BATCH_BYTES) {
+      throw Problem.tooLarge("the batch is too large to save at once: send it in parts");
+    }
+    CompletableFuture<Receipt> receipt =
+        chassis.core().ask(() -> enqueue(batch, encoded)).thenCompose(Function.identity());
+    return chassis.forClient(receipt, SaveQueue.UNCONFIRMED);
+  }
+
+  private boolean isFull() {
+    return site.heldBytes() > CACHE_BUDGET_BYTES;
+  }
+
+  private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded) {
+    boolean repeat = batch.identity() != null && site.receiptFor(batch.identity()).isPresent();
+    if (isFull() && !repeat) {
+      throw Problem.overloaded("this member's memory is full until some events expire");
+    }
+    if (site.isThrottled() && !repeat) {
+      throw Problem.overloaded(
+          "a coordinator's memory is full, and this site has more than its share of it");
+    }
+    return saves.save(encoded, batch.identity() != null);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity) {
+    return chassis.askUpToDate(() -> site.receiptFor(identity));
+  }
+
+  @Override
+  public CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit) {
+    return chassis.askUpToDate(() -> site.read(stream, fromSeq, limit));
+  }
+
+  @Override
+  public BitSet summedColumns(String stream) {
+    return summedColumns.get(stream);
+  }
+
+  @Override
+  public String site() {
+    return chassis.config().group().name();
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return chassis.script().streams();
+  }
+
+  @Override
+  public long steadyMs() {
+    return chassis.steadyMs();
+  }
+
+  @Override
+  public long clusterMs(long steadyMs) {
+    return chassis.clock().now(steadyMs);
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return chassis.metrics().registry();
+  }
+}

@@ -1,0 +1,113 @@
+package dev.insitu.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.node.api.TestClient.Answer;
+import dev.insitu.node.http.HttpLimits;
+import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Problem;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class EventRoutesTest {
+  private static final String EVENTS = "/v1/streams/calls/events";
+  private static final String BATCH = "time,caller,premium\n9000000,+1,0.25\n,+2,false\n";
+
+  private final FakeSite site = new FakeSite();
+  private final HttpServer server;
+  private final TestClient client;
+
+  EventRoutesTest() throws IOException {
+    server = Api.forSite(TestClient.settings(HttpLimits.DEFAULT), site);
+    client = new TestClient(server);
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  private Answer post(String body, String... headers) {
+    Stream<String> type = Stream.of("Content-Type", "Text/CSV; charset=utf-8");
+    return client.call(
+        "POST", EVENTS, body, Stream.concat(type, Stream.of(headers)).toArray(String[]::new));
+  }
+
+  @Test
+  void savesWithTheSendersClockCorrectedAndReadsBack() {
+    assertThat(post(BATCH, "Source", "switch", "Sent-At", "10004003").body())
+        .isEqualTo(
+            """
+            {"site":"s0","first":0,"count":2,"saved_at":10000000,"shift":-4003}""");
+    assertThat(client.get(EVENTS + "?from=0&limit=1").body())
+        .isEqualTo(
+            """
+            {"events":[{"seq":0,"saved_at":10000000,"time":8995997,"caller":"+1","premium":0.25}],\
+            "next":1}""");
+    assertThat(client.get(EVENTS + "?from=1").json().at("/events/0/time").asLong())
+        .isEqualTo(FakeSite.START_MS);
+    assertThat(client.get(EVENTS + "?from=2").body()).isEqualTo("{\"events\":[],\"next\":2}");
+  }
+
+  @Test
+  void aPageOfLargeEventsIsCutShort() {
+    post("caller,premium\n" + ("x".repeat(1000) + ",1\n").repeat(2000));
+    JsonNode page = client.get(EVENTS + "?limit=2000").json();
+    assertThat(page.get("next").asInt()).isBetween(1, 1100).isEqualTo(page.get("events").size());
+  }
+
+  @Test
+  void aBadBatchNamesItsLineAndSavesNothing() {
+    Answer answer = post(BATCH + ",+3,1.5\n", "Idempotency-Key", "k");
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(answer.header("Content-Type")).isEqualTo("application/problem+json");
+    assertThat(answer.json().get("line").asInt()).isEqualTo(4);
+    assertThat(answer.json().get("reason").asText()).contains("premium", "1.5");
+    assertThat(site.events).isEmpty();
+  }
+
+  @Test
+  void aRepeatGetsTheSameAnswerEvenOnceItsEventsAreTooOld() {
+    String first = post(BATCH, "Idempotency-Key", "k").body();
+    assertThat(post(BATCH + ",+3,1\n", "Idempotency-Key", "k").status()).isEqualTo(422);
+    site.steadyMs = 3_000_000;
+    assertThat(post(BATCH, "Idempotency-Key", "k").body()).isEqualTo(first);
+    assertThat(post(BATCH, "Idempotency-Key", "other").body()).contains("too old");
+    assertThat(site.events).hasSize(2);
+  }
+
+  @Test
+  void aFirstRequestThatWaitedThroughAPauseIsRefused() {
+    site.steadyMs = 6000;
+    assertThat(post(BATCH, "Source", "switch", "Sent-At", "10000000").status()).isEqualTo(503);
+    assertThat(site.events).isEmpty();
+  }
+
+  @Test
+  void aNodeThatCannotServeSaysWhyAndWhenToRetry() {
+    site.disk = CompletableFuture.failedFuture(Problem.overloaded("busy"));
+    assertThat(post(BATCH).status()).isEqualTo(429);
+    assertThat(post(BATCH).header("Retry-After")).isEqualTo("1");
+    site.hindrance = Optional.of("the disk is full");
+    for (Answer answer : new Answer[] {post(BATCH), client.get(EVENTS), client.get("/ready")}) {
+      assertThat(answer.status()).isEqualTo(503);
+      assertThat(answer.header("Retry-After")).isEqualTo("1");
+      assertThat(answer.json().get("detail").asText()).isEqualTo("the disk is full");
+    }
+  }
+
+  @Test
+  void refusesWhatItDoesNotUnderstand() {
+    assertThat(post(BATCH, "Content-Type", "application/json").status()).isEqualTo(415);
+    assertThat(post(BATCH, "Source", "switch", "Sent-At", "noon").status()).isEqualTo(400);
+    assertThat(client.get("/v1/streams/texts/events").status()).isEqualTo(404);
+    assertThat(client.get(EVENTS + "?from=-1").status()).isEqualTo(400);
+    assertThat(client.get(EVENTS + "?limit=0").status()).isEqualTo(400);
+    assertThat(client.call("PUT", EVENTS, "").header("Allow")).isEqualTo("POST, GET");
+  }
+}

@@ -1,0 +1,101 @@
+package dev.insitu.node.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.insitu.node.console.Explanation;
+import dev.insitu.node.console.Observatory;
+import dev.insitu.node.http.Problem;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Overview;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Roster;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A coordinator that serves what a test gives it, and names the asked key as unheard. */
+final class FakeCoordinator extends FakeNode implements CoordinatorApi {
+  static final String TWO_PREMIUM_CALLS =
+      "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
+
+  final List<PendingWindow> windows = new CopyOnWriteArrayList<>();
+  final List<Long> readOffsets = new CopyOnWriteArrayList<>();
+  private final List<Command.Published> log = new CopyOnWriteArrayList<>();
+  private CompletableFuture<Void> grown = new CompletableFuture<>();
+
+  synchronized void publish(List<? extends Command.Published> records) {
+    log.addAll(records);
+    grown.complete(null);
+    grown = new CompletableFuture<>();
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<Command.Published>> records(
+      long offset, int limit, long waitMs) {
+    HealthRoutes.requireServing(this);
+    readOffsets.add(offset);
+    return grown
+        .copy()
+        .completeOnTimeout(null, offset < log.size() ? 0 : waitMs, MILLISECONDS)
+        .thenApply(unused -> log.stream().skip(offset).limit(limit).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<RuleState>> rules() {
+    return completedFuture(
+        List.of(new RuleState("a", 1, "A", List.of()), new RuleState("b", 2, "B", List.of("s3"))));
+  }
+
+  @Override
+  public CompletableFuture<RuleChange> putRule(Rule rule) {
+    return completedFuture(new RuleChange(3, 2000));
+  }
+
+  @Override
+  public CompletableFuture<RuleChange> deleteRule(String name) {
+    return CompletableFuture.failedFuture(Problem.notFound("no such rule"));
+  }
+
+  @Override
+  public Explanation explain(Rule rule) {
+    return Explanation.of(rule, List.of(rule), Plan.ADAPTIVE, new Roster(List.of("s0", "s1"), 2));
+  }
+
+  @Override
+  public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
+    return completedFuture(Script.parseRule(TWO_PREMIUM_CALLS, streams()));
+  }
+
+  @Override
+  public CompletableFuture<Standing> overview(long sinceMs) {
+    Overview overview =
+        new Overview(
+            List.of(
+                new Overview.Site("s0", true, 300, new Message.Vitals(60, 10, 400, -5)),
+                new Overview.Site("s1", false, Overview.UNKNOWN, Message.Vitals.NONE)),
+            List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)));
+    return completedFuture(new Standing(log.size(), new Observatory.View("west", overview)));
+  }
+
+  @Override
+  public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
+    return completedFuture(new KeyStatus(KeyStatus.Verdict.PENDING, 0.5, List.of(key)));
+  }
+
+  @Override
+  public CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit) {
+    return completedFuture(
+        windows.stream()
+            .filter(window -> key.isEmpty() || window.key().equals(key))
+            .filter(window -> window.cursor().compareTo(after) > 0)
+            .limit(limit)
+            .toList());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.insitu.node.api;
+
+import dev.insitu.rules.Schema;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.Optional;
+
+/** A node whose steady clock moves only when a test moves it. */
+class FakeNode implements NodeApi {
+  static final Schema CALLS =
+      new Schema(
+          "calls",
+          List.of(
+              new Schema.Column("caller", Schema.Type.TEXT),
+              new Schema.Column("premium", Schema.Type.UNCERTAIN_BOOLEAN)));
+
+  volatile Optional<String> hindrance = Optional.empty();
+  volatile long steadyMs;
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
+
+  @Override
+  public Optional<String> hindrance() {
+    return hindrance;
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return List.of(CALLS);
+  }
+
+  @Override
+  public long steadyMs() {
+    return steadyMs;
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return metrics;
+  }
+}

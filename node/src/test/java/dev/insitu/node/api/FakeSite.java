@@ -1,0 +1,73 @@
+package dev.insitu.node.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.insitu.site.Batch;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.SavedEvent;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A site that saves in memory, and answers once {@link #disk} is complete. */
+final class FakeSite extends FakeNode implements SiteApi {
+  static final long START_MS = 10_000_000;
+
+  final List<SavedEvent> events = new CopyOnWriteArrayList<>();
+  volatile CompletableFuture<Void> disk = completedFuture(null);
+  private final Map<Batch.Identity, Receipt> receipts = new ConcurrentHashMap<>();
+
+  @Override
+  public String site() {
+    return "s0";
+  }
+
+  @Override
+  public long clusterMs(long steadyMs) {
+    return START_MS + steadyMs;
+  }
+
+  @Override
+  public BitSet summedColumns(String stream) {
+    return new BitSet();
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch) {
+    Receipt receipt =
+        Optional.ofNullable(batch.identity()).flatMap(this::find).orElseGet(() -> add(batch));
+    return disk.thenApply(synced -> receipt);
+  }
+
+  private Receipt add(Batch batch) {
+    long nowMs = clusterMs(steadyMs);
+    Receipt receipt =
+        new Receipt.Saved(events.size(), batch.events().size(), nowMs, batch.shiftMs());
+    batch.events().forEach(event -> events.add(new SavedEvent(events.size(), nowMs, event)));
+    if (batch.identity() != null) {
+      receipts.put(batch.identity(), receipt);
+    }
+    return receipt;
+  }
+
+  private Optional<Receipt> find(Batch.Identity identity) {
+    return receipts.keySet().stream()
+        .filter(known -> known.keyLow() == identity.keyLow())
+        .findAny()
+        .map(known -> known.equals(identity) ? receipts.get(known) : new Receipt.KeyReused());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity) {
+    return completedFuture(find(identity));
+  }
+
+  @Override
+  public CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit) {
+    return completedFuture(events.stream().skip(fromSeq).limit(limit).toList());
+  }
+}

@@ -1,0 +1,126 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message.Catalog;
+import dev.insitu.protocol.Message.Ping;
+import dev.insitu.protocol.Message.Pong;
+import dev.insitu.protocol.Message.Pulse;
+import dev.insitu.protocol.Message.Subscribe;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.FlagModel;
+import dev.insitu.protocol.wire.coding.NumberModel;
+import dev.insitu.protocol.wire.coding.SymbolModel;
+import dev.insitu.protocol.wire.coding.TextModel;
+import java.util.List;
+
+/** Codes the messages that keep a cluster going. Each number is coded against its last value. */
+final class ControlModel {
+  private static final LaneSpec BLANK_LANE = new LaneSpec(0, Plan.ADAPTIVE, 0, 0, List.of());
+  private static final LaneSpec.Member BLANK_MEMBER = new LaneSpec.Member("", 0, 0, 0);
+
+  private enum Field {
+    NEXT_REPORT,
+    SETTLED_BEAT,
+    EPOCH,
+    CONTACT_TIME,
+    HEARD_TIME,
+    PING_TIME,
+    ECHOED_TIME,
+    CLUSTER_TIME,
+    TRUST,
+    CATALOG_VERSION,
+    LANE,
+    RULE_VERSION,
+    FILTER
+  }
+
+  // What a constant is.
+  private static final int PACE = 0;
+  private static final int ROLE = 1;
+  private static final int PLAN = 2;
+
+  private final long[] last = new long[Field.values().length];
+  private final NumberModel numbers;
+  private final NumberModel counts;
+  private final SymbolModel constants;
+  private final FlagModel flags;
+  private final Lazy<TimeModel> bounds;
+  private final Lazy<TextModel> texts;
+
+  ControlModel(Coder coder) {
+    this.numbers = new NumberModel(coder, last.length);
+    this.counts = new NumberModel(coder, 1);
+    this.constants = new SymbolModel(coder, 2, PLAN + 1);
+    this.flags = new FlagModel(coder, 2);
+    this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
+    this.texts = new Lazy<>(() -> new TextModel(coder, 1));
+  }
+
+  Subscribe code(Subscribe given) {
+    return new Subscribe(
+        constants.code(PACE, given.pace(), Subscribe.Pace.values()),
+        number(Field.NEXT_REPORT, given.next()),
+        number(Field.SETTLED_BEAT, given.settledBeat()));
+  }
+
+  Pulse code(Pulse given) {
+    return new Pulse(
+        constants.code(ROLE, given.role(), Pulse.Role.values()),
+        number(Field.EPOCH, given.epoch()),
+        flags.code(0, given.fit()),
+        flags.code(1, given.warm()),
+        number(Field.CONTACT_TIME, given.contactMs()),
+        number(Field.HEARD_TIME, given.heardMs()),
+        counts.list(0, given.overdue(), "", this::text),
+        counts.list(0, given.unreachable(), "", this::text));
+  }
+
+  Ping code(Ping given) {
+    return new Ping(number(Field.PING_TIME, given.sentMs()));
+  }
+
+  Pong code(Pong given) {
+    long sentMs = number(Field.ECHOED_TIME, given.sentMs());
+    // The two clocks keep nearly the same distance.
+    long clusterMs = sentMs + number(Field.CLUSTER_TIME, given.clusterMs() - sentMs);
+    return new Pong(sentMs, clusterMs, (int) number(Field.TRUST, given.trust()));
+  }
+
+  Catalog code(Catalog given) {
+    return new Catalog(
+        (int) number(Field.CATALOG_VERSION, given.version()),
+        counts.list(0, given.lanes(), BLANK_LANE, this::lane));
+  }
+
+  String text(String given) {
+    return texts.get().code(0, given);
+  }
+
+  private LaneSpec lane(LaneSpec given) {
+    return new LaneSpec(
+        (int) number(Field.LANE, given.id()),
+        constants.code(PLAN, given.plan(), Plan.values()),
+        bound(given.fromMs()),
+        bound(given.untilMs()),
+        counts.list(0, given.members(), BLANK_MEMBER, this::member));
+  }
+
+  private LaneSpec.Member member(LaneSpec.Member given) {
+    return new LaneSpec.Member(
+        text(given.text()),
+        (int) number(Field.RULE_VERSION, given.version()),
+        (int) number(Field.FILTER, given.filter()),
+        bound(given.untilMs()));
+  }
+
+  private long bound(long givenMs) {
+    return bounds.get().code(0, 0, givenMs);
+  }
+
+  private long number(Field field, long given) {
+    int index = field.ordinal();
+    last[index] = numbers.near(index, last[index], given);
+    return last[index];
+  }
+}

@@ -1,0 +1,29 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.coding.RangeDecoder;
+
+/** Decodes what one {@link LinkEncoder} sent. It trusts none of it. Not thread-safe. */
+public final class LinkDecoder {
+  /** The most statements or requests in one message. */
+  public static final int MAX_BATCH = 65_536;
+
+  private final RangeDecoder coder = new RangeDecoder();
+  private final MessageModel model;
+
+  public LinkDecoder(int beatMs) {
+    this.model = new MessageModel(coder, new RecordMeter(), beatMs);
+  }
+
+  /**
+   * Decodes the next message, from exactly its bytes.
+   *
+   * @throws WireException if they are no message; the connection must then be closed
+   */
+  public Message decode(byte[] bytes) {
+    coder.begin(bytes);
+    Message message = model.code(MessageModel.BLANK);
+    coder.finish();
+    return message;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.coding.RangeEncoder;
+
+/**
+ * Encodes the messages of one direction of one reliable, ordered connection. One {@link
+ * LinkDecoder}, with the same beat, must get every one of them, in order. Not thread-safe.
+ *
+ * <p>Statements and requests arrive sorted by lane and key; those of one key keep their order.
+ */
+public final class LinkEncoder {
+  /** Both ends must have the same. It changes whenever any model does. */
+  public static final int VERSION = 2;
+
+  private final RangeEncoder coder = new RangeEncoder();
+  private final RecordMeter meter = new RecordMeter();
+  private final MessageModel model;
+  private int lastBytes;
+
+  public LinkEncoder(int beatMs) {
+    this.model = new MessageModel(coder, meter, beatMs);
+  }
+
+  /**
+   * Returns at least one byte. The transport must tell the decoder where they end.
+   *
+   * @throws WireException if the message passes a cap on its size; the connection must then be
+   *     closed, as the two ends no longer agree
+   */
+  public byte[] encode(Message message) {
+    meter.reset();
+    coder.begin();
+    model.code(message);
+    byte[] bytes = coder.finish();
+    lastBytes = bytes.length;
+    return bytes;
+  }
+
+  /** How many parts of the last message concern a key or an event. */
+  public int lastRecords() {
+    return meter.records();
+  }
+
+  /** What those parts took, rounded up. The message's other bytes are upkeep. */
+  public int lastRecordBytes() {
+    return Math.min(meter.bytes(), lastBytes);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.insitu.protocol.wire.link;
+
+import static dev.insitu.protocol.wire.WireException.require;
+
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Overview;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.FlagModel;
+import dev.insitu.protocol.wire.coding.VariantModel;
+import java.util.List;
+
+/** The root of the link's format: a message's kind, then its fields. */
+final class MessageModel {
+  static final Message BLANK = new Message.Hello();
+
+  private static final List<Message> BLANKS =
+      List.of(
+          new Message.Reports(Message.Reports.Kind.STREAM, 0, 0, 0, 0, 0, false, List.of()),
+          new Message.Requests(false, List.of()),
+          new Message.Ping(0),
+          new Message.Pong(0, 0, 0),
+          new Message.Pulse(Message.Pulse.Role.SPARE, 0, false, false, 0, 0, List.of(), List.of()),
+          new Message.Subscribe(Message.Subscribe.Pace.OFF, 0, 0),
+          new Message.Catalog(0, List.of()),
+          BLANK,
+          new Message.Relay("", "", BLANK),
+          new Message.KeyQuery(0, "", ""),
+          new Message.KeyAnswer(0, new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of())),
+          new Message.PendingQuery(0, "", PendingWindow.Cursor.START, 0),
+          new Message.PendingAnswer(0, List.of()),
+          Message.Vitals.NONE,
+          new Message.OverviewQuery(0, 0),
+          new Message.OverviewAnswer(0, new Overview(List.of(), List.of())),
+          new Message.Follow(0),
+          new Message.Entries(0, List.of(), 0, false),
+          new Message.Append(0, MirrorModel.BLANK_ENTRY),
+          new Message.Outcome(0, false, 0),
+          new Message.Throttle());
+
+  private static final int OUTER = 0;
+  private static final int RELAYED = 1;
+
+  private final VariantModel<Message> kinds;
+  private final FlagModel urgency;
+  private final Lazy<ReportsModel> reports;
+  private final Lazy<RequestModel> requests;
+  private final Lazy<ControlModel> control;
+  private final Lazy<QueryModel> queries;
+  private final Lazy<OverviewModel> overviews;
+  private final Lazy<MirrorModel> mirroring;
+
+  MessageModel(Coder coder, RecordMeter meter, int beatMs) {
+    this.kinds = new VariantModel<>(coder, BLANKS, RELAYED + 1);
+    this.urgency = new FlagModel(coder, 1);
+    this.reports = new Lazy<>(() -> new ReportsModel(coder, meter, beatMs));
+    this.requests = new Lazy<>(() -> new RequestModel(coder, meter));
+    this.control = new Lazy<>(() -> new ControlModel(coder));
+    this.queries = new Lazy<>(() -> new QueryModel(coder, meter));
+    this.overviews = new Lazy<>(() -> new OverviewModel(coder));
+    this.mirroring = new Lazy<>(() -> new MirrorModel(coder));
+  }
+
+  Message code(Message given) {
+    Message message = kinds.code(OUTER, given);
+    if (message instanceof Message.Relay relay) {
+      return new Message.Relay(
+          control.get().text(relay.from()),
+          control.get().text(relay.to()),
+          fields(kinds.code(RELAYED, relay.message())));
+    }
+    return fields(message);
+  }
+
+  private Message fields(Message given) {
+    require(!(given instanceof Message.Relay), "a relay holds another");
+    if (given instanceof Message.Reports stretch) {
+      return reports.get().code(stretch);
+    } else if (given instanceof Message.Requests batch) {
+      boolean urgent = urgency.code(0, batch.urgent());
+      return new Message.Requests(urgent, requests.get().codeBatch(urgent, batch.requests()));
+    } else if (given instanceof Message.Ping ping) {
+      return control.get().code(ping);
+    } else if (given instanceof Message.Pong pong) {
+      return control.get().code(pong);
+    } else if (given instanceof Message.Pulse pulse) {
+      return control.get().code(pulse);
+    } else if (given instanceof Message.Subscribe subscribe) {
+      return control.get().code(subscribe);
+    } else if (given instanceof Message.Catalog catalog) {
+      return control.get().code(catalog);
+    } else if (given instanceof Message.ForPeople shown) {
+      return overviews.get().code(shown);
+    } else if (given instanceof Message.OfLog ofLog) {
+      return mirroring.get().code(ofLog);
+    } else if (given instanceof Message.Hello || given instanceof Message.Throttle) {
+      return given;
+    }
+    return queries.get().code(given);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.FlagModel;
+import dev.insitu.protocol.wire.coding.NumberModel;
+import java.nio.ByteBuffer;
+
+/** Codes what passes between a voter and a mirror. It stays in one location, so it is plain. */
+final class MirrorModel {
+  static final ByteBuffer BLANK_ENTRY = ByteBuffer.allocate(0);
+
+  // What a number is.
+  private static final int POSITION = 0;
+  private static final int ID = 1;
+  private static final int SIZE = 2;
+
+  private final Coder coder;
+  private final NumberModel numbers;
+  private final FlagModel flags;
+
+  MirrorModel(Coder coder) {
+    this.coder = coder;
+    this.numbers = new NumberModel(coder, SIZE + 1);
+    this.flags = new FlagModel(coder, 1);
+  }
+
+  Message.OfLog code(Message.OfLog given) {
+    if (given instanceof Message.Follow follow) {
+      return new Message.Follow(numbers.code(POSITION, follow.next()));
+    } else if (given instanceof Message.Entries stretch) {
+      return new Message.Entries(
+          numbers.code(POSITION, stretch.first()),
+          numbers.list(SIZE, stretch.entries(), BLANK_ENTRY, this::entry),
+          numbers.code(POSITION, stretch.applied()),
+          flags.code(0, stretch.caughtUp()));
+    } else if (given instanceof Message.Append append) {
+      return new Message.Append(numbers.code(ID, append.id()), entry(append.entry()));
+    }
+    Message.Outcome outcome = (Message.Outcome) given;
+    return new Message.Outcome(
+        numbers.code(ID, outcome.id()),
+        flags.code(0, outcome.confirmed()),
+        numbers.code(POSITION, outcome.applied()));
+  }
+
+  private ByteBuffer entry(ByteBuffer given) {
+    byte[] bytes = new byte[coder.allocate(numbers.code(SIZE, given.limit()), 1)];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) coder.raw(Byte.SIZE, i < given.limit() ? given.get(i) : 0);
+    }
+    return ByteBuffer.wrap(bytes);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.OverviewAnswer;
+import dev.insitu.protocol.Message.OverviewQuery;
+import dev.insitu.protocol.Message.Vitals;
+import dev.insitu.protocol.Overview;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.FlagModel;
+import dev.insitu.protocol.wire.coding.NumberModel;
+import dev.insitu.protocol.wire.coding.TextModel;
+
+/** Codes what people are shown of the sites. Each number is coded against its last value. */
+final class OverviewModel {
+  private static final Overview.Site BLANK_SITE = new Overview.Site("", false, 0, Vitals.NONE);
+  private static final Overview.Sample BLANK_SAMPLE = new Overview.Sample(0, 0, 0, 0);
+
+  private enum Field {
+    ID,
+    TIME,
+    LAG,
+    EVENTS,
+    BYTES,
+    CENTRAL_BYTES,
+    CLOCK_OFFSET
+  }
+
+  private final long[] last = new long[Field.values().length];
+  private final NumberModel numbers;
+  private final NumberModel counts;
+  private final FlagModel flags;
+  private final Lazy<TextModel> names;
+
+  OverviewModel(Coder coder) {
+    this.numbers = new NumberModel(coder, last.length);
+    this.counts = new NumberModel(coder, 1);
+    this.flags = new FlagModel(coder, 1);
+    this.names = new Lazy<>(() -> new TextModel(coder, 1));
+  }
+
+  Message code(Message.ForPeople given) {
+    if (given instanceof Vitals vitals) {
+      return vitals(vitals);
+    } else if (given instanceof OverviewQuery query) {
+      return new OverviewQuery(number(Field.ID, query.id()), number(Field.TIME, query.sinceMs()));
+    }
+    OverviewAnswer answer = (OverviewAnswer) given;
+    return new OverviewAnswer(
+        number(Field.ID, answer.id()),
+        new Overview(
+            counts.list(0, answer.part().sites(), BLANK_SITE, this::site),
+            counts.list(0, answer.part().traffic(), BLANK_SAMPLE, this::sample)));
+  }
+
+  private Vitals vitals(Vitals given) {
+    return new Vitals(
+        number(Field.EVENTS, given.eventsPerMinute()),
+        number(Field.BYTES, given.bytesPerMinute()),
+        number(Field.CENTRAL_BYTES, given.centralBytesPerMinute()),
+        number(Field.CLOCK_OFFSET, given.clockOffsetMs()));
+  }
+
+  private Overview.Site site(Overview.Site given) {
+    return new Overview.Site(
+        names.get().code(0, given.name()),
+        flags.code(0, given.reachable()),
+        number(Field.LAG, given.lagMs()),
+        vitals(given.vitals()));
+  }
+
+  private Overview.Sample sample(Overview.Sample given) {
+    return new Overview.Sample(
+        number(Field.TIME, given.timeMs()),
+        number(Field.EVENTS, given.eventsPerMinute()),
+        number(Field.BYTES, given.bytesPerMinute()),
+        number(Field.CENTRAL_BYTES, given.centralBytesPerMinute()));
+  }
+
+  private long number(Field field, long given) {
+    int index = field.ordinal();
+    last[index] = numbers.near(index, last[index], given);
+    return last[index];
+  }
+}

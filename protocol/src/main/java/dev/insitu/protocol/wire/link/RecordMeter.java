@@ -1,0 +1,28 @@
+package dev.insitu.protocol.wire.link;
+
+/** Measures the part of a message that concerns keys and events. All the rest is upkeep. */
+final class RecordMeter {
+  private int records;
+  private double bits;
+
+  void reset() {
+    records = 0;
+    bits = 0;
+  }
+
+  /** Adds records and the bits that they took. With no record, the bits are upkeep. */
+  void add(int moreRecords, double theirBits) {
+    if (moreRecords > 0) {
+      records += moreRecords;
+      bits += theirBits;
+    }
+  }
+
+  int records() {
+    return records;
+  }
+
+  int bytes() {
+    return (int) Math.ceil(bits / Byte.SIZE);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.Message.Reports;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.FlagModel;
+import dev.insitu.protocol.wire.coding.NumberModel;
+import dev.insitu.protocol.wire.coding.SteadyModel;
+import dev.insitu.protocol.wire.coding.SymbolModel;
+
+/** Codes reports. One that follows the last and says nothing takes a fraction of a bit. */
+final class ReportsModel {
+  private static final Reports.Kind[] KINDS = Reports.Kind.values();
+
+  private final Coder coder;
+  private final RecordMeter meter;
+  private final int beatMs;
+  private final SymbolModel kinds;
+  private final FlagModel answers;
+  private final NumberModel firsts;
+  private final SteadyModel lengths;
+  private final SteadyModel beats;
+  private final SteadyModel lateMinutes;
+  private final SteadyModel catalogs;
+  private final StatementModel stream;
+  private long next;
+  private long closedBeat;
+
+  ReportsModel(Coder coder, RecordMeter meter, int beatMs) {
+    this.coder = coder;
+    this.meter = meter;
+    this.beatMs = beatMs;
+    this.kinds = new SymbolModel(coder, 2, 1);
+    this.answers = new FlagModel(coder, 1);
+    this.firsts = new NumberModel(coder, 1);
+    this.lengths = new SteadyModel(coder, 1);
+    this.beats = new SteadyModel(coder, 2);
+    this.lateMinutes = new SteadyModel(coder, 1);
+    this.catalogs = new SteadyModel(coder, 1);
+    this.stream = new StatementModel(coder, meter, beatMs);
+  }
+
+  Reports code(Reports given) {
+    Reports.Kind kind = kinds.code(0, given.kind(), KINDS);
+    boolean answering = answers.code(0, given.answers());
+    long first = firsts.near(0, next, given.first());
+    next = lengths.near(0, first, given.next());
+    closedBeat = beats.near(answering ? 1 : 0, closedBeat, given.closedBeat());
+    // A snapshot's thousands of old statements would teach the stream's model the wrong odds.
+    StatementModel statements =
+        kind == Reports.Kind.STREAM ? stream : new StatementModel(coder, meter, beatMs);
+    return new Reports(
+        kind,
+        first,
+        next,
+        closedBeat,
+        (int) lateMinutes.code(0, given.lateMinutes()),
+        (int) catalogs.code(0, given.catalog()),
+        answering,
+        statements.code(closedBeat, answering, given.statements()));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Request.Pull;
+import dev.insitu.protocol.Request.Rest;
+import dev.insitu.protocol.Request.Shrink;
+import dev.insitu.protocol.Request.Tally;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.NumberModel;
+import dev.insitu.protocol.wire.coding.SteadyModel;
+import dev.insitu.protocol.wire.coding.SymbolModel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Codes what a coordinator asks. Requests carry no clock, so a span starts near the last one. */
+final class RequestModel extends BatchModel<Request> {
+  private static final List<Request> KEYED =
+      List.of(new Pull(0, "", 0, 0, 0, 0), new Shrink(0, "", 0), new Rest(0, "", 0, 0));
+  private static final List<Request> UNKEYED = List.of(new Tally(0, 0));
+
+  private static final int PULL = 0;
+  private static final int SHRINK = 1;
+  private static final int REST = 2;
+  private static final int CONTEXTS = 3;
+
+  private final TimeModel starts;
+  private final TimeModel ends;
+  private final SymbolModel levels;
+  private final SteadyModel quotas;
+  private final NumberModel tallies;
+  private long lastStartMs;
+
+  RequestModel(Coder coder, RecordMeter meter) {
+    super(coder, meter, KEYED, UNKEYED);
+    this.starts = new TimeModel(coder, CONTEXTS);
+    this.ends = new TimeModel(coder, CONTEXTS * LANE_CONTEXTS);
+    this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, CONTEXTS);
+    this.quotas = new SteadyModel(coder, 1);
+    this.tallies = new NumberModel(coder, 1);
+  }
+
+  @Override
+  int laneOf(Request request) {
+    return request.lane();
+  }
+
+  @Override
+  @Nullable String keyOf(Request request) {
+    if (request instanceof Pull pull) {
+      return pull.key();
+    } else if (request instanceof Shrink shrink) {
+      return shrink.key();
+    }
+    return request instanceof Rest rest ? rest.key() : null;
+  }
+
+  @Override
+  Request codeFields(int lane, String key, @Nullable Request before, Request given) {
+    if (given instanceof Pull pull) {
+      return new Pull(
+          lane,
+          key,
+          start(PULL, pull.fromMs()),
+          end(PULL, lane, pull.untilMs()),
+          levels.code(PULL, pull.level()),
+          (int) quotas.code(0, pull.quota()));
+    } else if (given instanceof Shrink shrink) {
+      return new Shrink(lane, key, levels.code(SHRINK, shrink.level()));
+    } else if (given instanceof Rest rest) {
+      return new Rest(lane, key, start(REST, rest.fromMs()), end(REST, lane, rest.untilMs()));
+    }
+    return new Tally(lane, (int) tallies.code(0, ((Tally) given).pulls()));
+  }
+
+  private long start(int context, long givenMs) {
+    long fromMs = starts.code(context, lastStartMs, givenMs);
+    lastStartMs = TimeModel.finiteOr(fromMs, lastStartMs);
+    return fromMs;
+  }
+
+  private long end(int context, int lane, long givenMs) {
+    return ends.code(context * LANE_CONTEXTS + contextOf(lane), lastStartMs, givenMs);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.SteadyModel;
+import dev.insitu.protocol.wire.coding.SymbolModel;
+
+/** Codes the bounds of spans, in whole grains from a nearby instant where that is possible. */
+final class TimeModel {
+  private enum Form {
+    GRAINS,
+    MILLISECONDS,
+    DAWN,
+    FOREVER
+  }
+
+  private static final Form[] FORMS = Form.values();
+
+  private final SymbolModel forms;
+  private final SteadyModel grains;
+  private final SteadyModel milliseconds;
+
+  TimeModel(Coder coder, int contexts) {
+    this.forms = new SymbolModel(coder, 2, contexts);
+    this.grains = new SteadyModel(coder, contexts);
+    this.milliseconds = new SteadyModel(coder, contexts);
+  }
+
+  /** The instant itself, unless it is too far from all others to be a reference for them. */
+  static long finiteOr(long timeMs, long otherwiseMs) {
+    return timeMs == Time.DAWN || timeMs == Time.FOREVER ? otherwiseMs : timeMs;
+  }
+
+  long code(int context, long nearMs, long timeMs) {
+    long baseMs = Time.floor(nearMs);
+    return switch (forms.code(context, formOf(timeMs), FORMS)) {
+      case GRAINS ->
+          baseMs + Time.GRAIN_MS * grains.code(context, (timeMs - baseMs) / Time.GRAIN_MS);
+      case MILLISECONDS -> milliseconds.near(context, nearMs, timeMs);
+      case DAWN -> Time.DAWN;
+      case FOREVER -> Time.FOREVER;
+    };
+  }
+
+  private static Form formOf(long timeMs) {
+    if (timeMs == Time.DAWN) {
+      return Form.DAWN;
+    } else if (timeMs == Time.FOREVER) {
+      return Form.FOREVER;
+    }
+    return Time.floor(timeMs) == timeMs ? Form.GRAINS : Form.MILLISECONDS;
+  }
+}
