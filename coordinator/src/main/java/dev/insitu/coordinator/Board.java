@@ -7,7 +7,9 @@ import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +28,7 @@ final class Board {
   private final boolean[] spoke;
   private final Holdings holdings;
   private final Dossiers dossiers;
+  private final Hearsay hearsay;
 
   /** The keys that a higher allowance at some site could bring within reach of a hit. */
   private final Set<Dossier> notable = new LinkedHashSet<>();
@@ -35,7 +38,8 @@ final class Board {
   private Lane lane;
   private long allowanceRoseFromMs = Time.FOREVER;
 
-  Board(Lane lane, List<SiteView> sites) {
+  Board(Lane lane, List<SiteView> sites, Hearsay hearsay) {
+    this.hearsay = hearsay;
     this.lane = lane;
     this.sites = sites;
     this.covered = sites.stream().filter(site -> lane.covers(site.name)).toList();
@@ -101,12 +105,8 @@ final class Board {
     } else if (statement instanceof Statement.Push push) {
       Dossier dossier = dossiers.open(push.key());
       Event event = lane.restore(site.name, dossier.key, push);
-      int relevance = lane.relevance(event);
-      dossier.add(
-          new Sighting(
-              event, site, push.savedBeat(), push.seq(), relevance, lane.weight(event, relevance)),
-          holdings);
-      reopen(dossier, new Span(event.time(), event.time() + lane.withinMs() - 1));
+      dossier.add(Sighting.of(lane, event, site, push.savedBeat(), push.seq()), holdings);
+      reopen(dossier, endsHolding(event));
     } else if (statement instanceof Statement.OfKey change) {
       Dossier dossier = dossiers.open(change.key());
       Terms before = dossier.termsOf(site.index);
@@ -135,6 +135,35 @@ final class Board {
         dossiers.settle(dossier, notable.contains(dossier));
       }
     }
+  }
+
+  /** Has the windows judged that hold an event of which only the log tells. */
+  void recall(String key, Event event) {
+    reopen(dossiers.open(key), endsHolding(event));
+  }
+
+  private Span endsHolding(Event event) {
+    return new Span(event.time(), event.time() + lane.withinMs() - 1);
+  }
+
+  /** The key's known events in a span, in time order, in a list of the caller's own. */
+  List<Sighting> known(Dossier dossier, long firstMs, long lastMs) {
+    List<Sighting> known = new ArrayList<>(Sighting.between(dossier.sightings(), firstMs, lastMs));
+    if (known.addAll(hearsay.of(lane, dossier, firstMs, lastMs))) {
+      known.sort(Comparator.comparingLong(Sighting::timeMs));
+    }
+    return known;
+  }
+
+  boolean hasHearsay(Dossier dossier, Span ends) {
+    return !hearsay
+        .of(lane, dossier, ends.firstMs() - lane.withinMs() + 1, ends.lastMs())
+        .isEmpty();
+  }
+
+  /** Keeps the events that hold these windows pending for whoever judges next. */
+  void notePending(Dossier dossier, Span ends, long nowMs) {
+    hearsay.record(lane, dossier, ends, nowMs);
   }
 
   /** Drops all that a site has said, because a snapshot follows. */

@@ -59,6 +59,7 @@ public final class Coordinator {
   private final Roles roles;
   private final Uplinks uplinks;
   private final Gaps gaps;
+  private final Hearsay hearsay;
   private final Docket docket;
   private final Planner planner;
   private final Reception reception;
@@ -100,17 +101,19 @@ public final class Coordinator {
     roles = new Roles(node, topology, network);
     uplinks = new Uplinks(node, topology, network, ledger, sites);
     gaps = new Gaps(topology, ledger, proposals, sites);
+    hearsay = new Hearsay(ledger, proposals, sites);
     docket =
         new Docket(
             node,
             topology,
             script.streams(),
-            sites,
-            (board, earlier) -> new Judge(board, ledger, uplinks, proposals, gaps, earlier));
+            (lane, earlier) ->
+                new Judge(
+                    new Board(lane, sites, hearsay), ledger, uplinks, proposals, gaps, earlier));
     planner = new Planner(topology, ledger, proposals);
     reception =
         new Reception(node, topology, network, ledger, sites, docket, uplinks, gaps, planner);
-    revisions = new Revisions(ledger, docket, uplinks, proposals);
+    revisions = new Revisions(topology, ledger, docket, uplinks, proposals, gaps);
     queries = new Queries(topology, this::send);
     budget = new Budget(budgetBytes, sites, docket, uplinks);
     router = new Router(node, topology, network, sites, reception, uplinks);
@@ -254,7 +257,7 @@ public final class Coordinator {
     if (isActive()
         ? reception.watch(roles.contactMs(), listenedMs, nowMs)
         : reception.follow(roles.unreachable(), nowMs)) {
-      docket.judges().forEach(Judge::wakeAll);
+      reconsiderAll();
     }
     uplinks.probe(nowMs);
     queries.poll(nowMs);
@@ -263,6 +266,7 @@ public final class Coordinator {
     }
     passes.poll(isActive(), nowMs);
     gaps.poll(isActive(), nowMs);
+    hearsay.poll(nowMs);
     if (isActive()) {
       plan(nowMs);
     }
@@ -287,12 +291,17 @@ public final class Coordinator {
       }
       revisions.forget();
       uplinks.setPace(isActive() ? Pace.LIVE : role == Role.STANDBY ? Pace.LAZY : Pace.OFF, nowMs);
-      docket.judges().forEach(Judge::wakeAll);
+      reconsiderAll();
     } else if (role == Role.SPARE && nowMs - roleSinceMs > FORGET_AS_SPARE_MS) {
       roleSinceMs = Time.FOREVER;
       sites.forEach(SiteView::forget);
       docket.clear(ledger.catalog());
     }
+  }
+
+  private void reconsiderAll() {
+    hearsay.refresh(docket);
+    docket.judges().forEach(Judge::wakeAll);
   }
 
   private void plan(long nowMs) {

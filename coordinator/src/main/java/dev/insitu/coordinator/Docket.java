@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
@@ -23,10 +24,10 @@ import java.util.function.BiFunction;
 final class Docket {
   private final Topology topology;
   private final List<Schema> streams;
-  private final List<SiteView> sites;
+
   private final int shard;
   private final int shards;
-  private final BiFunction<Board, List<Judge>, Judge> appoint;
+  private final BiFunction<Lane, List<Judge>, Judge> appoint;
   private final Map<Integer, Judge> judges = new TreeMap<>();
   private int version;
 
@@ -34,12 +35,11 @@ final class Docket {
       String node,
       Topology topology,
       List<Schema> streams,
-      List<SiteView> sites,
-      BiFunction<Board, List<Judge>, Judge> appoint) {
+      BiFunction<Lane, List<Judge>, Judge> appoint) {
     List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
     this.topology = topology;
     this.streams = streams;
-    this.sites = sites;
+
     this.shard = team.indexOf(node);
     this.shards = team.size();
     this.appoint = appoint;
@@ -74,7 +74,7 @@ final class Docket {
             judges().stream()
                 .filter(judge -> judge.board().lane().spec().untilMs() == spec.fromMs())
                 .toList();
-        judges.put(spec.id(), appoint.apply(new Board(lane, sites), earlier));
+        judges.put(spec.id(), appoint.apply(lane, earlier));
       } else {
         known.board().update(lane);
       }
@@ -92,6 +92,13 @@ final class Docket {
     Judge judge = judges.get(statement.lane());
     if (judge != null && judge.board().lane().covers(site.name)) {
       judge.board().take(site, statement);
+    }
+  }
+
+  void recall(Command.Known known) {
+    Judge judge = judges.get(known.lane());
+    if (judge != null) {
+      judge.board().recall(known.key(), known.event());
     }
   }
 

@@ -28,9 +28,18 @@ final class Inspection {
 
   /** Whether this site holds, or may hold, an event of the window. */
   boolean involves(SiteView site) {
-    long firstMs = endMs - member.rule().withinMs() + 1;
-    return board.ceilings(board.peek(key), firstMs, endMs).containsKey(site)
+    return mayHoldUnseen(site)
         || windows().known().stream().anyMatch(sighting -> sighting.site() == site);
+  }
+
+  /** Whether the site has sent every event of the window that it had saved by its last report. */
+  boolean hasAllOf(SiteView site) {
+    return site.hasCursor() && board.isOpenAt(site) && !mayHoldUnseen(site);
+  }
+
+  private boolean mayHoldUnseen(SiteView site) {
+    long firstMs = endMs - member.rule().withinMs() + 1;
+    return board.ceilings(board.peek(key), firstMs, endMs).containsKey(site);
   }
 
   /**
@@ -65,7 +74,7 @@ final class Inspection {
         return new Finding(
             counted,
             probability,
-            windows.known().stream().anyMatch(sighting -> !sighting.site().reachable));
+            windows.known().stream().anyMatch(sighting -> !standpoint.hears(sighting.site())));
       }
     }
     Span events = new Span(endMs - member.rule().withinMs() + 1, endMs);

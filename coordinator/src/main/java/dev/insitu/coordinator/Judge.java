@@ -125,7 +125,8 @@ final class Judge {
 
   private void judge(Case open, Standpoint standpoint, boolean active, Windows.Effort effort) {
     Span ends = undecided(open, standpoint, active);
-    if (ends.isEmpty() || board.isPlainlyClear(open.dossier, ends)) {
+    if (ends.isEmpty()
+        || (board.isPlainlyClear(open.dossier, ends) && !board.hasHearsay(open.dossier, ends))) {
       return;
     }
     Lane lane = board.lane();
@@ -155,6 +156,9 @@ final class Judge {
     }
     for (SiteView site : open.parked == null ? Set.<SiteView>of() : standpoint.unreachable()) {
       gaps.note(site, open.parked.firstMs(), standpoint.nowMs());
+    }
+    if (active && open.parked != null) {
+      board.notePending(open.dossier, open.parked, standpoint.nowMs());
     }
     if (want != null) {
       pull(open, want, standpoint.nowMs());

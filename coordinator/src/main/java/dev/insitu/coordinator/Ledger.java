@@ -7,15 +7,20 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The state of the coordinators' replicated log: the alerts and the rules. It refuses a second
@@ -30,7 +35,11 @@ public final class Ledger {
   private final Topology topology;
   private final Rulebook rulebook;
   private final List<byte[]> records = new ArrayList<>();
-  private final Map<RuleKey, NavigableSet<Long>> alertedEnds = new HashMap<>();
+
+  /** By the end of its window, the offsets of an alert and its revisions. */
+  private final Map<RuleKey, NavigableMap<Long, IntList>> offsets = new HashMap<>();
+
+  private final KnownEvents knownEvents = new KnownEvents();
   private final Map<String, Command.Alert> unrevised = new LinkedHashMap<>();
   private final Map<String, Command.Gap> lastGaps = new HashMap<>();
   private final Map<String, Long> owedFromMs = new HashMap<>();
@@ -79,7 +88,28 @@ public final class Ledger {
 
   /** The ends of the key's alerts. */
   NavigableSet<Long> alertedEnds(String rule, String key) {
-    return alertedEnds.getOrDefault(new RuleKey(rule, key), Collections.emptyNavigableSet());
+    return offsetsOf(rule, key).navigableKeySet();
+  }
+
+  /** The key's last so many alerts and revisions that end in a span. */
+  List<Command.Alert> latestAlerts(String rule, String key, Span ends, int limit) {
+    return offsetsOf(rule, key)
+        .subMap(ends.firstMs(), true, ends.lastMs(), true)
+        .descendingMap()
+        .values()
+        .stream()
+        .flatMap(IntList::stream)
+        .limit(limit)
+        .map(offset -> (Command.Alert) read(offset, 1).get(0))
+        .toList();
+  }
+
+  private NavigableMap<Long, IntList> offsetsOf(String rule, String key) {
+    return offsets.getOrDefault(new RuleKey(rule, key), Collections.emptyNavigableMap());
+  }
+
+  KnownEvents knownEvents() {
+    return knownEvents;
   }
 
   /** The latest record of each recent alert that leaves a site unheard. */
@@ -117,6 +147,8 @@ public final class Ledger {
       }
     } else if (command instanceof Command.Owed owed) {
       owedFromMs.merge(owed.site(), owed.fromMs(), Math::min);
+    } else if (command instanceof Command.Known known) {
+      knownEvents.add(known);
     } else if (command instanceof Command.Found found) {
       rulebook.found(found);
     } else if (command instanceof Command.PutRule put) {
@@ -128,6 +160,10 @@ public final class Ledger {
     } else if (command instanceof Command.Posted progress) {
       posted = Math.max(posted, progress.count());
     } else if (command instanceof Command.Settled later && later.beat() > settled.beat()) {
+      // A site may have left since this was proposed, so it must be absent from two in a row.
+      Set<String> lagging = new HashSet<>(settled.laggards().keySet());
+      lagging.addAll(later.laggards().keySet());
+      knownEvents.retainSites(lagging);
       settled = later;
       owedFromMs.keySet().retainAll(later.laggards().keySet());
       long nowMs = topology.timeOf(later.beat());
@@ -151,10 +187,11 @@ public final class Ledger {
   }
 
   private void publish(Command.Alert alert) {
+    offsets
+        .computeIfAbsent(new RuleKey(alert.rule(), alert.key()), key -> new TreeMap<>())
+        .computeIfAbsent(alert.endMs(), end -> new IntArrayList(1))
+        .add(records.size());
     records.add(CommandCodec.encode(List.of(alert)));
-    alertedEnds
-        .computeIfAbsent(new RuleKey(alert.rule(), alert.key()), key -> new TreeSet<>())
-        .add(alert.endMs());
     if (alert.unheard().isEmpty()) {
       unrevised.remove(alert.id());
     } else {

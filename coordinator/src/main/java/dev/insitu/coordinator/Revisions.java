@@ -1,6 +1,9 @@
 package dev.insitu.coordinator;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,13 +28,23 @@ final class Revisions {
     }
   }
 
+  private final Topology topology;
   private final Ledger ledger;
   private final Docket docket;
   private final Uplinks uplinks;
   private final Proposals proposals;
+  private final Gaps gaps;
   private Map<Command.Alert, Task> tasks = new IdentityHashMap<>();
 
-  Revisions(Ledger ledger, Docket docket, Uplinks uplinks, Proposals proposals) {
+  Revisions(
+      Topology topology,
+      Ledger ledger,
+      Docket docket,
+      Uplinks uplinks,
+      Proposals proposals,
+      Gaps gaps) {
+    this.topology = topology;
+    this.gaps = gaps;
     this.ledger = ledger;
     this.docket = docket;
     this.uplinks = uplinks;
@@ -78,6 +91,30 @@ final class Revisions {
       task.unheard.removeAll(back);
       return;
     }
+    if (alert.endMs() < standpoint.nowMs() - Time.LATEST_MS) {
+      revise(alert, task, back, lastResort(alert, task.inspection, standpoint));
+    } else {
+      revise(alert, task, back, standpoint);
+    }
+  }
+
+  /**
+   * A revision waits for every site that is known to take part. If one left after the alert and is
+   * still away when the window is about to expire, the revision is as of that site's last report.
+   */
+  private Standpoint lastResort(Command.Alert alert, Inspection inspection, Standpoint standpoint) {
+    List<SiteView> lost = new ArrayList<>();
+    for (SiteView site : standpoint.unreachable()) {
+      if (!inspection.hasAllOf(site) || topology.timeOf(site.closedBeat) < alert.asOfMs()) {
+        gaps.note(site, alert.endMs(), standpoint.nowMs());
+      } else if (inspection.involves(site)) {
+        lost.add(site);
+      }
+    }
+    return standpoint.before(lost, topology);
+  }
+
+  private void revise(Command.Alert alert, Task task, Set<String> back, Standpoint standpoint) {
     Inspection.Finding finding =
         task.inspection.advance(
             standpoint, uplinks, sighting -> back.contains(sighting.site().name));

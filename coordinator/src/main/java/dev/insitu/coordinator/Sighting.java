@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.protocol.Lane;
 import dev.insitu.rules.Event;
 import java.util.List;
 
@@ -11,6 +12,14 @@ import java.util.List;
  */
 record Sighting(
     Event event, SiteView site, long savedBeat, long seq, int relevance, double weight) {
+  /** The beat of an event that is only {@link Hearsay}, and so counts in no verdict. */
+  static final long NEVER = Long.MAX_VALUE;
+
+  static Sighting of(Lane lane, Event event, SiteView site, long savedBeat, long seq) {
+    int relevance = lane.relevance(event);
+    return new Sighting(event, site, savedBeat, seq, relevance, lane.weight(event, relevance));
+  }
+
   long timeMs() {
     return event.time();
   }

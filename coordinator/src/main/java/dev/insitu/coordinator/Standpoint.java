@@ -45,10 +45,22 @@ record Standpoint(long nowMs, long asOfBeat, long asOfMs, Set<SiteView> unreacha
     return unreachable.stream().map(site -> site.name).toList();
   }
 
+  boolean hears(SiteView site) {
+    return site.reachable || !unreachable.contains(site);
+  }
+
+  /** The standpoint of an earlier beat, at which these unreachable sites were still heard. */
+  Standpoint before(List<SiteView> lost, Topology topology) {
+    long beat = lost.stream().mapToLong(site -> site.closedBeat).reduce(asOfBeat, Math::min);
+    Set<SiteView> rest = new LinkedHashSet<>(unreachable);
+    lost.forEach(rest::remove);
+    return new Standpoint(nowMs, beat, topology.timeOf(beat), rest);
+  }
+
   /** The events of a window that a verdict counts. */
   List<Sighting> counted(List<Sighting> window) {
     return window.stream()
-        .filter(sighting -> sighting.savedBeat() <= asOfBeat && sighting.site().reachable)
+        .filter(sighting -> sighting.savedBeat() <= asOfBeat && hears(sighting.site()))
         .toList();
   }
 

@@ -57,8 +57,7 @@ final class Windows {
   static Windows of(Board board, int position, Dossier dossier, Span ends, Effort effort) {
     Lane.Member member = board.lane().members().get(position);
     long firstMs = ends.firstMs() - member.rule().withinMs() + 1;
-    List<Sighting> known =
-        new ArrayList<>(Sighting.between(dossier.sightings(), firstMs, ends.lastMs()));
+    List<Sighting> known = board.known(dossier, firstMs, ends.lastMs());
     known.removeIf(sighting -> (sighting.relevance() >> position & 1) == 0);
     return new Windows(
         member,

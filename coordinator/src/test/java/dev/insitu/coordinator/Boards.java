@@ -4,8 +4,10 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 final class Boards {
   private Boards() {}
@@ -14,6 +16,9 @@ final class Boards {
   static Board forFirstRule(Script script, List<SiteView> sites) {
     LaneSpec.Member member = new LaneSpec.Member(script.rules().get(0).text(), 1, 0, Time.FOREVER);
     LaneSpec spec = new LaneSpec(0, Plan.ADAPTIVE, Time.DAWN, Time.FOREVER, List.of(member));
-    return new Board(new Lane(spec, script.streams()), sites);
+    Ledger ledger =
+        new Ledger(new Topology(List.of(), List.of(), Topology.DEFAULT_BEAT_MS), script.streams());
+    Hearsay hearsay = new Hearsay(ledger, new Proposals(entry -> new CompletableFuture<>()), sites);
+    return new Board(new Lane(spec, script.streams()), sites, hearsay);
   }
 }

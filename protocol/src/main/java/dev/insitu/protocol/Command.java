@@ -49,6 +49,9 @@ public sealed interface Command {
   /** Windows that end from this instant on wait for a site, until it is settled again. */
   record Owed(String site, long fromMs) implements Command {}
 
+  /** An event of an unreachable site that keeps some of a key's windows pending. */
+  record Known(int lane, String key, Event event) implements Command {}
+
   /** The webhook has accepted so many records of the alert log. */
   record Posted(long count) implements Command {}
 

@@ -8,6 +8,7 @@ import dev.insitu.protocol.Command.Exhibit;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +31,10 @@ final class TruthCheck {
   void run() {
     for (List<Seen> records : evidence.recordsByKey.values()) {
       TreeMap<Long, Seen> latestByEnd = new TreeMap<>();
+      List<Exhibit> shown = new ArrayList<>();
       for (Seen seen : records) {
+        checkWaited(seen.alert(), shown);
+        shown.addAll(seen.alert().evidence());
         checkProbability(seen.alert());
         checkExhibits(seen.alert());
         checkUnheard(seen);
@@ -87,6 +91,20 @@ final class TruthCheck {
     }
   }
 
+  /** An event that the log has shown is known, so its windows must wait for its site. */
+  private void checkWaited(Alert alert, List<Exhibit> shown) {
+    if (!alert.revision() && !alert.unheard().isEmpty()) {
+      shown.stream()
+          .map(Exhibit::event)
+          .filter(event -> alert.unheard().contains(event.site()))
+          .filter(
+              event ->
+                  event.time() <= alert.endMs() && event.time() > alert.endMs() - rule.withinMs())
+          .findFirst()
+          .ifPresent(event -> report(Kind.UNHEARD, alert, "passes over the known " + event));
+    }
+  }
+
   private void checkPlace(Alert alert, TreeMap<Long, Seen> earlier) {
     if (alert.revision()) {
       Seen revised = earlier.get(alert.endMs());
@@ -114,13 +132,37 @@ final class TruthCheck {
             .filter(it -> it.delaysEverything() || alert.unheard().contains(it.site()))
             .mapToLong(Fault::recoveredMs)
             .reduce(last.atMs() + Fault.DEADLINE_MS, Math::max);
-    if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)) {
+    if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)
+        && !expiredWaiting(alert, allBackMs)) {
       double full =
           evidence.reference.probability(Evidence.select(window(alert), it -> isAsOf(alert, it)));
       if (full > alert.probability() + ACCURACY) {
         report(Kind.REVISION, alert, "was never revised to " + full + " for " + alert.unheard());
       }
     }
+  }
+
+  /**
+   * Whether another site with events in the window was away from then until the window was over an
+   * hour old, and a gap record owns up to it. No verdict may pass over that site.
+   */
+  private boolean expiredWaiting(Alert alert, long allBackMs) {
+    return evidence.faults.stream()
+        .filter(
+            it ->
+                it.delaysItsSite()
+                    && it.fromMs() <= allBackMs
+                    && it.untilMs() > alert.endMs() + Time.LATEST_MS)
+        .map(Fault::site)
+        .filter(site -> window(alert).stream().anyMatch(it -> it.site().equals(site)))
+        .anyMatch(
+            site ->
+                evidence.gaps.stream()
+                    .anyMatch(
+                        gap ->
+                            gap.site().equals(site)
+                                && gap.fromMs() <= alert.endMs()
+                                && alert.endMs() <= gap.untilMs()));
   }
 
   private static boolean isAsOf(Alert alert, Saved event) {

@@ -2,19 +2,6 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Topology;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Script;
-import dev.insitu.rules.Value;
-import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,28 +17,17 @@ class TakeoverTest {
       WHERE premium HAVING COUNT(*) >= 20 WITH PROBABILITY >= 0.6 QUIET 10 MINUTES;
       """;
 
-  private final List<String> sites = IntStream.range(0, 3).mapToObj(i -> "s" + i).toList();
-  private final World world =
-      new World(
-          World.topology(sites, 3, Topology.DEFAULT_BEAT_MS),
-          Script.parse(RULES),
-          Plan.ADAPTIVE,
-          true,
-          1);
-  private final Map<Long, Command.Published> records = new TreeMap<>();
+  private final Stage stage = new Stage(RULES);
 
   @BeforeEach
   void claim() {
-    world.reader = (coordinator, offset, record) -> records.put(offset, record);
-    world.start();
-    world.timeline.runUntil(0);
-    call("s0", 570, 0.01);
-    pass(30_000);
+    stage.call("s0", 570, 0.01);
+    stage.pass(30_000);
   }
 
   @Test
   void theStandbyKnowsTheClaim() {
-    world.coordinators.stream()
+    stage.world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
         .forEach(Machine::kill);
     assertMatchIsFound();
@@ -59,27 +35,15 @@ class TakeoverTest {
 
   @Test
   void coordinatorsThatAllStartAnewLearnTheClaim() {
-    world.coordinators.forEach(Machine::kill);
-    world.coordinators.forEach(Machine::start);
+    stage.restartCoordinators();
     assertMatchIsFound();
   }
 
   private void assertMatchIsFound() {
-    pass(10_000);
-    assertThat(records).isEmpty();
-    call("s1", 15, 1);
-    pass(2_000);
-    assertThat(records).hasSize(1);
-  }
-
-  private void call(String site, int count, double premium) {
-    SiteMachine member = world.sites.get(site).get(0);
-    Event event =
-        new Event(member.nowMs(), site, List.of(new Value.Text("+1"), new Value.Chance(premium)));
-    member.save(Saves.encode(new Batch("calls", null, 0, Collections.nCopies(count, event))));
-  }
-
-  private void pass(long spanMs) {
-    world.timeline.runUntil(world.timeline.nowMs() + spanMs);
+    stage.pass(10_000);
+    assertThat(stage.alerts()).isEmpty();
+    stage.call("s1", 15, 1);
+    stage.pass(2_000);
+    assertThat(stage.alerts()).hasSize(1);
   }
 }

@@ -30,6 +30,7 @@ public final class CommandCodec {
   private static final int SETTLED = 7;
   private static final int OWED = 8;
   private static final int POSTED = 9;
+  private static final int KNOWN = 10;
 
   private CommandCodec() {}
 
@@ -84,6 +85,11 @@ public final class CommandCodec {
         out.writeByte(OWED);
         name(owed.site());
         time(owed.fromMs());
+      } else if (command instanceof Command.Known known) {
+        out.writeByte(KNOWN);
+        out.writeVarLong(known.lane());
+        out.writeKey(known.key());
+        event(known.event(), new Value.Text(known.key()));
       } else if (command instanceof Command.Posted posted) {
         out.writeByte(POSTED);
         out.writeVarLong(posted.count());
@@ -109,9 +115,13 @@ public final class CommandCodec {
 
     private void exhibit(Command.Exhibit exhibit, Value key) {
       out.writeSignedLong(exhibit.seq());
-      time(exhibit.event().time());
-      name(exhibit.event().site());
-      List<Value> others = new ArrayList<>(exhibit.event().values());
+      event(exhibit.event(), key);
+    }
+
+    private void event(Event event, Value key) {
+      time(event.time());
+      name(event.site());
+      List<Value> others = new ArrayList<>(event.values());
       int keyColumn = others.indexOf(key);
       others.remove(key);
       out.writeList(others, out::writeValue);
@@ -163,6 +173,7 @@ public final class CommandCodec {
         case POSTED -> new Command.Posted(in.readVarLong());
         case SETTLED -> settled();
         case OWED -> new Command.Owed(name(), time());
+        case KNOWN -> known();
         default -> throw new WireException("unknown kind of command");
       };
     }
@@ -183,11 +194,16 @@ public final class CommandCodec {
           time(),
           time(),
           in.readList(this::name),
-          in.readList(() -> exhibit(key)));
+          in.readList(() -> new Command.Exhibit(in.readSignedLong(), event(key))));
     }
 
-    private Command.Exhibit exhibit(Value key) {
-      long seq = in.readSignedLong();
+    private Command.Known known() {
+      int lane = in.readVarInt();
+      String key = in.readKey();
+      return new Command.Known(lane, key, event(new Value.Text(key)));
+    }
+
+    private Event event(Value key) {
       long timeMs = time();
       String site = name();
       List<Value> values = new ArrayList<>(in.readList(in::readValue));
@@ -196,7 +212,7 @@ public final class CommandCodec {
       if (keyColumn >= 0) {
         values.add((int) keyColumn, key);
       }
-      return new Command.Exhibit(seq, new Event(timeMs, site, List.copyOf(values)));
+      return new Event(timeMs, site, List.copyOf(values));
     }
 
     private Command.Settled settled() {

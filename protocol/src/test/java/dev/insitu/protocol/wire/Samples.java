@@ -135,7 +135,7 @@ final class Samples {
   }
 
   Command command() {
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(10)) {
       case 0 -> new Command.Gap(text(), time(), time(), time());
       case 1 -> new Command.Found(oneOf(Plan.values()), texts());
       case 2 -> new Command.PutRule(text(), time());
@@ -146,6 +146,8 @@ final class Samples {
         texts().forEach(site -> laggards.put(site, number()));
         yield new Command.Settled(number(), laggards);
       }
+      case 6 -> new Command.Owed(text(), time());
+      case 7 -> new Command.Known(lane(), text(), new Event(time(), text(), values()));
       default ->
           new Command.Alert(
               flag(),

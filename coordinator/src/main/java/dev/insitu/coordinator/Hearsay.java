@@ -1,0 +1,105 @@
+package dev.insitu.coordinator;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Event;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The events of unreachable sites that this coordinator knows only from the log. A team that takes
+ * over during a cut can't ask for what the last one was sent, yet must hold the same windows back.
+ *
+ * <p>So whatever a client may have been shown is in the log: an alert has its evidence, and the
+ * events that keep a window pending are written there for the purpose.
+ */
+final class Hearsay {
+  /** Of a key's alerts near a span, only the evidence of the latest so many is read. */
+  private static final int MOST_ALERTS = 32;
+
+  private final Ledger ledger;
+  private final Proposals proposals;
+  private final List<SiteView> sites;
+  private final Map<String, SiteView> away = new HashMap<>();
+  private final Map<Command.Known, Proposals.Ticket> unlogged = new LinkedHashMap<>();
+
+  Hearsay(Ledger ledger, Proposals proposals, List<SiteView> sites) {
+    this.ledger = ledger;
+    this.proposals = proposals;
+    this.sites = sites;
+  }
+
+  /** Follows a change of role, or of who can be heard. */
+  void refresh(Docket docket) {
+    away.clear();
+    sites.stream().filter(site -> !site.reachable).forEach(site -> away.put(site.name, site));
+    for (Command.Known known : ledger.knownEvents().all()) {
+      if (away.containsKey(known.event().site()) && docket.owns(known.key())) {
+        docket.recall(known);
+      }
+    }
+  }
+
+  /** The events of the key in a span that the log places at unreachable sites, and it lacks. */
+  List<Sighting> of(Lane lane, Dossier dossier, long firstMs, long lastMs) {
+    if (away.isEmpty()) {
+      return List.of();
+    }
+    List<Event> told = new ArrayList<>();
+    ledger.knownEvents().of(lane.id(), dossier.key).forEach(known -> told.add(known.event()));
+    Span ends = new Span(firstMs, lastMs + lane.withinMs());
+    for (Lane.Member member : lane.members()) {
+      for (Command.Alert alert :
+          ledger.latestAlerts(member.rule().name(), dossier.key, ends, MOST_ALERTS)) {
+        if (alert.version() == member.version()) {
+          alert.evidence().forEach(exhibit -> told.add(exhibit.event()));
+        }
+      }
+    }
+    List<Sighting> lacking = new ArrayList<>();
+    Set<List<?>> places = new HashSet<>();
+    for (Event event : told) {
+      SiteView site = away.get(event.site());
+      // Events are told apart by site and instant alone. To miss a twin only understates a window.
+      if (site != null
+          && event.time() >= firstMs
+          && event.time() <= lastMs
+          && places.add(List.of(site, event.time()))
+          && Sighting.between(dossier.sightings(), event.time(), event.time()).stream()
+              .noneMatch(sighting -> sighting.site() == site)) {
+        lacking.add(Sighting.of(lane, event, site, Sighting.NEVER, Statement.Push.NO_SEQ));
+      }
+    }
+    return lacking;
+  }
+
+  /** Sees that the log has the events, at unreachable sites, of windows that are pending. */
+  void record(Lane lane, Dossier dossier, Span ends, long nowMs) {
+    for (Sighting sighting :
+        Sighting.between(
+            dossier.sightings(), ends.firstMs() - lane.withinMs() + 1, ends.lastMs())) {
+      if (!sighting.site().reachable) {
+        Command.Known known = new Command.Known(lane.id(), dossier.key, sighting.event());
+        if (!ledger.knownEvents().has(known)) {
+          unlogged.computeIfAbsent(known, unused -> proposals.add(known, nowMs));
+        }
+      }
+    }
+  }
+
+  /** Proposes again what did not reach the log. */
+  void poll(long nowMs) {
+    unlogged
+        .keySet()
+        .removeIf(
+            known -> !away.containsKey(known.event().site()) || ledger.knownEvents().has(known));
+    unlogged.replaceAll(
+        (known, ticket) -> ticket.isSpent(nowMs) ? proposals.add(known, nowMs) : ticket);
+  }
+}

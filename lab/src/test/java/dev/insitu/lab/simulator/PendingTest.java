@@ -1,0 +1,89 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Time;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What waits for a site that is cut off must go on waiting, whoever judges, and then be told. */
+class PendingTest {
+  private static final String RULES =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
+      WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
+      """;
+
+  private final Stage stage = new Stage(RULES);
+
+  @Test
+  void aPendingWindowOutlivesAllCoordinators() {
+    stage.call("s0", 1, 0.9);
+    stage.pass(2_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(3_000);
+    List<PendingWindow> before = pending();
+    assertThat(before).hasSize(1);
+
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    assertThat(pending()).isEqualTo(before);
+    assertThat(stage.alerts()).isEmpty();
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    assertThat(stage.alerts())
+        .singleElement()
+        .extracting(Command.Alert::unheard)
+        .isEqualTo(List.of());
+  }
+
+  @Test
+  void anEventThatAnAlertShowedOutlivesAllCoordinators() {
+    stage.call("s0", 2, 0.9);
+    stage.pass(2_000);
+    stage.cut("s0");
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(3_000);
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(pending())
+        .singleElement()
+        .extracting(PendingWindow::waitingFor)
+        .isEqualTo(List.of("s0"));
+  }
+
+  @Test
+  void aRevisionDoesNotExpireWaitingForASiteThatLeftAfterTheAlert() {
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(3_000);
+    stage.cut("s1");
+    stage.pass(3_000);
+    stage.heal("s0");
+    stage.pass(Time.LATEST_MS);
+
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+    assertThat(stage.alerts().get(1).probability()).isCloseTo(0.972, within(1e-9));
+  }
+
+  private List<PendingWindow> pending() {
+    CoordinatorMachine machine = stage.world.coordinators.get(0);
+    CompletableFuture<List<PendingWindow>> answer =
+        machine.coordinator().pending("", PendingWindow.Cursor.START, 10, machine.nowMs());
+    stage.pass(1_000);
+    return answer.getNow(List.of());
+  }
+}

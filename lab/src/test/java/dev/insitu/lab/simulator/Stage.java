@@ -1,0 +1,68 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.site.Batch;
+import dev.insitu.site.Saves;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/** Three sites and three coordinators, for tests that play out one phone's story step by step. */
+final class Stage {
+  final World world;
+  private final Map<Long, Command.Published> records = new TreeMap<>();
+
+  /** The stream must be {@code calls (caller TEXT, premium UNCERTAIN BOOLEAN)}. */
+  Stage(String rules) {
+    Topology topology = World.topology(List.of("s0", "s1", "s2"), 3, Topology.DEFAULT_BEAT_MS);
+    world = new World(topology, Script.parse(rules), Plan.ADAPTIVE, true, 1);
+    world.reader = (coordinator, offset, record) -> records.put(offset, record);
+    world.start();
+    world.timeline.runUntil(0);
+  }
+
+  List<Command.Alert> alerts() {
+    return records.values().stream()
+        .filter(Command.Alert.class::isInstance)
+        .map(Command.Alert.class::cast)
+        .toList();
+  }
+
+  void call(String site, int count, double premium) {
+    SiteMachine member = world.sites.get(site).get(0);
+    Event event =
+        new Event(member.nowMs(), site, List.of(new Value.Text("+1"), new Value.Chance(premium)));
+    member.save(Saves.encode(new Batch("calls", null, 0, Collections.nCopies(count, event))));
+  }
+
+  void pass(long spanMs) {
+    world.timeline.runUntil(world.timeline.nowMs() + spanMs);
+  }
+
+  void restartCoordinators() {
+    world.coordinators.forEach(Machine::kill);
+    world.coordinators.forEach(Machine::start);
+  }
+
+  void cut(String site) {
+    forEachWay(site, world.fabric::cut);
+  }
+
+  void heal(String site) {
+    forEachWay(site, world.fabric::heal);
+  }
+
+  private void forEachWay(String site, BiConsumer<String, String> action) {
+    for (Topology.Group team : world.topology.teams()) {
+      action.accept(site, team.name());
+      action.accept(team.name(), site);
+    }
+  }
+}
