@@ -34,9 +34,10 @@ public final class RulesFile {
     return parse(file, Script::parse);
   }
 
-  public static Script examples() throws IOException {
+  /** The text of examples/rules.sql, which the program carries with it. */
+  public static String examplesText() throws IOException {
     try (InputStream text = RulesFile.class.getResourceAsStream("/examples/rules.sql")) {
-      return Script.parse(new String(text.readAllBytes(), StandardCharsets.UTF_8));
+      return new String(text.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

@@ -54,7 +54,7 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
         .toList();
   }
 
-  private Group teamOf(String coordinator) {
+  public Group teamOf(String coordinator) {
     return teams.get(indexOf(teams, coordinator));
   }
 

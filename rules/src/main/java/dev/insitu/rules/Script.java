@@ -2,7 +2,6 @@ package dev.insitu.rules;
 
 import dev.insitu.rules.syntax.ScriptReader;
 import java.util.List;
-import java.util.Optional;
 
 /** The streams and rules of one rules file. */
 public record Script(List<Schema> streams, List<Rule> rules) {
@@ -14,9 +13,5 @@ public record Script(List<Schema> streams, List<Rule> rules) {
   /** Parses one CREATE RULE on one of the given streams, or throws a {@link RuleException}. */
   public static Rule parseRule(String text, List<Schema> streams) {
     return ScriptReader.rule(text, streams);
-  }
-
-  public Optional<Schema> stream(String name) {
-    return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
   }
 }

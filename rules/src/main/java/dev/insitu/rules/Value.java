@@ -17,7 +17,10 @@ public sealed interface Value {
   record Chance(double probability) implements Value {}
 
   /** An UNCERTAIN TEXT or INT: exactly one of these outcomes. */
-  record Choice(List<Outcome> outcomes) implements Value {}
+  record Choice(List<Outcome> outcomes) implements Value {
+    /** Sites refuse more, which bounds what evaluating one event can cost. */
+    public static final int MOST_OUTCOMES = 64;
+  }
 
   record Absent() implements Value {}
 

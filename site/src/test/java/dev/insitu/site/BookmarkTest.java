@@ -2,7 +2,6 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;
@@ -21,16 +20,6 @@ class BookmarkTest {
   private static final List<Schema> STREAMS = Script.parse("CREATE STREAM s (n INT);").streams();
   private static final Topology TOPOLOGY =
       new Topology(List.of(new Topology.Group("s0", List.of("a", "b"))), List.of(), 500);
-  private static final Network NOWHERE =
-      new Network() {
-        @Override
-        public void send(String node, Message message) {}
-
-        @Override
-        public boolean isCongested(String node) {
-          return false;
-        }
-      };
 
   private final List<byte[]> log = new ArrayList<>();
   private final Site leader = member("a");
@@ -80,7 +69,7 @@ class BookmarkTest {
         name,
         TOPOLOGY,
         STREAMS,
-        NOWHERE,
+        Network.NOWHERE,
         entry -> CompletableFuture.completedFuture(log.add(entry)));
   }
 

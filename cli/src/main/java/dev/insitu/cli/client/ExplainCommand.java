@@ -48,7 +48,7 @@ public final class ExplainCommand implements Callable<Integer> {
     if (sites < 1 || sites > MOST_SITES) {
       throw new IllegalArgumentException("--sites takes a number from 1 to " + MOST_SITES);
     }
-    Script script = file == null ? RulesFile.examples() : RulesFile.parse(file);
+    Script script = file == null ? Script.parse(RulesFile.examplesText()) : RulesFile.parse(file);
     Rule rule = RulesFile.named(script.rules(), name);
     List<Rule> lane =
         Lane.group(script.rules()).stream().filter(it -> it.contains(rule)).findAny().orElseThrow();

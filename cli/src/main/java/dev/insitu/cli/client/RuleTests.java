@@ -42,7 +42,8 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
     boolean admits(Alert actual) {
       return actual.key.equals(key)
           && (end == null || end.equals(actual.end))
-          && (probability == null || Math.abs(probability - actual.probability) <= TOLERANCE);
+          && (probability == null
+              || Math.abs(probability - Objects.requireNonNull(actual.probability)) <= TOLERANCE);
     }
 
     @Override
@@ -60,7 +61,7 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
     RuleTests suite = read(file);
     List<Rule> rules = RulesFile.parse(file.resolveSibling(suite.rules)).rules();
     List<Outcome> outcomes = new ArrayList<>();
-    for (Case test : suite.tests) {
+    for (Case test : Objects.requireNonNull(suite.tests)) {
       try {
         outcomes.add(run(file, test, RulesFile.named(rules, test.rule)));
       } catch (IllegalArgumentException | CsvParseException mistake) {

@@ -43,7 +43,8 @@ public final class RulesCommand {
     for (Rule rule : rules) {
       if (!streams.contains(rule.stream())) {
         throw new IllegalArgumentException(
-            "the cluster has no stream %s with the columns that %s declares; streams are fixed when it starts"
+            ("the cluster has no stream %s with the columns that %s declares;"
+                    + " streams are fixed when it starts")
                 .formatted(rule.stream().name(), file));
       }
     }

@@ -1,13 +1,13 @@
 package dev.insitu.cli.lab;
 
 import dev.insitu.cli.Progress;
+import dev.insitu.cli.RulesFile;
 import dev.insitu.lab.bench.Demo;
 import dev.insitu.lab.bench.Folders;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.protocol.Plan;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,9 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
     DemoScreen screen = new DemoScreen(System.out, Progress.isTerminal(1));
     try {
       Path rules = folder.resolve("rules.sql");
-      try (InputStream examples = DemoCommand.class.getResourceAsStream("/examples/rules.sql")) {
-        Files.copy(examples, rules);
-      }
+      Files.writeString(rules, RulesFile.examplesText());
       ClusterSpec spec = new ClusterSpec(sites, rules, Plan.ADAPTIVE);
       screen.introduce(spec);
       LocalCluster cluster = LocalCluster.up(folder, spec, screen::note);

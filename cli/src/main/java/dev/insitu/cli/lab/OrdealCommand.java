@@ -1,5 +1,6 @@
 package dev.insitu.cli.lab;
 
+import dev.insitu.cli.Failures;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.Ordeal;
@@ -42,7 +43,8 @@ public final class OrdealCommand implements Callable<Integer> {
         LongStream.range(seed, seed + seeds).parallel().mapToObj(one -> run(one, out)).toList();
     long failed = verdicts.stream().filter(verdict -> !verdict.violations().isEmpty()).count();
     out.printf(
-        "%,d seeds, %,d alerts, the slowest unexcused in %,d ms; %,d seeds broke a promise, %,d of them only by being late%n",
+        "%,d seeds, %,d alerts, the slowest unexcused in %,d ms;"
+            + " %,d seeds broke a promise, %,d of them only by being late%n",
         seeds,
         verdicts.stream().mapToLong(Checker.Verdict::alerts).sum(),
         verdicts.stream().mapToLong(Checker.Verdict::slowestAlertMs).max().orElse(0),
@@ -54,7 +56,7 @@ public final class OrdealCommand implements Callable<Integer> {
                     !all.isEmpty()
                         && all.stream().allMatch(one -> one.kind() == Violation.Kind.LATE))
             .count());
-    return failed == 0 ? 0 : 1;
+    return failed == 0 ? 0 : Failures.FAILED;
   }
 
   private Checker.Verdict run(long one, PrintWriter out) {

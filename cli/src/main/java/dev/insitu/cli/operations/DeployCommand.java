@@ -1,6 +1,7 @@
 package dev.insitu.cli.operations;
 
 import dev.insitu.cli.RulesFile;
+import dev.insitu.node.config.Deployment;
 import dev.insitu.node.config.DeploymentFolder;
 import dev.insitu.node.config.HostList;
 import dev.insitu.protocol.Plan;
@@ -63,19 +64,15 @@ public final class DeployCommand implements Callable<Integer> {
       throw new IllegalArgumentException("keep from 0 to 10000 spare shares");
     }
     HostList hosts = new HostList(hostsFile);
-    if (insecure) {
-      folder.create(rules.checked(), plan, hosts.topology(beatMs, spareShares), hosts.addresses());
-    } else {
-      folder.createGuarded(
-          rules.checked(), plan, hosts.topology(beatMs, spareShares), hosts.addresses());
-    }
+    Topology topology = hosts.topology(beatMs, spareShares);
+    Deployment deployment =
+        insecure
+            ? folder.create(rules.checked(), plan, topology, hosts.addresses())
+            : folder.createGuarded(rules.checked(), plan, topology, hosts.addresses());
     hosts
         .addresses()
-        .forEach(
-            (node, at) ->
-                System.out.printf(
-                    "%s %s %s %s%n",
-                    at.http().host(), node, folder.url(at), folder.nodeFile(node)));
+        .keySet()
+        .forEach(node -> System.out.println(folder.summary(node, deployment)));
     System.err.printf(
         "Give each machine the files at the top of %s and the folders of its own nodes,%n"
             + "and start each node there with 'insitu node --config FILE'.%n"

@@ -2,12 +2,10 @@ package dev.insitu.cli.operations;
 
 import dev.insitu.node.config.Deployment;
 import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.node.config.Endpoints;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -17,12 +15,7 @@ import picocli.CommandLine.Parameters;
       "Prints a line for each node that moved, as 'deploy' does."
     })
 public final class ReplaceCommand implements Callable<Integer> {
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "DIR",
-      description = "The folder that 'deploy' wrote.")
-  private Path root;
+  @Mixin private DeployedFolder where;
 
   @Parameters(index = "0", paramLabel = "OLD_HOST")
   private String oldHost;
@@ -32,15 +25,14 @@ public final class ReplaceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    DeploymentFolder folder = new DeploymentFolder(root);
+    DeploymentFolder folder = where.folder();
     Deployment before = Deployment.read(folder.deploymentFile());
     Deployment after = before.replacing(oldHost, newHost);
 
     for (String node : after.addresses().keySet()) {
-      Endpoints at = after.addresses().get(node);
-      if (!at.equals(before.addresses().get(node))) {
+      if (!after.endpointsOf(node).equals(before.endpointsOf(node))) {
         folder.certifyHost(node, after);
-        System.out.printf("%s %s %s %s%n", newHost, node, folder.url(at), folder.nodeFile(node));
+        System.out.println(folder.summary(node, after));
       }
     }
     folder.save(after);

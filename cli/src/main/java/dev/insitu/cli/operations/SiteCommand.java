@@ -2,43 +2,29 @@ package dev.insitu.cli.operations;
 
 import dev.insitu.node.config.Deployment;
 import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.node.config.Endpoints;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "site", description = "Adds a site to a deployment, or removes one.")
 public final class SiteCommand {
-  /** The {@code --dir} option. */
-  static final class Folder {
-    @Option(
-        names = "--dir",
-        required = true,
-        paramLabel = "DIR",
-        description = "The folder that 'deploy' wrote.")
-    Path path;
-  }
 
   @Command(
       description = "Writes a new site's files. Prints a line for each node, as 'deploy' does.")
   void add(
-      @Mixin Folder where,
+      @Mixin DeployedFolder where,
       @Parameters(index = "0", paramLabel = "SITE") String site,
       @Parameters(index = "1..3", arity = "3", paramLabel = "HOST") List<String> hosts)
       throws IOException {
-    DeploymentFolder folder = new DeploymentFolder(where.path);
+    DeploymentFolder folder = where.folder();
     Deployment before = Deployment.read(folder.deploymentFile());
     Deployment after = before.withSite(site, hosts);
     for (String node : after.addresses().keySet()) {
       if (!before.addresses().containsKey(node)) {
         folder.enrol(node, after);
-        Endpoints at = after.addresses().get(node);
-        System.out.printf(
-            "%s %s %s %s%n", at.http().host(), node, folder.url(at), folder.nodeFile(node));
+        System.out.println(folder.summary(node, after));
       }
     }
     folder.save(after);
@@ -52,9 +38,9 @@ public final class SiteCommand {
   }
 
   @Command(description = "Takes a site out, once no window that matters holds its events.")
-  void remove(@Mixin Folder where, @Parameters(paramLabel = "SITE") String site)
+  void remove(@Mixin DeployedFolder where, @Parameters(paramLabel = "SITE") String site)
       throws IOException {
-    DeploymentFolder folder = new DeploymentFolder(where.path);
+    DeploymentFolder folder = where.folder();
     folder.save(Deployment.read(folder.deploymentFile()).withoutSite(site));
     System.err.printf(
         "Give every machine the new %s, and restart the coordinators one at a time.%n"

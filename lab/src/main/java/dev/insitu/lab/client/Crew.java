@@ -1,6 +1,7 @@
 package dev.insitu.lab.client;
 
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -43,7 +44,8 @@ public final class Crew implements AutoCloseable {
     try {
       end.get(limitMs, TimeUnit.MILLISECONDS);
     } catch (ExecutionException failed) {
-      throw new IOException(failed.getCause().getMessage(), failed.getCause());
+      Throwable cause = Objects.requireNonNull(failed.getCause());
+      throw new IOException(cause.getMessage(), cause);
     } catch (TimeoutException noFailure) {
       // The time has passed in peace.
     }

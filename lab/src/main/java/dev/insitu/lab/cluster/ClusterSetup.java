@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Readies a folder for a local cluster: starts its network, and writes its nodes' files. */
 record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
@@ -56,8 +57,8 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
     for (Group group : groups) {
       boolean site = topology.sites().contains(group);
       for (String name : group.members()) {
-        Endpoints own = wiring.addresses().get(name);
-        folder.reroute(name, own, wiring.detours().get(name));
+        Endpoints own = deployment.endpointsOf(name);
+        folder.reroute(name, own, Objects.requireNonNull(wiring.detours().get(name)));
         nodes.add(
             new LocalNode(
                 name,

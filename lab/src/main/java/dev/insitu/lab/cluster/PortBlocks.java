@@ -13,7 +13,7 @@ import java.util.List;
  * on the block's first port, so that clusters side by side never collide.
  */
 final class PortBlocks {
-  /** Linux starts its own at 32,768 by default, but some machines are set to 16,384. */
+  /** Well below the kernel's ports, which start at 32,768, or on some machines at 16,384. */
   private static final int FIRST_PORT = 10_000;
 
   private static final int PORT_LIMIT = 32_000;

@@ -42,12 +42,4 @@ public record Traffic(long elapsedMs, List<Flow> flows, String busiestLink, long
   public long wireBytes() {
     return flows.stream().mapToLong(Flow::wireBytes).sum();
   }
-
-  public long payloadBytes() {
-    return flows.stream().mapToLong(Flow::payloadBytes).sum();
-  }
-
-  public long segments() {
-    return flows.stream().mapToLong(Flow::segments).sum();
-  }
 }

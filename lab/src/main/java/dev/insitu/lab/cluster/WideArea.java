@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,8 @@ public final class WideArea {
   record Request(Topology topology, int roundTripMs, double siteMegabits) {}
 
   /**
+   * How to reach the network and the nodes.
+   *
    * @param controlUrl takes {@code /cut/PLACE}, {@code /mute/PLACE}, {@code /heal/PLACE}, {@code
    *     /traffic/keep} and {@code /traffic/reset}, and answers each with the {@link Traffic}
    * @param detours for each node, the shaped ways to its peers at other places
@@ -74,10 +77,10 @@ public final class WideArea {
   private Map<String, Endpoints> detoursOf(String node) {
     Map<String, Endpoints> detours = new LinkedHashMap<>();
     for (String peer : topology.peersOf(node)) {
-      String from = places.get(node);
-      String to = places.get(peer);
+      String from = Objects.requireNonNull(places.get(node));
+      String to = Objects.requireNonNull(places.get(peer));
       if (!from.equals(to)) {
-        Endpoints direct = addresses.get(peer);
+        Endpoints direct = Objects.requireNonNull(addresses.get(peer));
         Address link = shaper.route(from, to, Kind.LINK, direct.link());
         Address replication =
             topology.coordinators().contains(node) && topology.coordinators().contains(peer)

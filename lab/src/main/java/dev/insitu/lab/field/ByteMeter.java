@@ -61,6 +61,6 @@ final class ByteMeter {
   }
 
   private int httpPort(LocalNode node) {
-    return host.fleet().deployment.addresses().get(node.name()).http().port();
+    return host.fleet().deployment.endpointsOf(node.name()).http().port();
   }
 }

@@ -57,7 +57,7 @@ public final class Fleet {
         site == null ? "coordinator" : "site",
         site,
         group.name(),
-        "http://" + deployment.addresses().get(name).http(),
+        "http://" + deployment.endpointsOf(name).http(),
         0,
         folder.data(name).toString());
   }
@@ -75,7 +75,7 @@ public final class Fleet {
   }
 
   String hostOf(String node) {
-    return deployment.addresses().get(node).link().host();
+    return deployment.endpointsOf(node).link().host();
   }
 
   List<String> hosts(List<LocalNode> some) {

@@ -117,7 +117,9 @@ final class Observations {
 
   private static long leadMs(byte[] call) {
     ByteReader in = new ByteReader(call, 1);
-    return in.readSignedLong() - in.readSignedLong();
+    long savedAtMs = in.readSignedLong();
+    long ackedAtMs = in.readSignedLong();
+    return savedAtMs - ackedAtMs;
   }
 
   static boolean isCall(byte[] parcel) {

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 final class Parcels implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
 
-  /** In place of a length that doesn't fit a byte, and follows. */
+  /** Stands in the length's byte when the length is larger, and follows as an int. */
   private static final int LONG = 255;
 
   interface Reader {

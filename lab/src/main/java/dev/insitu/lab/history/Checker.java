@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 /** Holds a {@link History} against the promises, with the reference as the only judge of rules. */
 public final class Checker {
   /**
+   * What a check found.
+   *
    * @param alertLatenciesMs for each alert that no fault excuses, the time from the acknowledgement
    *     that completed its match until it was first seen; ascending
    */

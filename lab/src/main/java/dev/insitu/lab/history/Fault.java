@@ -11,7 +11,7 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
   private static final long SHORT_OUTAGE_MS = 60_000;
   private static final long SHORT_CATCH_UP_MS = 5_000;
 
-  /** The contract gives no figure after a long outage, but a check needs one. */
+  /** No time is promised after a long outage, but a check needs one. */
   private static final long LONG_CATCH_UP_MS = 60_000;
 
   public enum Kind {

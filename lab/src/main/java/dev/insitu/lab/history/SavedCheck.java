@@ -17,7 +17,8 @@ final class SavedCheck {
     history.served.keySet().forEach(source -> history.saved.putIfAbsent(source, new ArrayList<>()));
     history.saved.replaceAll((source, events) -> withoutRepeats(source, events, violations));
     history.served.forEach(
-        (source, served) -> compare(source, history.saved.get(source), served, violations));
+        (source, served) ->
+            compare(source, history.saved.getOrDefault(source, List.of()), served, violations));
     history.saved.forEach(
         (source, events) -> {
           // Several streams of one site may share its numbers.

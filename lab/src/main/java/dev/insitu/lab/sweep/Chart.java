@@ -3,7 +3,6 @@ package dev.insitu.lab.sweep;
 import dev.insitu.protocol.Plan;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -14,8 +13,6 @@ public final class Chart {
   private static final int RIGHT = 400;
   private static final int TOP = 34;
   private static final int BOTTOM = 250;
-  private static final Map<Plan, String> COLOURS =
-      Map.of(Plan.ADAPTIVE, "#0b7a5b", Plan.EVEN, "#c2410c", Plan.CENTRAL, "#475569");
 
   private final StringBuilder svg = new StringBuilder();
 
@@ -83,18 +80,24 @@ public final class Chart {
                           x.applyAsDouble(point.value()),
                           y.applyAsDouble(height.applyAsDouble(point))))
               .collect(Collectors.joining(" "));
-      add(
-          "<polyline points='%s' fill='none' stroke='%s' stroke-width='2'/>",
-          line, COLOURS.get(plan));
+      add("<polyline points='%s' fill='none' stroke='%s' stroke-width='2'/>", line, colourOf(plan));
       add(
           "<text x='%d' y='%d' fill='%s'>%s</text>",
           RIGHT + 12,
           TOP + 12 + 18 * plan.ordinal(),
-          COLOURS.get(plan),
+          colourOf(plan),
           plan.name().toLowerCase(Locale.ROOT));
     }
     add("</svg>");
     return svg.toString();
+  }
+
+  private static String colourOf(Plan plan) {
+    return switch (plan) {
+      case ADAPTIVE -> "#0b7a5b";
+      case EVEN -> "#c2410c";
+      case CENTRAL -> "#475569";
+    };
   }
 
   private void add(String format, Object... arguments) {

@@ -57,7 +57,7 @@ public final class Sweep {
 
   /** The records of one run's last third. */
   public record Point(
-      Axis axis, double value, Plan plan, double bytesPerThousandEvents, double bytesPerSecond) {}
+      double value, Plan plan, double bytesPerThousandEvents, double bytesPerSecond) {}
 
   private Sweep() {}
 
@@ -72,7 +72,6 @@ public final class Sweep {
               List<Usage> last = minutes.subList(minutes.size() * 2 / 3, minutes.size());
               Usage usage = Usage.sum(last);
               return new Point(
-                  axis,
                   value,
                   plan,
                   1000.0 * usage.recordBytes / usage.events,

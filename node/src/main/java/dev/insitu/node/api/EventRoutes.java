@@ -2,6 +2,7 @@ package dev.insitu.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.node.config.Digests;
 import dev.insitu.node.http.Json;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.Reply;
@@ -18,6 +19,7 @@ import dev.insitu.site.SavedEvent;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -64,7 +66,7 @@ final class EventRoutes {
           .thenApply(this::answer);
     } catch (BadBatch bad) {
       Problem problem =
-          Problem.badRequest(bad.getMessage())
+          Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
               .with("line", bad.line())
               .with("reason", bad.reason());
       // What is bad now may have been saved before it grew too old, or before a rule summed it.

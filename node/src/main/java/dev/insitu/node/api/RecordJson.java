@@ -9,6 +9,7 @@ import dev.insitu.rules.Schema;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
@@ -53,7 +54,7 @@ public final class RecordJson {
       json.writeStartObject();
       json.writeStringField("site", exhibit.event().site());
       json.writeNumberField("seq", exhibit.seq());
-      Json.writeEvent(json, streams.get(alert.stream()), exhibit.event());
+      Json.writeEvent(json, Objects.requireNonNull(streams.get(alert.stream())), exhibit.event());
       json.writeEndObject();
     }
     json.writeEndArray();

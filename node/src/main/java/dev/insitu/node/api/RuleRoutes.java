@@ -13,6 +13,7 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists and changes rules, and gives their verdict on one key. */
@@ -75,7 +76,7 @@ final class RuleRoutes {
     try {
       return Script.parseRule(new String(text, UTF_8), coordinator.streams());
     } catch (RuleException mistake) {
-      throw Problem.badRequest(mistake.getMessage())
+      throw Problem.badRequest(Objects.requireNonNull(mistake.getMessage()))
           .with("line", mistake.line())
           .with("column", mistake.column())
           .with("reason", mistake.reason())

@@ -32,6 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What every node has around its core: a thread, a clock, links, a log and an HTTP server. */
+@SuppressWarnings("NullAway.Init") // The rest is made in start.
 public final class Chassis implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chassis.class);
   private static final long POLL_MS = 10;

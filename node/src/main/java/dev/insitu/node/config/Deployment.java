@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -67,6 +68,10 @@ public record Deployment(
         root.get("authority").readableFile(),
         topology,
         addresses);
+  }
+
+  public Endpoints endpointsOf(String node) {
+    return Objects.requireNonNull(addresses.get(node), node);
   }
 
   /** The same deployment after every node of one machine has moved to another. */
@@ -123,7 +128,7 @@ public record Deployment(
     Map<String, Endpoints> remaining = new LinkedHashMap<>(addresses);
     leaving.members().forEach(remaining::remove);
     return having(
-        topology.sites().stream().filter(group -> group != leaving).toList(),
+        topology.sites().stream().filter(group -> !group.equals(leaving)).toList(),
         topology.roster(),
         remaining);
   }

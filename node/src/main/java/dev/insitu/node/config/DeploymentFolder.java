@@ -56,6 +56,12 @@ public record DeploymentFolder(Path root) {
     return (isGuarded() ? "https://" : "http://") + node.http();
   }
 
+  /** What an operator needs to start a node: its machine, its name, its URL and its file. */
+  public String summary(String node, Deployment deployment) {
+    Endpoints at = deployment.endpointsOf(node);
+    return "%s %s %s %s".formatted(at.http().host(), node, url(at), nodeFile(node));
+  }
+
   private boolean isGuarded() {
     return Files.exists(httpsAuthority());
   }
@@ -116,7 +122,7 @@ public record DeploymentFolder(Path root) {
       vault()
           .authority(httpsAuthority())
           .issueForHost(
-              deployment.addresses().get(node).http().host(),
+              deployment.endpointsOf(node).http().host(),
               new HttpsFiles(folder.resolve(HTTPS_CERTIFICATE), folder.resolve(HTTPS_KEY)));
     }
   }
@@ -162,7 +168,7 @@ public record DeploymentFolder(Path root) {
     for (Group group : groups) {
       ArrayNode members = into.addObject().put("name", group.name()).putArray("members");
       for (String member : group.members()) {
-        describe(deployment.addresses().get(member), members.addObject().put("name", member));
+        describe(deployment.endpointsOf(member), members.addObject().put("name", member));
       }
     }
   }

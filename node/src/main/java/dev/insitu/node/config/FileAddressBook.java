@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ final class FileAddressBook implements AddressBook {
   @Override
   public synchronized Endpoints of(String node) {
     refresh();
-    Endpoints listed = addresses.get(node);
+    Endpoints listed = Objects.requireNonNull(addresses.get(node));
     return overrides.containsKey(node) ? listed.overriddenBy(overrides.get(node)) : listed;
   }
 

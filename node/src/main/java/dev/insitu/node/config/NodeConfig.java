@@ -94,8 +94,9 @@ public record NodeConfig(
 
   /** This node's site, or for a coordinator its team. */
   public Group group() {
-    var groups = isCoordinator() ? topology.teams() : topology.sites();
-    return groups.get(Topology.indexOf(groups, name));
+    return isCoordinator()
+        ? topology.teamOf(name)
+        : topology.sites().get(Topology.indexOf(topology.sites(), name));
   }
 
   /** What must not reach a log. */

@@ -36,8 +36,9 @@ public final class Placement {
   }
 
   public List<String> nodesOn(String host) {
-    return addresses.keySet().stream()
-        .filter(node -> addresses.get(node).link().host().equals(host))
+    return addresses.entrySet().stream()
+        .filter(node -> node.getValue().link().host().equals(host))
+        .map(Map.Entry::getKey)
         .toList();
   }
 

@@ -123,7 +123,7 @@ final class Setting {
     try {
       return Address.parse(text());
     } catch (IllegalArgumentException malformed) {
-      throw mistake(malformed.getMessage(), "write host:port, such as 10.0.0.7:7401");
+      throw mistake("'" + text + "' is not an address", "write host:port, such as 10.0.0.7:7401");
     }
   }
 

@@ -9,6 +9,7 @@ import dev.insitu.rules.Event;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -17,7 +18,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Consecutive records of one partition, sorted into events and dead letters. */
 record Haul(int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters) {
-  /** A haul ends with the record that takes it past this size, and no record may be larger. */
+  /** A haul ends with the record that takes it past this size. A larger record is refused. */
   static final int MAX_BYTES = 512 << 10;
 
   private static final int MAX_KEY_BYTES = 1024;
@@ -58,7 +59,7 @@ record Haul(int records, long nextOffset, List<Event> events, List<DeadLetter> d
           events.addAll(BatchFormat.NDJSON.decode(value, intake.withUntimedMs(untimedMs)));
         }
       } catch (BadBatch bad) {
-        deadLetters.add(new DeadLetter(record, bad.getMessage()));
+        deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
       }
     }
     return new Haul(taken, fetched.get(taken - 1).offset() + 1, events, deadLetters);

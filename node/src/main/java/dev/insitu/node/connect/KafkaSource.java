@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -93,12 +94,13 @@ public final class KafkaSource implements Connector {
     Map<TopicPartition, Long> bookmarks = new HashMap<>();
     for (TopicPartition partition : partitions) {
       long bookmark = saved.getOrDefault(partition.toString(), 0L);
-      long lost = oldest.get(partition) - bookmark;
+      long oldestKept = Objects.requireNonNull(oldest.get(partition));
+      long lost = oldestKept - bookmark;
       if (bookmark > 0 && lost > 0) {
         LOG.error("Kafka deleted up to {} records of {} before they were read", lost, partition);
       }
       bookmarks.put(partition, bookmark);
-      clients.consumer().seek(partition, Math.max(bookmark, oldest.get(partition)));
+      clients.consumer().seek(partition, Math.max(bookmark, oldestKept));
     }
     return bookmarks;
   }
@@ -118,8 +120,8 @@ public final class KafkaSource implements Connector {
       }
       // Dead letters go first: once the bookmark has moved, nobody reads their records again.
       haul.sendDeadLetters(clients.producer(), source.deadLetters());
-      var move =
-          new Batch.Bookmark(partition.toString(), bookmarks.get(partition), haul.nextOffset());
+      long bookmark = Objects.requireNonNull(bookmarks.get(partition));
+      var move = new Batch.Bookmark(partition.toString(), bookmark, haul.nextOffset());
       receipts.add(site.save(new Batch(stream.name(), null, move, 0, haul.events())));
       bookmarks.put(partition, haul.nextOffset());
       count += haul.records();

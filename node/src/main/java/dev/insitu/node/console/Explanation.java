@@ -100,7 +100,8 @@ public record Explanation(
     String company =
         sharesWith.isEmpty()
             ? "The rule has a lane of its own."
-            : "The rule shares claims and pushed events with %s, over windows of %s. An event weighs the most that it does to any of them."
+            : ("The rule shares claims and pushed events with %s, over windows of %s. An event"
+                    + " weighs the most that it does to any of them.")
                 .formatted(String.join(", ", sharesWith), span(lane.withinMs()));
     return "%s One event weighs at most %s. A pushed event carries its time and %s."
         .formatted(company, rounded(heaviestEvent), String.join(", ", columnsSent));
@@ -113,7 +114,8 @@ public record Explanation(
                 .formatted((long) (allowance / heaviestEvent))
             : "A site's part is %s%% of the heaviest event."
                 .formatted(rounded(100 * allowance / heaviestEvent));
-    return "Each of up to %,d sites may hold %s for any %s without a word; together that is at most %s. %s"
+    return ("Each of up to %,d sites may hold %s for any %s without a word; together that is at"
+            + " most %s. %s")
         .formatted(sites, rounded(allowance), key, rounded(lane.allowances()), meaning);
   }
 
@@ -127,7 +129,8 @@ public record Explanation(
     return switch (plan) {
       case CENTRAL -> "Central: every relevant event is pushed to the coordinators.";
       case EVEN ->
-          "Even: a site that passes its allowance for one %s says so, and that %s's events are pulled from all sites."
+          ("Even: a site that passes its allowance for one %s says so, and that %s's events are"
+                  + " pulled from all sites.")
               .formatted(key, key);
       case ADAPTIVE ->
           ("Adaptive: events are pulled only when what is known of one %s, and what sites may still"

@@ -71,7 +71,8 @@ public final class Observatory {
     Asked asked = new Asked(new CompletableFuture<>(), new HashMap<>(), nowMs);
     open.put(lastId, asked);
     Message.OverviewQuery query = new Message.OverviewQuery(lastId, sinceMs);
-    for (String other : active.getAsBoolean() ? teamOf(node).members() : topology.coordinators()) {
+    for (String other :
+        active.getAsBoolean() ? topology.teamOf(node).members() : topology.coordinators()) {
       send(other, query, nowMs);
     }
     return asked.view;
@@ -90,7 +91,7 @@ public final class Observatory {
     } else if (message instanceof Message.OverviewAnswer answer && open.containsKey(answer.id())) {
       Asked asked = open.get(answer.id());
       asked.parts.put(from, answer.part());
-      Topology.Group team = teamOf(from);
+      Topology.Group team = topology.teamOf(from);
       if (asked.parts.keySet().containsAll(team.members())) {
         open.remove(answer.id());
         List<Overview> parts = team.members().stream().map(asked.parts::get).toList();
@@ -152,10 +153,6 @@ public final class Observatory {
     }
     sites.sort(Comparator.comparingInt(site -> topology.roster().seatOf(site.name())));
     return new Overview(sites, List.copyOf(traffic.values()));
-  }
-
-  private Topology.Group teamOf(String coordinator) {
-    return topology.teams().get(Topology.indexOf(topology.teams(), coordinator));
   }
 
   private void send(String to, Message.ForPeople message, long nowMs) {

@@ -3,6 +3,7 @@ package dev.insitu.node.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -20,7 +21,10 @@ final class Exchange {
   private final HttpRequest head;
   private final ArrivalClock.Arrival arrival;
   private Router.@Nullable Match match;
+
+  /** Null once the request is refused or answered. */
   private @Nullable Upload upload;
+
   private @Nullable Problem refusal;
 
   Exchange(HttpRequest head, ArrivalClock.Arrival arrival, Router router, Upload.Room room) {
@@ -50,7 +54,7 @@ final class Exchange {
   /** A body sent without a token is dropped, or strangers could use up the room for all. */
   void add(ByteBuf part) {
     try {
-      if (refusal == null && match.route().access() != Route.Access.ANYONE) {
+      if (match != null && upload != null && match.route().access() != Route.Access.ANYONE) {
         upload.add(part);
       }
     } catch (Problem problem) {
@@ -61,8 +65,8 @@ final class Exchange {
 
   /** Runs the route. The future never fails: every failure becomes a problem document. */
   CompletableFuture<Reply> answer(Executor thread) {
-    if (refusal != null) {
-      return CompletableFuture.completedFuture(refusal.reply());
+    if (match == null || upload == null) {
+      return CompletableFuture.completedFuture(Objects.requireNonNull(refusal).reply());
     }
     Request request =
         new Request(

@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection. It reads the next request only once the last answer has left. */
+@SuppressWarnings("NullAway.Init") // Netty calls channelActive first.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** What all connections of a server share. Only the server's thread touches it. */
   record Shared(
@@ -61,7 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (part instanceof HttpContent content && incoming != null) {
       incoming.add(content.content());
       if (content instanceof LastHttpContent) {
-        answer();
+        answer(incoming);
       }
     }
   }
@@ -77,15 +78,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (HttpUtil.is100ContinueExpected(head)) {
       if (incoming.isRefused()) {
         keepAlive = false;
-        answer();
+        answer(incoming);
       } else {
         context.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
       }
     }
   }
 
-  private void answer() {
-    Exchange exchange = incoming;
+  private void answer(Exchange exchange) {
     incoming = null;
     deadline.cancel(false);
     context.channel().config().setAutoRead(false);

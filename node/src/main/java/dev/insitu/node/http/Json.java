@@ -18,7 +18,7 @@ public final class Json {
 
   private Json() {}
 
-  /** Is loaded on first use, as most nodes never need it. */
+  /** Loaded on first use, as most nodes never need it. */
   private static final class Mapper {
     static final ObjectMapper SNAKE_CASE =
         new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -34,8 +34,7 @@ final class Router {
     List<String> segments;
     Map<String, List<String>> query;
     try {
-      // A plus is never a space here: keys are often phone numbers, and users type them as they
-      // are.
+      // A plus is never a space here, as keys are often phone numbers that users type as they are.
       QueryStringDecoder uri = new QueryStringDecoder(head.uri().replace("+", "%2B"));
       segments =
           Arrays.stream(uri.rawPath().split("/", -1))

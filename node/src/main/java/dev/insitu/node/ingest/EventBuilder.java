@@ -15,7 +15,6 @@ final class EventBuilder {
 
   static final int MAX_EVENTS = 50_000;
   static final int MAX_TEXT_BYTES = 1024;
-  static final int MAX_OUTCOMES = 64;
 
   /** How far from 1 the probabilities of a column's outcomes may sum. */
   private static final double SUM_TOLERANCE = 1e-9;

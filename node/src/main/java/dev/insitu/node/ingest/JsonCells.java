@@ -75,8 +75,8 @@ final class JsonCells {
     boolean numbers = events.columns().get(column).type() == Schema.Type.UNCERTAIN_INT;
     List<Value.Outcome> outcomes = new ArrayList<>();
     while (json.nextToken() == JsonToken.FIELD_NAME) {
-      if (outcomes.size() == EventBuilder.MAX_OUTCOMES) {
-        throw events.bad(column, "has more than " + EventBuilder.MAX_OUTCOMES + " outcomes");
+      if (outcomes.size() == Value.Choice.MOST_OUTCOMES) {
+        throw events.bad(column, "has more than " + Value.Choice.MOST_OUTCOMES + " outcomes");
       }
       Value value =
           numbers
@@ -102,6 +102,6 @@ final class JsonCells {
         malformed instanceof JsonProcessingException known
             ? known.getOriginalMessage()
             : malformed.getMessage();
-    return "malformed JSON: " + message.split(": | \\(", 2)[0];
+    return "malformed JSON: " + String.valueOf(message).split(": | \\(", 2)[0];
   }
 }

@@ -97,10 +97,15 @@ public final class SenderClocks {
       return true;
     }
 
+    /**
+     * Takes in a sample above the estimate. It becomes the rival, or seconds the rival that it
+     * agrees with. The rival wins once it has outlasted its probation and the estimate has gone
+     * stale.
+     */
     void challenge(long sampleMs, long sentAtMs, long nowMs) {
-      // A retry with the same Sent-At can settle the matter, or its sender would be refused
-      // forever.
-      // It seconds nothing: across a step, two requests can bear the same time by chance.
+      // A sender that retries with its old Sent-At never agrees with itself, so a retry may end the
+      // probation too. But it does not second the rival: around a step of the clock, two different
+      // requests can bear the same time.
       boolean retried = rival != null && rival.sentAtMs == sentAtMs;
       if (rival != null && Math.abs(sampleMs - rival.shiftMs) <= AGREEMENT_MS) {
         rival = new Rival(Math.min(rival.shiftMs, sampleMs), rival.sentAtMs, rival.sinceMs, true);

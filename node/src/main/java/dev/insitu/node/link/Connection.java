@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable LinkDecoder decoder;
 
   /**
+   * A connection whose handshake is yet to come.
+   *
    * @param welcome those who may be at the other end, by name
    * @param dialed whom this end dialed, or null if the other end did
    */
@@ -57,9 +60,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Sends messages from the peer's outbox, in one flush. */
   void write(List<Message> messages) {
+    Peer peer = identified();
     ByteBuf frames = channel.alloc().buffer();
     try {
-      messages.forEach(message -> encode(message, frames));
+      messages.forEach(message -> encode(message, frames, peer.counters));
       int bytes = frames.readableBytes();
       peer.counters.add(Count.FRAMES, 1);
       peer.outbox.adjust(bytes);
@@ -76,7 +80,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Stops sending, but reads on until the other end has done the same, so nothing is lost. */
   void retire() {
-    peer.onGone(this);
+    identified().onGone(this);
     channel.writeAndFlush(Unpooled.buffer(1).writeByte(0));
     channel.eventLoop().schedule(() -> channel.close(), ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
   }
@@ -120,7 +124,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       refuse("its certificate names " + name);
       return;
     }
-    peer = welcome.get(name);
+    peer = Objects.requireNonNull(welcome.get(name));
     channel.pipeline().get(ByteMeter.class).chargeTo(peer.counters);
     if (peer.distant) {
       Sockets.narrow(channel);
@@ -129,20 +133,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.eventLoop().schedule(this::requireGreeting, ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
   }
 
+  private Peer identified() {
+    return Objects.requireNonNull(peer, "the connection is not live");
+  }
+
   private void requireGreeting() {
     if (!greeted) {
       drop();
     }
   }
 
-  private void encode(Message message, ByteBuf frames) {
+  private void encode(Message message, ByteBuf frames, LinkCounters counters) {
     if (encoder == null) {
       encoder = new LinkEncoder(beatMs);
     }
     Frames.write(encoder.encode(message), frames);
-    peer.counters.add(Count.MESSAGES, 1);
-    peer.counters.add(Count.RECORDS, encoder.lastRecords());
-    peer.counters.add(Count.RECORD_BYTES, encoder.lastRecordBytes());
+    counters.add(Count.MESSAGES, 1);
+    counters.add(Count.RECORDS, encoder.lastRecords());
+    counters.add(Count.RECORD_BYTES, encoder.lastRecordBytes());
   }
 
   private Message decode(byte[] payload) {

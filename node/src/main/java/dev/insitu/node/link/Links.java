@@ -30,7 +30,7 @@ public final class Links implements Network, AutoCloseable {
   /** Allows for one repeated SYN. The kernel's later ones come too far apart to wait for. */
   private static final int CONNECT_LIMIT_MS = 1_400;
 
-  /** So many connections are accepted beyond two for each peer. Strangers' end in the handshake. */
+  /** Accepted beyond two for each peer. A stranger holds one only until its handshake fails. */
   static final int SPARE_CONNECTIONS = 256;
 
   private final NodeConfig config;

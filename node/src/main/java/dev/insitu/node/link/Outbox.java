@@ -53,7 +53,7 @@ final class Outbox {
     return messages;
   }
 
-  /** Whether any wait, once those are dropped that have waited too long to be of use. */
+  /** Drops the messages that have waited too long to be of use, and tells whether any are left. */
   synchronized boolean hasMessages() {
     long now = System.nanoTime();
     while (!waiting.isEmpty() && now - waiting.element().sinceNanos() > PATIENCE_NANOS) {

@@ -46,6 +46,8 @@ final class Peer {
   private long backoffMs = FIRST_BACKOFF_MS;
 
   /**
+   * A link that has yet to be dialed.
+   *
    * @param distant whether it is at another site or location
    * @param arbiter whether this end chooses between two connections; the other end must not
    * @param dialer starts a dial, and later calls {@link #onDialEnded}

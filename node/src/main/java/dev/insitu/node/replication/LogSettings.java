@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -73,6 +74,11 @@ public record LogSettings(
       this.batchesInFlight = batchesInFlight;
       this.diskPatienceMs = diskPatienceMs;
     }
+  }
+
+  /** Where a member is now. */
+  public Address addressOf(String member) {
+    return Objects.requireNonNull(members.get(member), member).get();
   }
 
   public List<String> others() {

@@ -75,7 +75,7 @@ public final class RatisOptions {
     Log.Appender.setBufferByteLimit(properties, RECORD_LIMIT);
     // A marker has no content to send, so a follower is only told where it lies.
     Log.Appender.setInstallSnapshotEnabled(properties, false);
-    // These would be a second entry, with its messages and fsyncs, after every commit.
+    // Left on, each commit is followed by a second entry, with its own messages and fsyncs.
     Log.setLogMetadataEnabled(properties, false);
   }
 

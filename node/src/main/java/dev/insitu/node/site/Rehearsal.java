@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.ingest.BatchFormat;
 import dev.insitu.node.ingest.Intake;
-import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
@@ -28,17 +27,6 @@ final class Rehearsal {
   private static final int EVENTS = 50;
   private static final long NOW_MS = 1_000_000_000_000L;
 
-  private static final Network NOWHERE =
-      new Network() {
-        @Override
-        public void send(String node, Message message) {}
-
-        @Override
-        public boolean isCongested(String node) {
-          return false;
-        }
-      };
-
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Site site;
   private long index;
@@ -49,7 +37,7 @@ final class Rehearsal {
             config.name(),
             config.topology(),
             streams,
-            NOWHERE,
+            Network.NOWHERE,
             entry -> CompletableFuture.completedFuture(log.add(entry)));
     site.onLeadership(true);
   }

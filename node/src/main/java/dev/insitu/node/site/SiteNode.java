@@ -28,11 +28,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Joins a {@link Site} to its log, its links and its clients. */
+@SuppressWarnings("NullAway.Init") // No client is served before the first poll.
 public final class SiteNode implements Role, SiteApi {
   /** Leaves room in an entry for its header. */
   private static final int MAX_BATCH_BYTES = RatisLog.MAX_ENTRY_BYTES - 1024;
@@ -217,7 +219,7 @@ public final class SiteNode implements Role, SiteApi {
 
   @Override
   public BitSet summedColumns(String stream) {
-    return summedColumns.get(stream);
+    return Objects.requireNonNull(summedColumns.get(stream));
   }
 
   @Override

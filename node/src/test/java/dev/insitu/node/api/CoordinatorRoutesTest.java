@@ -48,7 +48,7 @@ class CoordinatorRoutesTest {
   }
 
   @Test
-  void servesTheLogInTheContractsForm() {
+  void servesTheLogInTheDocumentedForm() {
     coordinator.publish(List.of(alert(1), GAP));
     assertThat(client.get("/v1/alerts").body())
         .isEqualTo(

@@ -2,7 +2,6 @@ package dev.insitu.protocol.wire;
 
 /** The bytes are no valid encoding, or a message is too large to have one. */
 public final class WireException extends RuntimeException {
-  private static final long serialVersionUID = 1;
 
   public WireException(String message) {
     super(message);

@@ -110,7 +110,8 @@ final class BudgetFilter implements Filter {
         own instanceof Count
             ? "its probability"
             : "its expected amount, capped at " + own.need() + ",";
-    return "%s must reach %s with probability %s, so its mean must be at least %s; an event weighs %s over that"
+    return ("%s must reach %s with probability %s, so its mean must be at least %s;"
+            + " an event weighs %s over that")
         .formatted(own.name(), own.need(), rounded(rule.threshold()), rounded(budget), share);
   }
 

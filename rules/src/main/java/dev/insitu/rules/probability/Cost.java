@@ -3,12 +3,11 @@ package dev.insitu.rules.probability;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import java.util.List;
 
 /** What exact evaluation costs for each event, known before any event is seen. */
 public final class Cost {
-  /** Sites refuse an UNCERTAIN TEXT or INT with more outcomes than this. */
-  private static final int MOST_OUTCOMES = 64;
 
   private Cost() {}
 
@@ -26,7 +25,7 @@ public final class Cost {
     int[] summed = Demands.summedColumns(Demands.binding(demands));
     return Odds.settledFirst(stream, Formula.of(stream, predicate), summed).stream()
         .mapToObj(column -> stream.columns().get(column).type())
-        .mapToDouble(type -> type == Schema.Type.UNCERTAIN_BOOLEAN ? 2 : MOST_OUTCOMES)
+        .mapToDouble(type -> type == Schema.Type.UNCERTAIN_BOOLEAN ? 2 : Value.Choice.MOST_OUTCOMES)
         .reduce(1, (left, right) -> left * right);
   }
 }

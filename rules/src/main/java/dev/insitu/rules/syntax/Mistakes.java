@@ -14,7 +14,7 @@ import org.antlr.v4.runtime.atn.ATN;
 import org.antlr.v4.runtime.misc.IntervalSet;
 import org.jspecify.annotations.Nullable;
 
-/** Words mistakes for the person who wrote the rule, and stops the parser at the first one. */
+/** Explains mistakes to the person who wrote the rule, and stops the parser at the first one. */
 final class Mistakes extends BaseErrorListener {
   private static final int LONGEST_QUOTE = 40;
 

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -78,8 +79,8 @@ public final class Shaper implements AutoCloseable {
   public void setCut(String place, boolean outbound, boolean inbound) {
     onLoop(
         () -> {
-          places.get(place).out().setCut(outbound);
-          places.get(place).in().setCut(inbound);
+          place(place).out().setCut(outbound);
+          place(place).in().setCut(inbound);
           List.copyOf(pipes).forEach(Pipe::resume);
           return null;
         });
@@ -105,9 +106,13 @@ public final class Shaper implements AutoCloseable {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
+  private Place place(String name) {
+    return Objects.requireNonNull(places.get(name), name);
+  }
+
   private Way way(Pair pair) {
-    Line out = places.get(pair.from()).out();
-    Line in = places.get(pair.to()).in();
+    Line out = place(pair.from()).out();
+    Line in = place(pair.to()).in();
     return ways.computeIfAbsent(pair, any -> new Way(out, in, roundTripNanos / 2, new Meter()));
   }
 

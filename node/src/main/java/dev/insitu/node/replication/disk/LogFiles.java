@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -49,7 +50,11 @@ public final class LogFiles {
   }
 
   public Path segments() {
-    return storage().resolve(group.getUuid().toString()).resolve("current");
+    return groupFolder().resolve("current");
+  }
+
+  private Path groupFolder() {
+    return storage().resolve(group.getUuid().toString());
   }
 
   public Path damaged() {
@@ -113,10 +118,9 @@ public final class LogFiles {
 
   /** Makes the directories that Ratis has created durable. */
   public void syncDirectories() throws IOException {
-    for (Path directory = segments(); !directory.equals(root); directory = directory.getParent()) {
+    for (Path directory : List.of(segments(), groupFolder(), storage(), root)) {
       sync(directory);
     }
-    sync(root);
   }
 
   /** Fails unless the disk takes a whole segment, so that a full one is not retried in vain. */

@@ -1,7 +1,6 @@
 package dev.insitu.node.replication.disk;
 
 import dev.insitu.node.replication.ReplicaFeed;
-import dev.insitu.node.replication.peers.FollowerSender;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * What Ratis takes for the state machine. The state is whatever the kept entries give, so a
  * snapshot has no content: it is a marker, naming the last entry that may be forgotten.
  */
+@SuppressWarnings("NullAway.Init") // Ratis calls initialize first.
 public final class LogStateMachine extends BaseStateMachine {
   private final LogFiles files;
   private final ReplicaFeed feed;
@@ -123,7 +123,7 @@ public final class LogStateMachine extends BaseStateMachine {
     return last != null && advanceMarker(last) ? index : RaftLog.INVALID_LOG_INDEX;
   }
 
-  /** See {@link FollowerSender#newInstallSnapshotNotificationRequest} for what the leader sends. */
+  /** The leader names the index after its marker, with the marker's term. */
   @Override
   public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
       RoleInfoProto role, TermIndex afterMarker) {

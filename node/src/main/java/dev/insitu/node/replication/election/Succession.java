@@ -17,6 +17,8 @@ record Succession(String self, int majority, long suspectAfterMs) {
   static final long GIVE_UP_AFTER_MS = 750;
 
   /**
+   * Whether this member should call an election now.
+   *
    * @param answers recent ones, by member
    * @param awaitingAnswers whether some member other than the missing leader may yet answer
    */

@@ -29,6 +29,8 @@ public final class Gatekeeper {
   private final Consumer<String> onHeard;
 
   /**
+   * Guards this server.
+   *
    * @param onHeard told of each message from the leader, and of each candidate that gets a vote
    */
   public Gatekeeper(RaftServer server, RaftGroupId group, VoteGate gate, Consumer<String> onHeard) {

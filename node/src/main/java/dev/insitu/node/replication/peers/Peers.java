@@ -6,6 +6,7 @@ import dev.insitu.node.replication.RatisOptions;
 import dev.insitu.node.replication.Uptime;
 import dev.insitu.node.replication.election.Standing;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,7 +58,7 @@ public final class Peers {
   }
 
   private void dial(String name) {
-    Address address = settings.members().get(name).get();
+    Address address = settings.addressOf(name);
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(address.host(), address.port())
             // The certificate is held against the member's name, wherever the member is found.
@@ -84,7 +85,7 @@ public final class Peers {
   }
 
   private void followMove(String name) {
-    if (!lines.get(name).address().equals(settings.members().get(name).get())) {
+    if (!line(name).address().equals(settings.addressOf(name))) {
       redial(name);
     }
   }
@@ -94,7 +95,7 @@ public final class Peers {
   }
 
   public synchronized void redial(String name) {
-    Line old = lines.get(name);
+    Line old = line(name);
     if (!closed && clock.nowMs() - old.dialledAtMs() >= REDIAL_AFTER_MS) {
       dial(name);
       old.channel().shutdownNow();
@@ -163,8 +164,12 @@ public final class Peers {
     return answer.future.thenApply(BytesValue::getValue);
   }
 
+  private Line line(String name) {
+    return Objects.requireNonNull(lines.get(name), name);
+  }
+
   private ManagedChannel channel(String name) {
-    return lines.get(name).channel();
+    return line(name).channel();
   }
 
   private static final class Answer<T> implements StreamObserver<T> {

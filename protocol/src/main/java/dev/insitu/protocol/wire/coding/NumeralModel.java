@@ -38,6 +38,8 @@ final class NumeralModel {
   }
 
   /**
+   * Codes a number by its block, and its distance from a known number of that block.
+   *
    * @param before the number before this one in a sorted run
    * @param density about the width in bits of that run's length
    */

@@ -80,6 +80,8 @@ abstract class BatchModel<T> {
   abstract @Nullable String keyOf(T item);
 
   /**
+   * Codes all but the lane, the kind and the key.
+   *
    * @param key empty for a kind that has none
    * @param before the item before this one, if it has the same lane and key
    */

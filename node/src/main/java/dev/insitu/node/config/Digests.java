@@ -1,13 +1,14 @@
-package dev.insitu.node.api;
+package dev.insitu.node.config;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-final class Digests {
+/** Digests of tokens, idempotency keys and bodies. */
+public final class Digests {
   private Digests() {}
 
   /** The SHA-256 of the parts, one after the other. */
-  static byte[] sha256(byte[]... parts) {
+  public static byte[] sha256(byte[]... parts) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       for (byte[] part : parts) {
