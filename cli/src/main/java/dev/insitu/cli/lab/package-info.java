@@ -1,0 +1,2 @@
+/** Commands that show, measure and check Insitu. */
+package dev.insitu.cli.lab;

@@ -1,0 +1,2 @@
+/** Commands that deploy, run and change a cluster. */
+package dev.insitu.cli.operations;

@@ -1,0 +1,13 @@
+/**
+ * One coordinator, with no sockets, files, threads or clocks. {@link Coordinator} is the way in.
+ *
+ * <ul>
+ *   <li>Hearing the sites: {@link Reception} takes their reports in, and {@link Uplinks} speaks to
+ *       them. {@link Roles} decides which team judges.
+ *   <li>What is known: a {@link Board} for each lane, with a {@link Dossier} for each key.
+ *   <li>Judging: the {@link Judge} holds a {@link Hearing} on each open {@link Case}, over its
+ *       {@link Windows}. An {@link Inquiry} pulls what is missing.
+ *   <li>What is durable: {@link Proposals} go through the log into the {@link Ledger}.
+ * </ul>
+ */
+package dev.insitu.coordinator;

@@ -1,0 +1,6 @@
+/**
+ * The real site and coordinator code in a {@link World} with simulated time, links and logs. A
+ * {@link Replay} plays a trace and counts the bytes. An {@link Ordeal} draws rules, traffic and
+ * faults from a seed, and checks every promise.
+ */
+package dev.insitu.lab.simulator;

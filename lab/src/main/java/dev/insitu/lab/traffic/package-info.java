@@ -1,0 +1,5 @@
+/**
+ * Events to play: a carrier's calls made from a seed ({@link Traffic}), a CSV file ({@link Trace}),
+ * and {@link RandomRules} with events to suit them.
+ */
+package dev.insitu.lab.traffic;

@@ -1,0 +1,4 @@
+/**
+ * Events from Kafka, and alerts to Kafka or a webhook. A {@link Crew} runs each {@link Connector}.
+ */
+package dev.insitu.node.connect;
