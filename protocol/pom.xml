@@ -10,19 +10,6 @@
   <artifactId>insitu-protocol</artifactId>
   <description>What sites and coordinators say to each other, and its encoding</description>
 
-  <dependencyManagement>
-    <dependencies>
-      <!-- Jazzer asks for an older JUnit launcher than our JUnit works with. -->
-      <dependency>
-        <groupId>org.junit</groupId>
-        <artifactId>junit-bom</artifactId>
-        <version>5.14.5</version>
-        <type>pom</type>
-        <scope>import</scope>
-      </dependency>
-    </dependencies>
-  </dependencyManagement>
-
   <dependencies>
     <dependency>
       <groupId>dev.insitu</groupId>

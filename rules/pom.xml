@@ -10,19 +10,6 @@
   <artifactId>insitu-rules</artifactId>
   <description>The rule language, exact probabilities, and the filters derived from a rule</description>
 
-  <dependencyManagement>
-    <dependencies>
-      <!-- Jazzer would bring in older parts of JUnit. -->
-      <dependency>
-        <groupId>org.junit</groupId>
-        <artifactId>junit-bom</artifactId>
-        <version>5.14.5</version>
-        <type>pom</type>
-        <scope>import</scope>
-      </dependency>
-    </dependencies>
-  </dependencyManagement>
-
   <dependencies>
     <dependency>
       <groupId>org.antlr</groupId>

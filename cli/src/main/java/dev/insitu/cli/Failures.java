@@ -24,6 +24,9 @@ public final class Failures {
   /** The command did its work, and found a site unreachable or a test failing. */
   public static final int FOUND_WANTING = 3;
 
+  static final String OUT_OF_MEMORY =
+      "out of memory; give Java more, as with INSITU_JAVA_OPTIONS=-Xmx8g";
+
   private Failures() {}
 
   static int reportMisuse(ParameterException misuse, String[] arguments) {
@@ -59,6 +62,9 @@ public final class Failures {
   }
 
   private static String describe(Throwable failure) {
+    if (failure instanceof OutOfMemoryError) {
+      return OUT_OF_MEMORY;
+    }
     if (failure instanceof NoSuchFileException missing) {
       return missing.getFile() + ": no such file";
     }

@@ -54,7 +54,12 @@ public final class Insitu {
   private Insitu() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine().execute(arguments));
+    try {
+      System.exit(commandLine().execute(arguments));
+    } catch (OutOfMemoryError full) {
+      System.err.println("insitu: " + Failures.OUT_OF_MEMORY);
+      System.exit(Failures.FAILED);
+    }
   }
 
   static CommandLine commandLine() {

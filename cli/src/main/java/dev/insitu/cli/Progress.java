@@ -1,6 +1,7 @@
 package dev.insitu.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -30,9 +31,9 @@ public final class Progress implements AutoCloseable {
   /** Java can only tell whether input and output are both terminals, so ask Linux first. */
   public static boolean isTerminal(int descriptor) {
     try {
-      String device = Path.of("/proc/self/fd/" + descriptor).toRealPath().toString();
+      String device = Files.readSymbolicLink(Path.of("/proc/self/fd/" + descriptor)).toString();
       return device.startsWith("/dev/pts/") || device.startsWith("/dev/tty");
-    } catch (IOException pipeOrOtherSystem) {
+    } catch (IOException otherSystem) {
       return System.console() != null;
     }
   }

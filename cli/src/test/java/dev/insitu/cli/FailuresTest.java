@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,5 +43,25 @@ class FailuresTest {
 
     assertThat(errors.toString()).contains(explanation).doesNotContain("Exception", "\tat ");
     assertThat(exitCode).isEqualTo(Failures.BAD_INPUT);
+  }
+
+  @Test
+  void explainsALackOfMemoryWithoutAStackTrace() throws IOException, InterruptedException {
+    Process insitu =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx24m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Insitu.class.getName(),
+                "traffic",
+                "--phones=50000000",
+                "--out=" + folder.resolve("calls.csv"))
+            .start();
+
+    assertThat(insitu.errorReader().lines())
+        .contains("insitu: " + Failures.OUT_OF_MEMORY)
+        .noneMatch(line -> line.contains("\tat "));
+    assertThat(insitu.waitFor()).isEqualTo(Failures.FAILED);
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -15,17 +16,15 @@ final class Target {
   @Option(
       names = "--dir",
       paramLabel = "DIR",
-      defaultValue = "${env:INSITU_DIR}",
       description = "The folder of a cluster on this machine; or set INSITU_DIR.")
-  private @Nullable Path folder;
+  private @Nullable Path givenFolder;
 
   @Option(
       names = "--url",
       paramLabel = "URL",
       split = ",",
-      defaultValue = "${env:INSITU_URL}",
       description = "In place of --dir, the nodes to try in turn; or set INSITU_URL.")
-  private @Nullable List<String> urls;
+  private @Nullable List<String> givenUrls;
 
   @Option(
       names = "--token-file",
@@ -40,9 +39,36 @@ final class Target {
       description = "The certificate to trust for https; or set INSITU_AUTHORITY.")
   private @Nullable Path authority;
 
+  private final Map<String, String> environment;
+
+  Target() {
+    this(System.getenv());
+  }
+
+  Target(Map<String, String> environment) {
+    this.environment = environment;
+  }
+
   /** Whether one folder tells the addresses of all sites. */
   boolean isLocal() {
-    return folder != null;
+    return folder() != null;
+  }
+
+  /**
+   * An option prevails over the environment, or a change meant for one cluster would hit another.
+   */
+  private @Nullable Path folder() {
+    String fallback = environment.get("INSITU_DIR");
+    return givenFolder == null && givenUrls == null && fallback != null
+        ? Path.of(fallback)
+        : givenFolder;
+  }
+
+  private List<String> urls() {
+    String fallback = environment.getOrDefault("INSITU_URL", "");
+    return givenUrls != null
+        ? givenUrls
+        : fallback.isEmpty() ? List.of() : List.of(fallback.split(","));
   }
 
   Nodes coordinators() throws IOException {
@@ -51,6 +77,7 @@ final class Target {
 
   /** The members of a site of a local cluster, or for null its coordinators; else those given. */
   Nodes nodesOf(@Nullable String site) throws IOException {
+    Path folder = folder();
     if (folder != null) {
       LocalCluster cluster = LocalCluster.at(folder);
       List<LocalNode> nodes = cluster.nodes();
@@ -69,13 +96,14 @@ final class Target {
       }
       return new Nodes(members, cluster.token(), authority);
     }
-    if (urls == null || urls.isEmpty()) {
+    if (urls().isEmpty()) {
       throw new IllegalArgumentException("say which cluster is meant, with --dir or --url");
     }
-    String token = tokenFile != null ? Files.readString(tokenFile) : System.getenv("INSITU_TOKEN");
+    String token =
+        tokenFile != null ? Files.readString(tokenFile) : environment.get("INSITU_TOKEN");
     if (token == null) {
       throw new IllegalArgumentException("--url needs a token, in INSITU_TOKEN or --token-file");
     }
-    return new Nodes(urls, token.strip(), authority);
+    return new Nodes(urls(), token.strip(), authority);
   }
 }

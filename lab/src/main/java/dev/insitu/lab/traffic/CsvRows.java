@@ -1,32 +1,37 @@
 package dev.insitu.lab.traffic;
 
-import java.io.BufferedReader;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
-/** The rows of a CSV file after its header line, quoted as in RFC 4180. */
+/** The rows of a CSV file after its header line, with mistakes placed by their line. */
 final class CsvRows implements Closeable {
   private final Path file;
-  private final BufferedReader reader;
+  private final CsvReader<CsvRecord> reader;
+  private final Iterator<CsvRecord> rows;
   private final List<String> header;
-  private final List<String> fields = new ArrayList<>();
+  private List<String> fields = List.of();
   private long line;
   private long charactersRead;
 
   CsvRows(Path file) throws IOException {
     this.file = file;
     this.reader =
-        new BufferedReader(
-            new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8), 1 << 16);
+        CsvReader.builder()
+            .detectBomHeader(true)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .allowUnclosedQuote(false)
+            .ofCsvRecord(file);
+    this.rows = reader.iterator();
     read();
-    header = fields.stream().map(name -> name.replace("\uFEFF", "").strip()).toList();
+    header = fields.stream().map(String::strip).toList();
   }
 
   int positionOf(String column) {
@@ -38,14 +43,11 @@ final class CsvRows implements Closeable {
 
   /** Moves to the next row, if there is one. */
   boolean advance() {
-    try {
-      if (read() && fields.size() != header.size()) {
-        throw mistake("%d fields, but the header has %d".formatted(fields.size(), header.size()));
-      }
-      return !fields.isEmpty();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    boolean found = read();
+    if (found && fields.size() != header.size()) {
+      throw mistake("%d fields, but the header has %d".formatted(fields.size(), header.size()));
     }
+    return found;
   }
 
   String field(int position) {
@@ -60,57 +62,19 @@ final class CsvRows implements Closeable {
     return new TraceException(file, line, reason);
   }
 
-  private boolean read() throws IOException {
-    fields.clear();
-    for (String text; (text = reader.readLine()) != null; ) {
-      count(text);
-      if (text.indexOf('"') >= 0) {
-        splitQuoted(text);
-        return true;
-      } else if (!text.isEmpty()) {
-        int start = 0;
-        for (int comma; (comma = text.indexOf(',', start)) >= 0; start = comma + 1) {
-          fields.add(text.substring(start, comma));
-        }
-        fields.add(text.substring(start));
-        return true;
+  private boolean read() {
+    try {
+      if (!rows.hasNext()) {
+        return false;
       }
+    } catch (CsvParseException malformed) {
+      throw new TraceException(file, line + 1, "a quote is never closed, or is out of place");
     }
-    return false;
-  }
-
-  private void splitQuoted(String firstLine) throws IOException {
-    StringBuilder field = new StringBuilder();
-    boolean quoted = false;
-    for (String text = firstLine; text != null; text = reader.readLine()) {
-      if (quoted) {
-        count(text);
-        field.append('\n');
-      }
-      for (int i = 0; i < text.length(); i++) {
-        char next = text.charAt(i);
-        if (quoted && text.startsWith("\"\"", i)) {
-          field.append(text.charAt(++i));
-        } else if (next == '"') {
-          quoted = !quoted;
-        } else if (next == ',' && !quoted) {
-          fields.add(field.toString());
-          field.setLength(0);
-        } else {
-          field.append(next);
-        }
-      }
-      if (!quoted) {
-        fields.add(field.toString());
-        return;
-      }
-    }
-    throw mistake("a quote is never closed");
-  }
-
-  private void count(String text) {
-    line++;
-    charactersRead += text.length() + 1;
+    CsvRecord row = rows.next();
+    line = row.getStartingLineNumber();
+    fields = row.getFields();
+    fields.forEach(field -> charactersRead += field.length() + 1);
+    return true;
   }
 
   @Override
