@@ -1,24 +1,18 @@
 package dev.insitu.protocol;
 
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * One node's view of cluster time: its own steady clock plus an offset learned from its peers.
  *
- * <p>The lead of the active team is the authority. Wall clocks matter only when nobody within reach
- * knows cluster time. A site then makes do with its own. A lead takes the median of the
- * coordinators', and keeps to it unless the first site that it hears remembers better.
+ * <p>The lead of the active team is the authority. Only when nobody within reach knows cluster time
+ * do the nodes go by their {@link Recollections}. A site then makes do with those of its members. A
+ * lead proposes the best of all that it has heard, and keeps to that unless it hears of a better
+ * before some site has taken it up.
  */
 public final class ClusterClock {
-  private static final int UNSET = 0;
-  private static final int OWN_GUESS = 1;
-  private static final int LEADS_GUESS = 2;
-  private static final int LEARNED = 3;
-  private static final int AUTHORITY = 4;
-
   private static final long RETRY_MS = 250;
   private static final long GUESS_AFTER_MS = 3_000;
   private static final long GUESS_ERROR_MS = 15_000;
@@ -38,28 +32,37 @@ public final class ClusterClock {
   private final boolean atSite;
   private final boolean mayLead;
   private final long startedMs;
-  private final Map<String, Long> wallOffsetsMs = new TreeMap<>();
+  private final Recollections recollections;
   private volatile long offsetMs;
-  private volatile int trust = UNSET;
+  private volatile long doubtMs;
+  private volatile boolean set;
+  private volatile boolean memorable;
+  private Trust trust;
+  private long guessAtMs = Time.FOREVER;
   private boolean leading;
   private String source = "";
   private long refreshedMs;
   private long nextPingMs;
   private long retryMs = RETRY_MS;
 
-  public ClusterClock(String node, Topology topology, Network network, long wallMs, long steadyMs) {
+  /** The memory is the last that {@link #memory} gave in an earlier life of this node. */
+  public ClusterClock(
+      String node, Topology topology, Network network, Moment start, Optional<ClockMemory> memory) {
     this.network = network;
     this.peers = topology.peersOf(node);
     this.coordinators = Set.copyOf(topology.coordinators());
     this.atSite = !coordinators.contains(node);
     this.mayLead = topology.teams().stream().anyMatch(team -> team.members().get(0).equals(node));
-    this.startedMs = steadyMs;
-    this.offsetMs = wallMs - steadyMs;
-    this.nextPingMs = steadyMs;
-    wallOffsetsMs.put(node, offsetMs);
+    this.startedMs = start.steadyMs();
+    this.nextPingMs = startedMs;
+    this.offsetMs = start.wallMs() - startedMs;
+    Recollection own =
+        memory.map(kept -> kept.recall(start)).orElse(new Recollection(Trust.WALL, offsetMs, 0));
+    this.recollections = new Recollections(node, own);
+    this.trust = own.trust();
   }
 
-  /** Cluster time. Unlike the other methods, this one may be called from any thread. */
+  /** Cluster time. This and the next three methods may be called from any thread. */
   public long now(long steadyMs) {
     return steadyMs + offsetMs;
   }
@@ -69,11 +72,18 @@ public final class ClusterClock {
    * events would get no verdict until true time had caught up.
    */
   public long notAhead(long steadyMs) {
-    return now(steadyMs) - (trust == OWN_GUESS ? GUESS_ERROR_MS : 0);
+    return now(steadyMs) - doubtMs;
   }
 
   public boolean isSet() {
-    return trust > UNSET;
+    return set;
+  }
+
+  /** What to keep for the next start. A guess is not kept, or it would return as a certainty. */
+  public Optional<ClockMemory> memory(Moment now) {
+    return memorable
+        ? Optional.of(new ClockMemory(now(now.steadyMs()), now.boot(), now.bootMs(), now.wallMs()))
+        : Optional.empty();
   }
 
   /** Tells a coordinator's clock whether its team is the active one. */
@@ -82,29 +92,28 @@ public final class ClusterClock {
       nextPingMs = steadyMs;
     }
     leading = active && mayLead;
-    if (leading && trust == UNSET) {
-      List<Long> offsets = wallOffsetsMs.values().stream().sorted().toList();
-      offsetMs = offsets.get(offsets.size() / 2);
-      trust = LEADS_GUESS;
+    if (leading && !set) {
+      propose();
     }
   }
 
   /** Asks peers for the time when that is due, and returns when to call again at the latest. */
   public long poll(long steadyMs) {
-    if (trust == UNSET && atSite && steadyMs - startedMs >= GUESS_AFTER_MS) {
-      trust = OWN_GUESS;
+    guessAtMs = Math.min(guessAtMs, steadyMs + GUESS_AFTER_MS);
+    if (!set && atSite && steadyMs >= guessAtMs) {
+      guess();
     }
     if (steadyMs >= nextPingMs) {
       for (String peer : peers) {
         // The last source is asked alone, and the other coordinators only if it is silent.
-        if (trust < LEARNED
+        if (!trust.isLive()
             || (!leading
                 && (retryMs == RETRY_MS ? peer.equals(source) : coordinators.contains(peer)))) {
           network.send(peer, new Message.Ping(steadyMs));
         }
       }
       nextPingMs = steadyMs + retryMs;
-      retryMs = Math.min(retryMs + RETRY_MS, trust < LEARNED ? 1_000 : 30_000);
+      retryMs = Math.min(retryMs + RETRY_MS, trust.isLive() ? 30_000 : 1_000);
     }
     return nextPingMs;
   }
@@ -112,20 +121,23 @@ public final class ClusterClock {
   /** Sees every message, and returns whether this one was only about time. */
   public boolean receive(String from, Message message, long steadyMs) {
     if (message instanceof Message.Ping ping) {
-      network.send(
-          from,
-          new Message.Pong(
-              ping.sentMs(), now(steadyMs), leading && trust == LEARNED ? AUTHORITY : trust));
+      network.send(from, answer(ping, steadyMs));
       return true;
     }
     if (message instanceof Message.Pong pong) {
       long roundTripMs = steadyMs - pong.sentMs();
       if (pong.sentMs() >= startedMs && roundTripMs >= 0 && roundTripMs <= SLOWEST_ROUND_TRIP_MS) {
-        learn(from, pong.trust(), pong.clusterMs() + roundTripMs / 2 - steadyMs, steadyMs);
+        Trust theirs = Trust.of(pong.trust());
+        long theirOffsetMs = pong.clusterMs() + roundTripMs / 2 - steadyMs;
+        if (theirs.isRecollection()) {
+          consider(from, new Recollection(theirs, theirOffsetMs, roundTripMs));
+        } else {
+          learn(from, theirs, theirOffsetMs, steadyMs);
+        }
       }
       return true;
     }
-    if (trust == LEARNED
+    if (trust.isLive()
         && steadyMs - refreshedMs > FRESH_MS
         && suggestsNewAuthority(from, message)) {
       refreshedMs = steadyMs;
@@ -134,6 +146,14 @@ public final class ClusterClock {
       retryMs = RETRY_MS;
     }
     return false;
+  }
+
+  /** A guess is not passed on, so that no recollection is counted twice. */
+  private Message.Pong answer(Message.Ping ping, long steadyMs) {
+    long clusterMs =
+        trust.isRecollection() ? steadyMs + recollections.own().offsetMs() : now(steadyMs);
+    Trust shown = leading && trust.isLive() ? Trust.AUTHORITY : trust;
+    return new Message.Pong(ping.sentMs(), clusterMs, shown.ordinal());
   }
 
   private boolean suggestsNewAuthority(String from, Message message) {
@@ -147,20 +167,50 @@ public final class ClusterClock {
             && !leading;
   }
 
-  private void learn(String from, int theirTrust, long theirOffsetMs, long steadyMs) {
-    boolean fromCoordinator = coordinators.contains(from);
-    if (theirTrust == UNSET && fromCoordinator) {
-      wallOffsetsMs.put(from, theirOffsetMs);
+  private void consider(String from, Recollection heard) {
+    // A new cluster takes its time from the wall clocks of the coordinators alone.
+    if (atSite || heard.trust() != Trust.WALL || coordinators.contains(from)) {
+      recollections.note(from, heard);
     }
+    if (atSite && set && trust.isRecollection()) {
+      guess();
+    } else if (!atSite && set && heard.trust().outranks(trust)) {
+      propose();
+    }
+  }
+
+  private void guess() {
+    Recollection best = recollections.best();
+    doubtMs = recollections.areConvincing() ? 0 : GUESS_ERROR_MS;
+    offsetMs = best.offsetMs();
+    memorable = best.trust() == Trust.BOOT_MEMORY;
+    set = true;
+  }
+
+  private void propose() {
+    Recollection best = recollections.best();
+    adopt(best.offsetMs(), best.trust().proposed());
+  }
+
+  private void adopt(long adoptedOffsetMs, Trust gained) {
+    offsetMs = adoptedOffsetMs;
+    doubtMs = 0;
+    trust = gained;
+    memorable = gained.outranks(Trust.BOOT_MEMORY);
+    set = true;
+  }
+
+  private void learn(String from, Trust theirs, long theirOffsetMs, long steadyMs) {
+    boolean fromCoordinator = coordinators.contains(from);
     // A first reading may have waited for its link, so one that moves the clock is soon checked.
-    boolean steady = trust == LEARNED && Math.abs(theirOffsetMs - offsetMs) < 30;
-    boolean refreshes = !leading && fromCoordinator && theirTrust >= (atSite ? LEARNED : AUTHORITY);
-    int gained = Math.min(theirTrust, LEARNED);
-    if (refreshes || (gained > trust && (atSite || gained > OWN_GUESS))) {
-      offsetMs = theirOffsetMs;
-      trust = gained;
-    } else if (leading && !fromCoordinator && gained == LEADS_GUESS) {
-      trust = LEARNED;
+    boolean steady = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) < 30;
+    boolean refreshes =
+        !leading && fromCoordinator && (atSite ? theirs.isLive() : theirs == Trust.AUTHORITY);
+    Trust gained = theirs.isLive() ? Trust.LEARNED : theirs;
+    if (refreshes || gained.outranks(trust)) {
+      adopt(theirOffsetMs, gained);
+    } else if (leading && !fromCoordinator && gained == trust) {
+      adopt(offsetMs, Trust.LEARNED);
     }
     if (refreshes) {
       source = from;

@@ -1,11 +1,14 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.protocol.ClockMemory;
 import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Moment;
 import dev.insitu.protocol.Network;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** A simulated process, which can be killed, started again and paused. It has clocks of its own. */
 abstract sealed class Machine implements Network permits SiteMachine, CoordinatorMachine {
@@ -20,7 +23,10 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   final ModelLog log;
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
   private ClusterClock clock;
+  private Optional<ClockMemory> clockMemory = Optional.empty();
   private long wallSkewMs;
+  private int boots;
+  private long bootedMs;
   private int life;
   private boolean up;
   private boolean paused;
@@ -66,9 +72,15 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     return clock.now(steadyMs());
   }
 
-  /** Sets the wall clock off by so much. A process reads it only when it starts. */
+  /** Sets the wall clock off by so much. */
   void skew(long skewMs) {
     wallSkewMs = skewMs;
+  }
+
+  /** Makes the next start one on a machine that has been off, and kept only its wall clock. */
+  void reboot() {
+    boots++;
+    bootedMs = steadyMs();
   }
 
   void start() {
@@ -138,10 +150,15 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   private void tendClock() {
+    clockMemory = clock.memory(moment()).or(() -> clockMemory);
     after(Math.min(1_000, Math.max(1, clock.poll(steadyMs()) - steadyMs())), this::tendClock);
   }
 
   private ClusterClock newClock() {
-    return new ClusterClock(name, world.topology, this, steadyMs() + wallSkewMs, steadyMs());
+    return new ClusterClock(name, world.topology, this, moment(), clockMemory);
+  }
+
+  private Moment moment() {
+    return new Moment(steadyMs(), "boot " + boots, steadyMs() - bootedMs, steadyMs() + wallSkewMs);
   }
 }

@@ -104,7 +104,7 @@ final class Nemesis {
       case 2 -> pause(note(Fault.Kind.SITE_MACHINE, site, "pause " + victim.name, spanMs), victim);
       case 3 -> {
         note(Fault.Kind.SITE_DOWN, site, "power loss", spanMs);
-        members.forEach(member -> crash(spanMs, member));
+        members.forEach(member -> cutPower(spanMs, member));
       }
       case 4 -> {
         boolean outward = random.nextBoolean();
@@ -140,7 +140,7 @@ final class Nemesis {
       case 2, 3 -> pause(note(Fault.Kind.COORDINATOR, "", "pause " + victim.name, spanMs), victim);
       case 4 -> {
         note(Fault.Kind.COORDINATORS_DOWN, "", "power loss", spanMs);
-        world.coordinators.forEach(coordinator -> crash(spanMs, coordinator));
+        world.coordinators.forEach(coordinator -> cutPower(spanMs, coordinator));
       }
       case 5 ->
           sever(
@@ -180,6 +180,12 @@ final class Nemesis {
     machine.kill();
     skew(machine, random);
     world.timeline.after(spanMs, machine::start);
+  }
+
+  /** The worst for cluster time: the steady clock starts anew, and the wall clock is set too. */
+  private void cutPower(long spanMs, Machine machine) {
+    crash(spanMs, machine);
+    machine.reboot();
   }
 
   private void pause(long spanMs, Machine machine) {

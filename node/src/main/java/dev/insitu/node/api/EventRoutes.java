@@ -95,13 +95,17 @@ final class EventRoutes {
     if (source.get().length() > MAX_SOURCE_LENGTH) {
       throw Problem.badRequest("Source is longer than " + MAX_SOURCE_LENGTH + " characters");
     }
-    return senderClocks
-        .shiftMs(source.get(), sentAtMs.get(), nowMs, request.arrival().prompt())
-        .orElseThrow(
-            () ->
-                Problem.unavailable(
-                    "either this request was held up or the sender's clock was set back;"
-                        + " send it again with a new Sent-At"));
+    // Estimates are kept against the steady clock, so that they outlive a step of cluster time.
+    long arrivedMs = request.arrival().steadyMs();
+    return nowMs
+        - arrivedMs
+        + senderClocks
+            .shiftMs(source.get(), sentAtMs.get(), arrivedMs, request.arrival().prompt())
+            .orElseThrow(
+                () ->
+                    Problem.unavailable(
+                        "either this request was held up or the sender's clock was set back;"
+                            + " send it again with a new Sent-At"));
   }
 
   private Reply answer(Receipt receipt) {

@@ -3,6 +3,9 @@ package dev.insitu.node.chassis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
+import dev.insitu.node.clock.ClockFile;
+import dev.insitu.node.clock.MachineClocks;
+import dev.insitu.node.clock.Timekeeper;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.Crew;
 import dev.insitu.node.http.HttpLimits;
@@ -43,12 +46,13 @@ public final class Chassis implements AutoCloseable {
 
   private final NodeConfig config;
   private final Script script;
-  private final long originNanos = System.nanoTime();
+  private final MachineClocks machine;
   private final CoreThread core = new CoreThread();
   private final Links links;
   private final Pacemaker pacemaker;
   private final Vigil vigil;
   private final ClusterClock clock;
+  private final Timekeeper timekeeper;
   private final NodeMetrics metrics = new NodeMetrics();
   private volatile Role role;
   private volatile ReplicatedLog log;
@@ -59,11 +63,14 @@ public final class Chassis implements AutoCloseable {
   public Chassis(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
     this.script = Script.parse(Files.readString(config.rules()));
+    this.machine = new MachineClocks(wall);
     this.links = new Links(config, core, this::receive);
     this.pacemaker = new Pacemaker(links);
     this.vigil = new Vigil(core, pacemaker::repeat);
+    ClockFile file = new ClockFile(config.data().resolve("clock"));
     this.clock =
-        new ClusterClock(config.name(), config.topology(), links, wall.millis(), steadyMs());
+        new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());
+    this.timekeeper = new Timekeeper(machine, clock, file);
   }
 
   public void start(Role role) throws IOException {
@@ -89,6 +96,7 @@ public final class Chassis implements AutoCloseable {
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     vigil.start();
+    timekeeper.start();
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
   }
 
@@ -177,9 +185,8 @@ public final class Chassis implements AutoCloseable {
             });
   }
 
-  /** The wall clock counts only once, at the start; this one never steps. */
   public long steadyMs() {
-    return (System.nanoTime() - originNanos) / 1_000_000;
+    return machine.steadyMs();
   }
 
   public long nowMs() {
@@ -226,6 +233,7 @@ public final class Chassis implements AutoCloseable {
   @Override
   public void close() {
     vigil.close();
+    timekeeper.close();
     if (crew != null) {
       crew.close();
     }

@@ -6,12 +6,12 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates how far each sender's clock is from cluster time. Not safe for concurrent use.
+ * Estimates how far each sender's clock is from this node's. Not safe for concurrent use.
  *
- * <p>A request gives one <em>sample</em>: its arrival in cluster time, less its {@code Sent-At}.
- * That is the true shift plus a delay, which is never negative. So a lower sample is believed at
- * once. A higher one is either a delayed request or a clock that was set back, and only later
- * requests can tell which.
+ * <p>A request gives one <em>sample</em>: its arrival by this node's clock, less its {@code
+ * Sent-At}. That is the true shift plus a delay, which is never negative. So a lower sample is
+ * believed at once. A higher one is either a delayed request or a clock that was set back, and only
+ * later requests can tell which.
  */
 public final class SenderClocks {
   /** A sample at most this far above the estimate confirms it. */

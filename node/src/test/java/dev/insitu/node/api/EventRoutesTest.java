@@ -55,6 +55,14 @@ class EventRoutesTest {
   }
 
   @Test
+  void aSendersShiftFollowsAStepOfClusterTimeAtOnce() {
+    post(BATCH, "Source", "switch", "Sent-At", "10004003");
+    site.steppedMs = 9000;
+    assertThat(post(BATCH, "Source", "switch", "Sent-At", "10004003").json().get("shift").asLong())
+        .isEqualTo(4997);
+  }
+
+  @Test
   void aPageOfLargeEventsIsCutShort() {
     post("caller,premium\n" + ("x".repeat(1000) + ",1\n").repeat(2000));
     JsonNode page = client.get(EVENTS + "?limit=2000").json();

@@ -20,6 +20,7 @@ final class FakeSite extends FakeNode implements SiteApi {
   final List<SavedEvent> events = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<Void> disk = completedFuture(null);
   private final Map<Batch.Identity, Receipt> receipts = new ConcurrentHashMap<>();
+  volatile long steppedMs;
 
   @Override
   public String site() {
@@ -28,7 +29,7 @@ final class FakeSite extends FakeNode implements SiteApi {
 
   @Override
   public long clusterMs(long steadyMs) {
-    return START_MS + steadyMs;
+    return START_MS + steppedMs + steadyMs;
   }
 
   @Override

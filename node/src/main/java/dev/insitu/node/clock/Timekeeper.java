@@ -1,0 +1,68 @@
+package dev.insitu.node.clock;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.insitu.protocol.ClockMemory;
+import dev.insitu.protocol.ClusterClock;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the memory of cluster time up to date, on a thread of its own since a disk may hang. */
+public final class Timekeeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
+  private static final long TICK_MS = 250;
+  private static final long CLOSE_PATIENCE_MS = 1_000;
+
+  private final MachineClocks machine;
+  private final ClusterClock clock;
+  private final ClockFile file;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("timekeeper", true));
+  private Optional<ClockMemory> written = Optional.empty();
+  private boolean failing;
+
+  public Timekeeper(MachineClocks machine, ClusterClock clock, ClockFile file) {
+    this.machine = machine;
+    this.clock = clock;
+    this.file = file;
+  }
+
+  public void start() {
+    thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+  }
+
+  private void tick() {
+    clock
+        .memory(machine.read())
+        .filter(later -> written.map(last -> last.isOutdatedBy(later)).orElse(true))
+        .ifPresent(this::write);
+  }
+
+  private void write(ClockMemory memory) {
+    try {
+      file.write(memory);
+      written = Optional.of(memory);
+      failing = false;
+    } catch (IOException failure) {
+      if (!failing) {
+        LOG.warn("Cluster time can't be noted for the next start: {}", failure.getMessage());
+      }
+      failing = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+    try {
+      thread.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

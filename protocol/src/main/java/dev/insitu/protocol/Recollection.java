@@ -1,0 +1,16 @@
+package dev.insitu.protocol;
+
+/**
+ * What one node makes of cluster time from its own disk and clocks.
+ *
+ * @param offsetMs from the steady clock of the node that holds this record
+ * @param roundTripMs of the reading that brought it here
+ */
+record Recollection(Trust trust, long offsetMs, long roundTripMs) {
+  /** What senders are promised. */
+  private static final long AGREEMENT_MS = 250;
+
+  boolean agreesWith(Recollection other) {
+    return trust == other.trust && Math.abs(offsetMs - other.offsetMs) <= AGREEMENT_MS;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.insitu.protocol;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The recollections of a node and its peers, while none of them knows cluster time. */
+final class Recollections {
+  private final Recollection own;
+  private final Map<String, Recollection> byNode = new TreeMap<>();
+
+  Recollections(String node, Recollection own) {
+    this.own = own;
+    byNode.put(node, own);
+  }
+
+  Recollection own() {
+    return own;
+  }
+
+  /** Of two readings that say the same, the quicker is the more exact. */
+  void note(String peer, Recollection heard) {
+    byNode.merge(
+        peer,
+        heard,
+        (known, later) ->
+            known.agreesWith(later) && known.roundTripMs() <= later.roundTripMs() ? known : later);
+  }
+
+  /** The median of the best kind. Of two it is the earlier, since being ahead holds up alerts. */
+  Recollection best() {
+    Trust kind =
+        byNode.values().stream().map(Recollection::trust).max(Trust::compareTo).orElseThrow();
+    List<Recollection> sorted =
+        byNode.values().stream()
+            .filter(one -> one.trust() == kind)
+            .sorted(Comparator.comparingLong(Recollection::offsetMs))
+            .toList();
+    Recollection median = sorted.get((sorted.size() - 1) / 2);
+    return kind == Trust.BOOT_MEMORY && own.agreesWith(median) ? own : median;
+  }
+
+  /** A wall clock may have been set while its machine was down, so its memory needs a second. */
+  boolean areConvincing() {
+    Recollection best = best();
+    return best.trust() == Trust.BOOT_MEMORY
+        || (best.trust() == Trust.WALL_MEMORY
+            && byNode.values().stream().filter(best::agreesWith).count() > 1);
+  }
+}

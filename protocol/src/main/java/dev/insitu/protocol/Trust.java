@@ -1,0 +1,42 @@
+package dev.insitu.protocol;
+
+/**
+ * What a node's idea of cluster time rests on, from the weakest ground to the strongest. Each kind
+ * of recollection is followed by a lead's proposal that was made from such recollections.
+ */
+enum Trust {
+  /** Only a wall clock. */
+  WALL,
+  PROPOSED_FROM_WALL,
+  /** A wall clock, and a memory of how far it was off. Wrong if it has been set since. */
+  WALL_MEMORY,
+  PROPOSED_FROM_WALL_MEMORY,
+  /** A memory of cluster time against a steady clock that has run ever since. */
+  BOOT_MEMORY,
+  PROPOSED_FROM_BOOT_MEMORY,
+  /** Running nodes have handed it on from an authority. */
+  LEARNED,
+  AUTHORITY;
+
+  /** Reads the number in a {@link Message.Pong}. */
+  static Trust of(int rank) {
+    return rank >= 0 && rank < values().length ? values()[rank] : WALL;
+  }
+
+  boolean outranks(Trust other) {
+    return compareTo(other) > 0;
+  }
+
+  boolean isRecollection() {
+    return this == WALL || this == WALL_MEMORY || this == BOOT_MEMORY;
+  }
+
+  boolean isLive() {
+    return this == LEARNED || this == AUTHORITY;
+  }
+
+  /** The trust in a proposal that is made from this kind of recollection. */
+  Trust proposed() {
+    return values()[ordinal() + 1];
+  }
+}

@@ -1,0 +1,135 @@
+package dev.insitu.protocol;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The clocks of one site and three coordinators, each named by a letter. Coordinator x leads. */
+final class ClockRoom {
+  static final String SITE = "abc";
+  static final String COORDINATORS = "xyz";
+  static final String ALL = SITE + COORDINATORS;
+  private static final long STEP_MS = 10;
+  private static final long ELECTION_MS = 500;
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Topology.Group("s0", List.of("a", "b", "c"))),
+          Stream.of("x", "y", "z").map(name -> new Topology.Group(name, List.of(name))).toList(),
+          Topology.DEFAULT_BEAT_MS);
+
+  private final Map<String, Host> hosts = new TreeMap<>();
+  private final Set<Host> running = new HashSet<>();
+  private List<Runnable> inFlight = new ArrayList<>();
+  private long trueMs = 1_800_000_000_000L;
+  boolean cut;
+
+  ClockRoom() {
+    Stream.of(ALL.split("")).forEach(name -> hosts.put(name, new Host(name)));
+  }
+
+  final class Host implements Network {
+    private final String name;
+    private long startedMs;
+    private long bootedMs;
+    private ClusterClock clock;
+    Optional<ClockMemory> disk = Optional.empty();
+    long wallErrorMs;
+
+    Host(String name) {
+      this.name = name;
+    }
+
+    /** How far its cluster time is from true time. */
+    long errorMs() {
+      return clock.now(trueMs - startedMs) - trueMs;
+    }
+
+    long savingErrorMs() {
+      return clock.notAhead(trueMs - startedMs) - trueMs;
+    }
+
+    boolean isSet() {
+      return clock.isSet();
+    }
+
+    private Moment moment() {
+      return new Moment(
+          trueMs - startedMs, name + bootedMs, trueMs - bootedMs, trueMs + wallErrorMs);
+    }
+
+    @Override
+    public void send(String node, Message message) {
+      Host other = host(node);
+      if (!cut || SITE.contains(name) == SITE.contains(node)) {
+        inFlight.add(
+            () -> {
+              if (running.contains(other)) {
+                other.clock.receive(name, message, trueMs - other.startedMs);
+              }
+            });
+      }
+    }
+
+    @Override
+    public boolean isCongested(String node) {
+      return false;
+    }
+  }
+
+  Host host(String name) {
+    return hosts.get(name);
+  }
+
+  List<Host> hosts(String names) {
+    return Stream.of(names.split("")).map(this::host).toList();
+  }
+
+  void setWalls(String names, long... errorsMs) {
+    for (int i = 0; i < errorsMs.length; i++) {
+      hosts(names).get(i).wallErrorMs = errorsMs[i];
+    }
+  }
+
+  void start(String names) {
+    for (Host host : hosts(names)) {
+      host.startedMs = trueMs;
+      host.clock = new ClusterClock(host.name, TOPOLOGY, host, host.moment(), host.disk);
+      running.add(host);
+    }
+  }
+
+  void kill(String names) {
+    hosts(names).forEach(running::remove);
+    run(1_000);
+  }
+
+  void cutPower(String names) {
+    kill(names);
+    hosts(names).forEach(host -> host.bootedMs = trueMs);
+  }
+
+  void run(long spanMs) {
+    for (long passedMs = 0; passedMs < spanMs; passedMs += STEP_MS) {
+      trueMs += STEP_MS;
+      List<Runnable> arriving = inFlight;
+      inFlight = new ArrayList<>();
+      arriving.forEach(Runnable::run);
+      hosts.values().stream().filter(running::contains).forEach(this::poll);
+    }
+  }
+
+  private void poll(Host host) {
+    Moment now = host.moment();
+    host.clock.poll(now.steadyMs());
+    host.clock.lead(host.name.equals("x") && now.steadyMs() >= ELECTION_MS, now.steadyMs());
+    host.clock
+        .memory(now)
+        .filter(later -> host.disk.map(last -> last.isOutdatedBy(later)).orElse(true))
+        .ifPresent(later -> host.disk = Optional.of(later));
+  }
+}
