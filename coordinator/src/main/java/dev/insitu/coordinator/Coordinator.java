@@ -285,6 +285,8 @@ public final class Coordinator {
     if (roles.role() != role) {
       role = roles.role();
       roleSinceMs = nowMs;
+      // A team that has only just begun to judge would tell the sites that there are no pulls.
+      talliedMs = nowMs;
       reception.restartTimers(nowMs);
       if (isActive()) {
         reception.takeOver(roles.overdue(), nowMs);

@@ -167,7 +167,8 @@ final class Tactics {
     double broadcasts = pulls * (REQUEST + REPLY * COPIES) + Math.min(pulls, beats) * EXCHANGE;
     if (mode == Mode.CLAIMING) {
       regret = nowMs - changedMs < HORIZON_MS ? 0 : Math.max(0, regret - 2 * broadcasts);
-      if (regret > 4 * EXCHANGE) {
+      // One calm tally is no trend, and all sites hear the same one. This takes three or more.
+      if (regret > 4 * EXCHANGE + recentLightClaims) {
         change(Mode.SILENT, nowMs);
       }
     }
