@@ -37,6 +37,15 @@ final class Backlog {
     return ring[slot(number)];
   }
 
+  /** How many notes there are in this report and the later ones. It must be within reach. */
+  int notesFrom(long number) {
+    int count = 0;
+    for (; number < next; number++) {
+      count += get(number).notes().size();
+    }
+    return count;
+  }
+
   void add(Filed report) {
     while (next - first == MOST_REPORTS || (notes > MOST_NOTES && first < next)) {
       notes -= get(first).notes().size();

@@ -3,6 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Subscribe;
+import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
@@ -19,6 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   /** A standby that takes over has at most this much to catch up on. */
   private static final long LAZY_MS = 20_000;
+
+  /**
+   * So many notes fill a packet, and cost no more to send at once. In a storm, a standby that got
+   * them late would need seconds to judge them all when it takes over.
+   */
+  private static final int LAZY_NOTES = 256;
+
+  /**
+   * Standbys change when a team takes over, which then needs the links and processors. So a large
+   * snapshot for one waits this long, and at some sites up to twice as long.
+   */
+  private static final long SNAPSHOT_WAIT_MS = 4_000;
 
   /** Merged reports share one time, so that time is only so rough. */
   private static final int MOST_MERGED = 64;
@@ -42,6 +55,10 @@ final class Feed {
   private long retainedUntilMs = Time.FOREVER;
   private long next;
   private long dueMs = Time.DAWN;
+
+  /** Before this, a standby gets nothing, however much there is to say. */
+  private long earliestMs = Time.DAWN;
+
   private boolean greeted;
 
   /** All that the site had said before report {@code next}, and how much of it has been sent. */
@@ -85,7 +102,7 @@ final class Feed {
   /** Sends what is due, for as long as the link takes it. */
   void pump(long nowMs) {
     retained = snapshot == null && nowMs > retainedUntilMs ? null : retained;
-    if (!isLive() && nowMs < dueMs && dueMs - nowMs <= LAZY_MS) {
+    if (!isLive() && !isDue(nowMs)) {
       return;
     }
     int sent = 0;
@@ -106,10 +123,35 @@ final class Feed {
       if (!isLive() && sent >= LAZY_NOTES_PER_BEAT - NOTES_PER_MESSAGE / 2) {
         // Bulk for a standby must leave the site's link free for the live feed most of the time.
         dueMs = afterBeat(nowMs);
+        earliestMs = dueMs;
         return;
       }
     }
     dueMs = afterBeat(nowMs + LAZY_MS - 2L * state.topology().beatMs());
+    earliestMs = afterBeat(nowMs);
+  }
+
+  private boolean isDue(long nowMs) {
+    if (dueMs == Time.DAWN && needsLargeSnapshot()) {
+      dueMs = afterBeat(nowMs + SNAPSHOT_WAIT_MS + stagger());
+      earliestMs = dueMs;
+    }
+    return nowMs >= dueMs
+        || dueMs - nowMs > LAZY_MS
+        || (nowMs >= earliestMs
+            && state.backlog().reaches(next)
+            && state.backlog().notesFrom(next) >= LAZY_NOTES);
+  }
+
+  private boolean needsLargeSnapshot() {
+    return !state.backlog().reaches(next)
+        && state.lanes().stream().mapToInt(cache -> cache.trails().size()).sum()
+            > LAZY_NOTES_PER_BEAT;
+  }
+
+  private long stagger() {
+    Roster roster = state.topology().roster();
+    return SNAPSHOT_WAIT_MS * roster.seatOf(state.site()) / roster.seats().size();
   }
 
   /** The next moment at which a beat's live report has just left. */
