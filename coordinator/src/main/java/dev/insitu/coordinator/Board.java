@@ -8,6 +8,7 @@ import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -25,6 +26,10 @@ final class Board {
   private final List<SiteView> sites;
   private final List<SiteView> covered;
   private final @Nullable Steps[] allowances;
+
+  /** The sites whose allowance is above nothing at some time. In a large lane there are none. */
+  private final BitSet allowing = new BitSet();
+
   private final boolean[] spoke;
   private final Holdings holdings;
   private final Dossiers dossiers;
@@ -101,6 +106,7 @@ final class Board {
     if (statement instanceof Statement.Allowance allowance) {
       Steps before = Objects.requireNonNullElse(allowances[site.index], Steps.NONE);
       allowances[site.index] = allowance.level();
+      allowing.set(site.index, !allowance.level().equals(Steps.NONE));
       allowanceRoseFromMs = Math.min(allowanceRoseFromMs, allowance.level().firstAbove(before));
     } else if (statement instanceof Statement.Push push) {
       Dossier dossier = dossiers.open(push.key());
@@ -169,6 +175,7 @@ final class Board {
   /** Drops all that a site has said, because a snapshot follows. */
   void forget(SiteView site) {
     allowances[site.index] = null;
+    allowing.clear(site.index);
     if (spoke[site.index]) {
       dossiers.forget(site);
     }
@@ -178,10 +185,10 @@ final class Board {
   /** The ceilings of the sites that may hold unseen events of the key in a span. */
   Map<SiteView, Steps> ceilings(Dossier dossier, long firstMs, long lastMs) {
     Map<SiteView, Steps> ceilings = new LinkedHashMap<>();
-    for (SiteView site : covered) {
-      Steps allowance = allowances[site.index];
-      if (allowance != null && allowance.highest(firstMs, lastMs) > Level.NONE) {
-        ceilings.put(site, allowance);
+    for (int site = allowing.nextSetBit(0); site >= 0; site = allowing.nextSetBit(site + 1)) {
+      Steps allowance = Objects.requireNonNull(allowances[site]);
+      if (allowance.highest(firstMs, lastMs) > Level.NONE) {
+        ceilings.put(sites.get(site), allowance);
       }
     }
     for (int party = 0; party < dossier.parties(); party++) {

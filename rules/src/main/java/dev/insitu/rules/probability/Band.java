@@ -60,6 +60,25 @@ final class Band {
     reached += scale * (source.reached + source.sum(stop, source.end));
   }
 
+  /** Moves this share of all the mass up by the shift, in place. */
+  void toss(int shift, double chance) {
+    int stop = Math.max(low, Math.min(end, need - shift));
+    reached += chance * sum(stop, end);
+    if (low < stop) {
+      widen(low, stop + shift);
+    }
+    double[] cells = mass;
+    double stays = 1 - chance;
+    int first = low;
+    int firstReached = Math.min(end, first + shift);
+    for (int value = end - 1; value >= firstReached; value--) {
+      cells[value] = stays * cells[value] + chance * cells[value - shift];
+    }
+    for (int value = first; value < firstReached; value++) {
+      cells[value] *= stays;
+    }
+  }
+
   void trim() {
     while (low < end && mass[low] < NEGLIGIBLE) {
       mass[low++] = 0;

@@ -27,6 +27,10 @@ public final class HavingEvaluator implements Evaluator {
   private final List<Measure> measures;
   private final Tally[] tallies;
 
+  // The last window that was worked out exactly. A hit is asked about several times in a row.
+  private List<Event> lastEvents = List.of();
+  private double lastProbability;
+
   public HavingEvaluator(Rule rule, Rule.Having having) {
     this.rule = rule;
     where = having.where();
@@ -55,11 +59,17 @@ public final class HavingEvaluator implements Evaluator {
 
   @Override
   public double probability(List<Event> events) {
+    if (isRemembered(events)) {
+      return lastProbability;
+    }
     return tallyUnlessUnder(NEVER, events) ? exact(events) : 0;
   }
 
   @Override
   public boolean isHit(List<Event> events) {
+    if (isRemembered(events)) {
+      return lastProbability >= threshold.exact();
+    }
     if (!tallyUnlessUnder(threshold.lenient(), events)) {
       return false;
     }
@@ -76,7 +86,8 @@ public final class HavingEvaluator implements Evaluator {
           return true;
         }
         int unit = units[i];
-        if (unit > 1 || (unit == 1 && tallies.length > 1)) {
+        // After coarser grids, the finest costs as much as the joint answer, and seldom spares it.
+        if (unit > 1 || (unit == 1 && tallies.length > 1 && tallies[i].coarsestUnit() == 1)) {
           double atMost = tallies[i].reaches(unit, Rounding.UP);
           if (atMost < threshold.lenient()) {
             return false;
@@ -119,10 +130,17 @@ public final class HavingEvaluator implements Evaluator {
         last = i;
       }
     }
-    return switch (open.size()) {
-      case 0 -> 1;
-      case 1 -> tallies[last].reaches(1, Rounding.UP);
-      default -> new JointTotals(rule, where, open).probability(events);
-    };
+    lastProbability =
+        switch (open.size()) {
+          case 0 -> 1;
+          case 1 -> tallies[last].reaches(1, Rounding.UP);
+          default -> new JointTotals(rule, where, open).probability(events);
+        };
+    lastEvents = List.copyOf(events);
+    return lastProbability;
+  }
+
+  private boolean isRemembered(List<Event> events) {
+    return events.size() == lastEvents.size() && events.equals(lastEvents);
   }
 }

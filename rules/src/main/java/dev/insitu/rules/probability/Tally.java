@@ -168,12 +168,19 @@ public final class Tally {
     current.add(0, 1);
     int outcome = 0;
     for (int term = 0; term < terms; term++) {
+      if (outcome + 1 == termEnds[term]) {
+        int shift = shift(outcome, unit, rounding);
+        if (shift > 0) {
+          current.toss(shift, chances[outcome]);
+          current.trim();
+        }
+        outcome++;
+        continue;
+      }
       next.reset(cells);
       double stays = 1;
       for (; outcome < termEnds[term]; outcome++) {
-        int amount = amounts[outcome];
-        boolean up = rounding == Rounding.UP || amount == need;
-        int shift = (up ? amount + unit - 1 : amount) / unit;
+        int shift = shift(outcome, unit, rounding);
         if (shift > 0) {
           next.add(current, shift, chances[outcome]);
           stays -= chances[outcome];
@@ -188,5 +195,11 @@ public final class Tally {
       }
     }
     return current;
+  }
+
+  private int shift(int outcome, int unit, Rounding rounding) {
+    int amount = amounts[outcome];
+    boolean up = rounding == Rounding.UP || amount == need;
+    return (up ? amount + unit - 1 : amount) / unit;
   }
 }
