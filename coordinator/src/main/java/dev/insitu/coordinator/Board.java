@@ -168,8 +168,8 @@ final class Board {
   }
 
   /** Keeps the events that hold these windows pending for whoever judges next. */
-  void notePending(Dossier dossier, Span ends, long nowMs) {
-    hearsay.record(lane, dossier, ends, nowMs);
+  void notePending(Dossier dossier, Span ends) {
+    hearsay.record(lane, dossier, ends);
   }
 
   /** Drops all that a site has said, because a snapshot follows. */

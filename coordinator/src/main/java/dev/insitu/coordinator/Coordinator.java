@@ -63,6 +63,7 @@ public final class Coordinator {
   private final Docket docket;
   private final Planner planner;
   private final Reception reception;
+  private final Attendance attendance;
   private final Revisions revisions;
   private final Queries queries;
   private final Budget budget;
@@ -93,8 +94,10 @@ public final class Coordinator {
     this.script = script;
     this.plan = plan;
     this.network = network;
+    Topology.Group team = topology.teamOf(node);
     for (Topology.Group group : topology.sites()) {
-      sites.add(new SiteView(sites.size(), group.name()));
+      boolean own = topology.gateway(team, sites.size()).equals(node);
+      sites.add(new SiteView(sites.size(), group.name(), own));
     }
     ledger = new Ledger(topology, script.streams());
     proposals = new Proposals(log);
@@ -113,6 +116,7 @@ public final class Coordinator {
     planner = new Planner(topology, ledger, proposals);
     reception =
         new Reception(node, topology, network, ledger, sites, docket, uplinks, gaps, planner);
+    attendance = new Attendance(topology, sites, roles, docket);
     revisions = new Revisions(topology, ledger, docket, uplinks, proposals, gaps);
     queries = new Queries(topology, this::send);
     budget = new Budget(budgetBytes, sites, docket, uplinks);
@@ -167,7 +171,7 @@ public final class Coordinator {
   /** The sites that this coordinator is its team's gateway for. */
   public List<Contact> contacts() {
     return sites.stream()
-        .filter(uplinks::isGatewayOf)
+        .filter(site -> site.isOwn)
         .map(
             site ->
                 new Contact(
@@ -247,16 +251,14 @@ public final class Coordinator {
       listenedMs = nowMs;
       roles.restartTimers(Math.max(idleMs, nowMs - busyMs), nowMs);
       resumedMs = nowMs;
-      reception.restartTimers(nowMs);
+      attendance.restartTimers(nowMs);
       passes.restartTimer();
     }
     idleMs = 0;
     busyMs = nowMs;
     takeRole(listenedMs, nowMs);
     reception.drain(nowMs);
-    if (isActive()
-        ? reception.watch(roles.contactMs(), listenedMs, nowMs)
-        : reception.follow(roles.unreachable(), nowMs)) {
+    if (attendance.poll(isActive(), listenedMs, nowMs)) {
       reconsiderAll();
     }
     uplinks.probe(nowMs);
@@ -264,9 +266,10 @@ public final class Coordinator {
     while (!toSelf.isEmpty()) {
       receive(node, toSelf.remove(), nowMs);
     }
+    hearsay.poll(nowMs);
     passes.poll(isActive(), nowMs);
     gaps.poll(isActive(), nowMs);
-    hearsay.poll(nowMs);
+
     if (isActive()) {
       plan(nowMs);
     }
@@ -287,9 +290,9 @@ public final class Coordinator {
       roleSinceMs = nowMs;
       // A team that has only just begun to judge would tell the sites that there are no pulls.
       talliedMs = nowMs;
-      reception.restartTimers(nowMs);
+      attendance.restartTimers(nowMs);
       if (isActive()) {
-        reception.takeOver(roles.overdue(), nowMs);
+        attendance.takeOver(nowMs);
       }
       revisions.forget();
       uplinks.setPace(isActive() ? Pace.LIVE : role == Role.STANDBY ? Pace.LAZY : Pace.OFF, nowMs);
@@ -313,8 +316,7 @@ public final class Coordinator {
       planner.poll(sites, docket, gaps, nowMs);
       if (Math.abs(nowMs - talliedMs) >= TALLY_EVERY_MS) {
         talliedMs = nowMs;
-        int teamSize =
-            topology.teams().get(Topology.indexOf(topology.teams(), node)).members().size();
+        int teamSize = topology.teamOf(node).members().size();
         docket.judges().forEach(judge -> judge.tally(teamSize, nowMs));
       }
     }

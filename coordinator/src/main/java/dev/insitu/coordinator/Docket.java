@@ -36,7 +36,7 @@ final class Docket {
       Topology topology,
       List<Schema> streams,
       BiFunction<Lane, List<Judge>, Judge> appoint) {
-    List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
+    List<String> team = topology.teamOf(node).members();
     this.topology = topology;
     this.streams = streams;
 

@@ -3,11 +3,14 @@ package dev.insitu.coordinator;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,14 +23,21 @@ import java.util.Set;
  * events that keep a window pending are written there for the purpose.
  */
 final class Hearsay {
-  /** Of a key's alerts near a span, only the evidence of the latest so many is read. */
-  private static final int MOST_ALERTS = 32;
+  private record Subject(String rule, int version, String key) {}
+
+  /** The evidence at unreachable sites in a key's alerts before an offset of the log. */
+  private static final class Shown {
+    final Set<Event> events = new LinkedHashSet<>();
+    long untilOffset;
+  }
 
   private final Ledger ledger;
   private final Proposals proposals;
   private final List<SiteView> sites;
   private final Map<String, SiteView> away = new HashMap<>();
   private final Map<Command.Known, Proposals.Ticket> unlogged = new LinkedHashMap<>();
+  private final Map<Subject, Shown> shown = new HashMap<>();
+  private long nowMs;
 
   Hearsay(Ledger ledger, Proposals proposals, List<SiteView> sites) {
     this.ledger = ledger;
@@ -38,6 +48,7 @@ final class Hearsay {
   /** Follows a change of role, or of who can be heard. */
   void refresh(Docket docket) {
     away.clear();
+    shown.clear();
     sites.stream().filter(site -> !site.reachable).forEach(site -> away.put(site.name, site));
     for (Command.Known known : ledger.knownEvents().all()) {
       if (away.containsKey(known.event().site()) && docket.owns(known.key())) {
@@ -53,15 +64,7 @@ final class Hearsay {
     }
     List<Event> told = new ArrayList<>();
     ledger.knownEvents().of(lane.id(), dossier.key).forEach(known -> told.add(known.event()));
-    Span ends = new Span(firstMs, lastMs + lane.withinMs());
-    for (Lane.Member member : lane.members()) {
-      for (Command.Alert alert :
-          ledger.latestAlerts(member.rule().name(), dossier.key, ends, MOST_ALERTS)) {
-        if (alert.version() == member.version()) {
-          alert.evidence().forEach(exhibit -> told.add(exhibit.event()));
-        }
-      }
-    }
+    lane.members().forEach(member -> told.addAll(shown(member, dossier.key)));
     List<Sighting> lacking = new ArrayList<>();
     Set<List<?>> places = new HashSet<>();
     for (Event event : told) {
@@ -79,8 +82,28 @@ final class Hearsay {
     return lacking;
   }
 
+  private Set<Event> shown(Lane.Member member, String key) {
+    Rule rule = member.rule();
+    if (ledger.alertedEnds(rule.name(), key).isEmpty()) {
+      return Set.of();
+    }
+    Shown own =
+        shown.computeIfAbsent(
+            new Subject(rule.name(), member.version(), key), unused -> new Shown());
+    ledger
+        .alertsFrom(rule.name(), key, own.untilOffset)
+        .takeWhile(alert -> alert.raisedAtMs() > nowMs - Time.KEPT_MS - rule.withinMs())
+        .filter(alert -> alert.version() == member.version())
+        .flatMap(alert -> alert.evidence().stream())
+        .map(Command.Exhibit::event)
+        .filter(event -> away.containsKey(event.site()))
+        .forEach(own.events::add);
+    own.untilOffset = ledger.size();
+    return own.events;
+  }
+
   /** Sees that the log has the events, at unreachable sites, of windows that are pending. */
-  void record(Lane lane, Dossier dossier, Span ends, long nowMs) {
+  void record(Lane lane, Dossier dossier, Span ends) {
     for (Sighting sighting :
         Sighting.between(
             dossier.sightings(), ends.firstMs() - lane.withinMs() + 1, ends.lastMs())) {
@@ -95,6 +118,7 @@ final class Hearsay {
 
   /** Proposes again what did not reach the log. */
   void poll(long nowMs) {
+    this.nowMs = nowMs;
     unlogged
         .keySet()
         .removeIf(

@@ -158,7 +158,7 @@ final class Judge {
       gaps.note(site, open.parked.firstMs(), standpoint.nowMs());
     }
     if (active && open.parked != null) {
-      board.notePending(open.dossier, open.parked, standpoint.nowMs());
+      board.notePending(open.dossier, open.parked);
     }
     if (want != null) {
       pull(open, want, standpoint.nowMs());

@@ -17,10 +17,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The state of the coordinators' replicated log: the alerts and the rules. It refuses a second
@@ -32,12 +33,16 @@ public final class Ledger {
 
   private record RuleKey(String rule, String key) {}
 
+  /** Where a key's alerts end, and the offsets of those and their revisions. */
+  private record Alerted(NavigableSet<Long> ends, IntList offsets) {
+    static final Alerted NEVER = new Alerted(Collections.emptyNavigableSet(), IntList.of());
+  }
+
   private final Topology topology;
   private final Rulebook rulebook;
   private final List<byte[]> records = new ArrayList<>();
 
-  /** By the end of its window, the offsets of an alert and its revisions. */
-  private final Map<RuleKey, NavigableMap<Long, IntList>> offsets = new HashMap<>();
+  private final Map<RuleKey, Alerted> alerted = new HashMap<>();
 
   private final KnownEvents knownEvents = new KnownEvents();
   private final Map<String, Command.Alert> unrevised = new LinkedHashMap<>();
@@ -88,24 +93,16 @@ public final class Ledger {
 
   /** The ends of the key's alerts. */
   NavigableSet<Long> alertedEnds(String rule, String key) {
-    return offsetsOf(rule, key).navigableKeySet();
+    return alerted.getOrDefault(new RuleKey(rule, key), Alerted.NEVER).ends();
   }
 
-  /** The key's last so many alerts and revisions that end in a span. */
-  List<Command.Alert> latestAlerts(String rule, String key, Span ends, int limit) {
-    return offsetsOf(rule, key)
-        .subMap(ends.firstMs(), true, ends.lastMs(), true)
-        .descendingMap()
-        .values()
-        .stream()
-        .flatMap(IntList::stream)
-        .limit(limit)
-        .map(offset -> (Command.Alert) read(offset, 1).get(0))
-        .toList();
-  }
-
-  private NavigableMap<Long, IntList> offsetsOf(String rule, String key) {
-    return offsets.getOrDefault(new RuleKey(rule, key), Collections.emptyNavigableMap());
+  /** The key's alerts and revisions from an offset on, newest first. They are read as needed. */
+  Stream<Command.Alert> alertsFrom(String rule, String key, long offset) {
+    IntList offsets = alerted.getOrDefault(new RuleKey(rule, key), Alerted.NEVER).offsets();
+    return IntStream.rangeClosed(1, offsets.size())
+        .map(back -> offsets.getInt(offsets.size() - back))
+        .takeWhile(own -> own >= offset)
+        .mapToObj(own -> (Command.Alert) read(own, 1).get(0));
   }
 
   KnownEvents knownEvents() {
@@ -187,10 +184,12 @@ public final class Ledger {
   }
 
   private void publish(Command.Alert alert) {
-    offsets
-        .computeIfAbsent(new RuleKey(alert.rule(), alert.key()), key -> new TreeMap<>())
-        .computeIfAbsent(alert.endMs(), end -> new IntArrayList(1))
-        .add(records.size());
+    Alerted own =
+        alerted.computeIfAbsent(
+            new RuleKey(alert.rule(), alert.key()),
+            key -> new Alerted(new TreeSet<>(), new IntArrayList(1)));
+    own.ends().add(alert.endMs());
+    own.offsets().add(records.size());
     records.add(CommandCodec.encode(List.of(alert)));
     if (alert.unheard().isEmpty()) {
       unrevised.remove(alert.id());

@@ -87,7 +87,7 @@ final class Queries {
       return;
     }
     asked.parts.put(from, answer.windows());
-    List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), from)).members();
+    List<String> team = topology.teamOf(from).members();
     if (asked.parts.keySet().containsAll(team)) {
       lists.remove(answer.id());
       asked.answer.complete(

@@ -9,30 +9,12 @@ import dev.insitu.protocol.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
- * Takes in the sites' reports, in order and once each, and decides which sites can be heard. A
- * gateway passes each teammate the statements on that teammate's keys.
+ * Takes in the sites' reports, in order and once each. A gateway passes each teammate the
+ * statements on that teammate's keys.
  */
 final class Reception {
-  /** Long enough for a site to elect a leader, and short enough to leave time for an alert. */
-  private static final long GRACE_MS = 750;
-
-  /** What is left of that, after a takeover, for a site that was overdue already. */
-  private static final long LAST_CHANCE_MS = 400;
-
-  /** Other teams confirm their contact within this long of a site falling silent, if they can. */
-  private static final long PROVEN_WITHIN_MS = 500;
-
-  /**
-   * When several sites are late at once the fault may be here, and their links get this to
-   * reconnect. The last of them has as long after the others.
-   */
-  private static final long RECONNECT_MS = 450;
-
-  private static final long STEADY_MS = 1_200;
-
   private static final int MOST_EARLY = 256;
 
   private final String node;
@@ -46,7 +28,6 @@ final class Reception {
   private final Gaps gaps;
   private final Planner planner;
   private boolean reconnected;
-  private long suspectedMs = Time.DAWN;
 
   /** The sites with reports that wait, the longest waiting first. */
   private final ArrayDeque<SiteView> queued = new ArrayDeque<>();
@@ -63,7 +44,7 @@ final class Reception {
       Planner planner) {
     this.node = node;
     this.topology = topology;
-    this.team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
+    this.team = topology.teamOf(node).members();
     this.network = network;
     this.ledger = ledger;
     this.sites = sites;
@@ -79,7 +60,7 @@ final class Reception {
       site.reconnectedMs = nowMs;
       reconnected = true;
     }
-    if (message instanceof Message.Hello && uplinks.isGatewayOf(site)) {
+    if (message instanceof Message.Hello && site.isOwn) {
       uplinks.greet(site, leader);
       team.stream()
           .filter(mate -> !mate.equals(node))
@@ -104,7 +85,7 @@ final class Reception {
   private void drain(SiteView site, long nowMs) {
     while (!site.early.isEmpty()) {
       if (((Reports) site.early.peek().message()).catalog() > ledger.catalog().version()
-          || (uplinks.isGatewayOf(site) && isTeamCongested())) {
+          || (site.isOwn && isTeamCongested())) {
         // The delay is this team's own, so the site is not late.
         site.progressMs = nowMs;
         site.askedMs = site.askedMs == Time.FOREVER ? Time.FOREVER : nowMs;
@@ -130,121 +111,18 @@ final class Reception {
     return taken;
   }
 
-  /** Gives every site a fresh start, as when this team takes over or this process was paused. */
-  void restartTimers(long nowMs) {
-    for (SiteView site : sites) {
-      site.progressMs =
-          site.reachable ? nowMs : Math.min(site.progressMs, nowMs - topology.beatMs());
-      site.askedMs = Time.FOREVER;
-      site.heardMs = Math.min(site.heardMs, nowMs);
-      site.reconnectedMs = nowMs;
-    }
-  }
-
-  /** This team has just subscribed at full pace, so every site owes it an answer at once. */
-  void takeOver(List<String> overdue, long nowMs) {
-    for (SiteView site : sites) {
-      site.progressMs =
-          Math.min(
-              site.progressMs,
-              nowMs
-                  - topology.beatMs()
-                  - (overdue.contains(site.name) ? GRACE_MS - LAST_CHANCE_MS : 0));
-    }
-  }
-
-  /**
-   * While active, decides which sites can be heard, and returns whether that changed. A site is
-   * blamed for its silence only if another team has been heard since: else this one may be cut off
-   * itself.
-   */
-  boolean watch(long contactMs, long listenedMs, long nowMs) {
-    long overdue =
-        sites.stream()
-            .filter(site -> site.reachable && site.isOverdue(topology.beatMs(), listenedMs))
-            .count();
-    if (overdue > 1) {
-      suspectedMs = nowMs;
-    }
-    long graceMs = GRACE_MS + (Math.abs(nowMs - suspectedMs) < RECONNECT_MS ? RECONNECT_MS : 0);
-    boolean changed = false;
-    for (SiteView site : sites) {
-      long owingSinceMs = site.owingSinceMs(topology.beatMs());
-      if (!site.reachable) {
-        changed |= set(site, isBack(site, nowMs), nowMs);
-      } else if (contactMs
-          < Math.max(owingSinceMs + SiteView.OVERDUE_MS, listenedMs - PROVEN_WITHIN_MS)) {
-        site.unproven = listenedMs - owingSinceMs > PROVEN_WITHIN_MS;
-      } else if (site.unproven) {
-        site.unproven = false;
-        site.progressMs = nowMs;
-        site.askedMs = Time.FOREVER;
-      } else {
-        changed |= set(site, listenedMs - owingSinceMs <= graceMs, nowMs);
-      }
-    }
-    return changed;
-  }
-
-  /**
-   * Each time a site is lost it holds up all alerts, so one whose link flaps must first prove
-   * steady.
-   */
-  private boolean isBack(SiteView site, long nowMs) {
-    if (site.isOverdue(topology.beatMs(), nowMs) || !site.hasCursor()) {
-      site.shakyMs = nowMs;
-      return false;
-    }
-    return topology.timeOf(site.closedBeat) >= nowMs - topology.beatMs() - 2 * SiteView.OVERDUE_MS
-        && docket.isOpenAt(site)
-        && (!site.flaps || nowMs - site.shakyMs >= STEADY_MS);
-  }
-
-  /** While not active, takes the active team's word for it. Returns whether that changed. */
-  boolean follow(List<String> unreachable, long nowMs) {
-    boolean changed = false;
-    Set<String> names = Set.copyOf(unreachable);
-    for (SiteView site : sites) {
-      changed |= set(site, names.isEmpty() || !names.contains(site.name), nowMs);
-    }
-    return changed;
-  }
-
-  private static boolean set(SiteView site, boolean reachable, long nowMs) {
-    boolean changed = site.reachable != reachable;
-    site.flaps = changed && !reachable ? nowMs - site.returnedMs < 4 * STEADY_MS : site.flaps;
-    site.reachable = reachable;
-    site.returnedMs = changed ? nowMs : site.returnedMs;
-    return changed;
-  }
-
   private void take(SiteView site, String leader, Reports reports, long nowMs) {
-    boolean gateway = uplinks.isGatewayOf(site);
+    boolean gateway = site.isOwn;
     SiteView.Fit fit = site.fit(reports, gateway);
-    boolean wasAsked = site.askedMs < Time.FOREVER;
+
     if (!gateway || fit != SiteView.Fit.OUT_OF_ORDER) {
       site.hear(reports, topology.timeOf(reports.closedBeat()), nowMs);
     }
-    if (!gateway && !reports.answers()) {
-      site.askedMs = Math.min(site.askedMs, nowMs);
-    }
+
     if (fit == SiteView.Fit.OUT_OF_ORDER) {
       uplinks.resubscribe(site, false, nowMs);
     } else if (fit != SiteView.Fit.REPEAT) {
       accept(site, leader, reports, fit == SiteView.Fit.FRESH_START, nowMs);
-    } else if (gateway && wasAsked && reports.answers() && site.hasCursor()) {
-      share(
-          leader,
-          new Reports(
-              Reports.Kind.STREAM,
-              site.cursor,
-              site.cursor,
-              site.closedBeat,
-              0,
-              site.catalog,
-              true,
-              List.of()),
-          true);
     }
   }
 
@@ -252,10 +130,7 @@ final class Reception {
     if (afresh) {
       docket.judges().forEach(judge -> judge.board().forget(site));
     }
-    for (Statement statement :
-        uplinks.isGatewayOf(site)
-            ? share(leader, reports, site.askedMs == Time.FOREVER)
-            : reports.statements()) {
+    for (Statement statement : site.isOwn ? share(leader, reports) : reports.statements()) {
       if (statement instanceof Statement.Survey survey) {
         planner.take(site, survey);
       } else {
@@ -267,11 +142,8 @@ final class Reception {
     uplinks.reply(site, nowMs);
   }
 
-  /**
-   * Passes the teammates their shares, and returns this coordinator's own. In a share, {@code
-   * answers} tells whether the site owes the gateway nothing.
-   */
-  private List<Statement> share(String leader, Reports reports, boolean answered) {
+  /** Passes the teammates their shares, and returns this coordinator's own. */
+  private List<Statement> share(String leader, Reports reports) {
     if (team.size() == 1) {
       return reports.statements();
     }
@@ -298,7 +170,7 @@ final class Reception {
                     reports.closedBeat(),
                     reports.lateMinutes(),
                     reports.catalog(),
-                    answered,
+                    reports.answers(),
                     shares.get(i))));
       }
     }

@@ -5,11 +5,15 @@ import dev.insitu.protocol.Message.Pulse.Role;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ final class Roles {
   private record Heard(Pulse pulse, long atMs) {}
 
   private final String node;
+
   private final Network network;
   private final int beatMs;
   private final boolean hasGateways;
@@ -46,11 +51,13 @@ final class Roles {
   private final Map<String, Heard> heard = new HashMap<>();
   private Role role = Role.SPARE;
   private long epoch;
+
   private long activeSeenMs = Time.DAWN;
   private long watchingSinceMs;
   private long contactMs = Time.DAWN;
   private long pulsedLeadsMs = Time.DAWN;
   private long pulsedTeamMs = Time.DAWN;
+  private Pulse toldTeam = new Pulse(Role.SPARE, 0, false, false, 0, 0, List.of(), List.of());
   private long heardMs = Time.DAWN;
   private List<String> overdue = List.of();
   private List<String> unreachable = List.of();
@@ -60,7 +67,7 @@ final class Roles {
     this.network = network;
     this.beatMs = topology.beatMs();
     this.hasGateways = topology.coordinators().size() > topology.teams().size();
-    List<String> team = topology.teams().get(Topology.indexOf(topology.teams(), node)).members();
+    List<String> team = topology.teamOf(node).members();
     this.lead = team.get(0);
     this.teammates = isLead() ? team.subList(1, team.size()) : List.of(lead);
     this.leads = topology.teams().stream().map(other -> other.members().get(0)).toList();
@@ -89,9 +96,23 @@ final class Roles {
     return unreachable;
   }
 
-  /** The sites that the active team was waiting for, unless a failed gateway may be the reason. */
+  /** The sites that others can't hear: an active lead's teammates, or else the active team. */
+  Set<String> blamedByOthers() {
+    return role == Role.ACTIVE && isLead()
+        ? fromTeammates(Pulse::unreachable).collect(Collectors.toSet())
+        : Set.copyOf(unreachable);
+  }
+
+  private Stream<String> fromTeammates(Function<Pulse, List<String>> sites) {
+    return teammates.stream()
+        .map(heard::get)
+        .filter(Objects::nonNull)
+        .flatMap(last -> sites.apply(last.pulse()).stream());
+  }
+
+  /** The sites that the active team is waiting for. */
   List<String> overdue() {
-    return hasGateways ? List.of() : overdue;
+    return overdue;
   }
 
   /** Since when the active team has heard every other site. */
@@ -136,10 +157,9 @@ final class Roles {
         && leads.contains(from)
         && last != null
         && last.pulse().role() == Role.ACTIVE
-        && pulse.role() == Role.SPARE
-        && !pulse.fit()) {
-      // It has lost a teammate and given up, so there is no need to wait for its silence.
-      activeSeenMs = Math.min(activeSeenMs, nowMs - FAST_SILENCE_MS);
+        && pulse.role() != Role.ACTIVE) {
+      // It has given up or been restarted, so there is no need to wait for its silence.
+      activeSeenMs = Math.min(activeSeenMs, nowMs - 3 * FAST_SILENCE_MS / 2);
     }
     if (isLead()
         && leads.contains(from)
@@ -169,46 +189,50 @@ final class Roles {
 
   /** Takes the role that is due, and pulses what this coordinator knows of the sites. */
   void poll(long listenedMs, long nowMs, List<SiteView> sites) {
-    boolean warm = true;
-    long allHeardMs = nowMs;
-    List<String> late = new ArrayList<>();
-    List<String> silent = new ArrayList<>();
-    for (SiteView site : sites) {
-      if (site.reachable) {
-        warm &= site.hasCursor();
-        if (site.isOverdue(beatMs, nowMs) && late.size() < MOST_OVERDUE) {
-          late.add(site.name);
-        }
-        allHeardMs = Math.min(allHeardMs, site.heardMs);
-      } else {
-        silent.add(site.name);
-      }
-    }
     Role before = role;
+    boolean warm = sites.stream().allMatch(site -> !site.reachable || site.hasCursor());
     boolean fit =
         teammates.stream()
             .allMatch(teammate -> recent(teammate, FAST_SILENCE_MS, listenedMs) != null);
-    if (!isLead()) {
-      role = fit ? Objects.requireNonNull(heard.get(lead)).pulse().role() : Role.SPARE;
+    if (!fit) {
+      role = Role.SPARE;
     } else {
-      role = fit ? choose(listenedMs, warm) : Role.SPARE;
+      role =
+          isLead()
+              ? choose(listenedMs, warm)
+              : Objects.requireNonNull(heard.get(lead)).pulse().role();
     }
     boolean news = role != before;
-    if (role == Role.ACTIVE && isLead()) {
+    List<String> late =
+        before == Role.ACTIVE
+            ? namesOf(sites, site -> site.isOwn && site.reachable && site.isOverdue(beatMs, nowMs))
+            : List.of();
+    List<String> silent = namesOf(sites, site -> !site.reachable && (isLead() || site.isOwn));
+    if (!isLead()) {
+      pulseTeam(new Pulse(role, epoch, fit, warm, contactMs, 0, late, silent), nowMs);
+      return;
+    }
+    if (role == Role.ACTIVE) {
       epoch += before == Role.ACTIVE ? 0 : 1;
       activeSeenMs = nowMs;
       contactMs = leads.size() == 1 ? nowMs : contactMs;
-      news |= !unreachable.equals(silent);
+      heardMs =
+          sites.stream()
+              .filter(site -> site.reachable)
+              .mapToLong(site -> site.heardMs)
+              .reduce(nowMs, Math::min);
+      // A team that takes over first passes on whom the last one was waiting for.
+      List<String> awaited =
+          news
+              ? overdue
+              : Stream.concat(late.stream(), fromTeammates(Pulse::overdue))
+                  .limit(MOST_OVERDUE)
+                  .toList();
+      news |= !unreachable.equals(silent) || (overdue.isEmpty() && !awaited.isEmpty());
       unreachable = silent;
-      if (before == Role.ACTIVE) {
-        news |= overdue.isEmpty() && !late.isEmpty();
-        overdue = late;
-      }
-      heardMs = allHeardMs;
+      overdue = awaited;
     }
-    if (isLead()
-        && (news
-            || nowMs - pulsedLeadsMs >= (role == Role.ACTIVE ? FAST_PULSE_MS : SLOW_PULSE_MS))) {
+    if (news || nowMs - pulsedLeadsMs >= (role == Role.ACTIVE ? FAST_PULSE_MS : SLOW_PULSE_MS)) {
       pulsedLeadsMs = nowMs;
       Pulse pulse =
           role == Role.ACTIVE
@@ -216,11 +240,23 @@ final class Roles {
               : new Pulse(role, epoch, fit, warm, 0, 0, List.of(), List.of());
       otherLeads().forEach(other -> network.send(other, pulse));
     }
+    pulseTeam(
+        new Pulse(role, epoch, knowsActive(nowMs), warm, contactMs, heardMs, overdue, unreachable),
+        nowMs);
+  }
+
+  private static List<String> namesOf(List<SiteView> sites, Predicate<SiteView> chosen) {
+    return sites.stream().filter(chosen).map(site -> site.name).toList();
+  }
+
+  private void pulseTeam(Pulse pulse, long nowMs) {
+    boolean news =
+        pulse.role() != toldTeam.role()
+            || !pulse.overdue().equals(toldTeam.overdue())
+            || !pulse.unreachable().equals(toldTeam.unreachable());
     if (news || nowMs - pulsedTeamMs >= FAST_PULSE_MS) {
       pulsedTeamMs = nowMs;
-      Pulse pulse =
-          new Pulse(
-              role, epoch, knowsActive(nowMs), warm, contactMs, heardMs, overdue, unreachable);
+      toldTeam = pulse;
       teammates.forEach(teammate -> network.send(teammate, pulse));
     }
   }
@@ -255,7 +291,9 @@ final class Roles {
     if (!outranked && (role == Role.ACTIVE || due)) {
       return Role.ACTIVE;
     }
-    return betterStandby ? Role.SPARE : Role.STANDBY;
+    // A standby that may be about to take over does not make way for one that starts waiting anew.
+    boolean poised = role == Role.STANDBY && silenceMs > 2 * FAST_PULSE_MS;
+    return betterStandby && !poised ? Role.SPARE : Role.STANDBY;
   }
 
   private List<String> otherLeads() {

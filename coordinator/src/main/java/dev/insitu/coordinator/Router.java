@@ -69,7 +69,7 @@ final class Router {
 
   private void fromSite(String leader, String path, Message message, boolean spare, long nowMs) {
     SiteView site = Objects.requireNonNull(siteOfMember.get(leader));
-    if (!spare || !uplinks.isGatewayOf(site)) {
+    if (!spare || !site.isOwn) {
       reception.receive(site, leader, path, message, nowMs);
     } else if (message instanceof Message.Reports) {
       // The site has missed that it should stop.

@@ -33,6 +33,9 @@ final class SiteView {
   final int index;
   final String name;
 
+  /** Whether this coordinator is its team's gateway for the site. */
+  final boolean isOwn;
+
   /** Reports that have arrived, and can not be taken in yet. */
   final ArrayDeque<Message.Relay> early = new ArrayDeque<>();
 
@@ -67,7 +70,8 @@ final class SiteView {
   private long snapshotNext = NO_CURSOR;
   private long snapshotPart;
 
-  SiteView(int index, String name) {
+  SiteView(int index, String name, boolean isOwn) {
+    this.isOwn = isOwn;
     this.index = index;
     this.name = name;
   }

@@ -66,12 +66,8 @@ final class Uplinks {
       paths.add(node);
     }
 
-    boolean isOwn() {
-      return gateway.equals(node);
-    }
-
     void send(String via, String member, Message message) {
-      if (!isOwn()) {
+      if (!site.isOwn) {
         network.send(gateway, new Message.Relay(node, member, message));
       } else if (via.equals(node)) {
         network.send(member, message);
@@ -109,14 +105,10 @@ final class Uplinks {
   Uplinks(String node, Topology topology, Network network, Ledger ledger, List<SiteView> sites) {
     this.node = node;
     this.topology = topology;
-    this.team = topology.teams().get(Topology.indexOf(topology.teams(), node));
+    this.team = topology.teamOf(node);
     this.network = network;
     this.ledger = ledger;
     sites.forEach(site -> uplinks.add(new Uplink(site)));
-  }
-
-  boolean isGatewayOf(SiteView site) {
-    return uplinks.get(site.index).isOwn();
   }
 
   void setPace(Subscribe.Pace next, long nowMs) {
@@ -124,7 +116,7 @@ final class Uplinks {
     for (Uplink uplink : uplinks) {
       uplink.requests.clear();
       uplink.probes = 0;
-      if (uplink.isOwn()) {
+      if (uplink.site.isOwn) {
         uplink.subscribe(node, uplink.members, nowMs);
       }
     }
@@ -133,10 +125,11 @@ final class Uplinks {
   /** Notes who leads the site and by which path it speaks. Returns whether either is news. */
   boolean heard(SiteView site, String leader, String path) {
     Uplink uplink = uplinks.get(site.index);
-    boolean news = !uplink.leader.equals(leader) || (uplink.isOwn() && !uplink.path.equals(path));
+    boolean news =
+        !uplink.leader.equals(leader) || (uplink.site.isOwn && !uplink.path.equals(path));
     uplink.leader = leader;
     uplink.catalogSentMs = news ? Time.DAWN : uplink.catalogSentMs;
-    uplink.path = uplink.isOwn() ? path : node;
+    uplink.path = uplink.site.isOwn ? path : node;
     return news;
   }
 
@@ -163,10 +156,11 @@ final class Uplinks {
       uplink.subscribe(uplink.path, List.of(uplink.leader), nowMs);
     }
     uplink.probes = 0;
-    if (!uplink.isUrgent && nowMs - uplink.gatheringSinceMs >= (uplink.isOwn() ? GATHER_MS : 0)) {
+    if (!uplink.isUrgent
+        && nowMs - uplink.gatheringSinceMs >= (uplink.site.isOwn ? GATHER_MS : 0)) {
       uplink.flush();
     }
-    if (uplink.isOwn()
+    if (uplink.site.isOwn
         && pace == Subscribe.Pace.LIVE
         && site.catalog < ledger.catalog().version()
         && Math.abs(nowMs - uplink.catalogSentMs) >= CATALOG_EVERY_MS) {
@@ -212,7 +206,7 @@ final class Uplinks {
   /** Looks for sites that have fallen silent, and tries to reach them again. */
   void probe(long nowMs) {
     for (Uplink uplink : uplinks) {
-      if (!uplink.isOwn() || pace == Subscribe.Pace.OFF) {
+      if (!uplink.site.isOwn || pace == Subscribe.Pace.OFF) {
         continue;
       }
       SiteView site = uplink.site;

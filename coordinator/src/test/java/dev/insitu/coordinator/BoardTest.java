@@ -18,7 +18,8 @@ class BoardTest {
           CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTE
           WHERE premium HAVING COUNT(*) >= 20 WITH PROBABILITY >= 0.6;""");
 
-  private final List<SiteView> sites = List.of(new SiteView(0, "s0"), new SiteView(1, "s1"));
+  private final List<SiteView> sites =
+      List.of(new SiteView(0, "s0", true), new SiteView(1, "s1", true));
   private final Board board = Boards.forFirstRule(SCRIPT, sites);
 
   /** As when a coordinator starts anew, and one site is heard only after the others. */

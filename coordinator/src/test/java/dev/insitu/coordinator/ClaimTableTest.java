@@ -45,7 +45,7 @@ class ClaimTableTest {
   @Test
   void aSnapshotVoidsOnlyItsOwnSitesClaims() {
     table.put(dossier("+1", OLD_CLAIM));
-    table.forget(new SiteView(3, "s3"));
+    table.forget(new SiteView(3, "s3", true));
 
     assertThat(List.of(table.get("+1", false).termsOf(399), table.get("+1", false).termsOf(3)))
         .containsExactly(CLAIM, Terms.SILENT);

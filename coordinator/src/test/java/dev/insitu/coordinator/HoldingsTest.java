@@ -22,7 +22,8 @@ class HoldingsTest {
           CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
           WHERE premium HAVING SUM(duration) > 2400 WITH PROBABILITY >= 0.8;""");
 
-  private final List<SiteView> sites = List.of(new SiteView(0, "s0"), new SiteView(1, "s1"));
+  private final List<SiteView> sites =
+      List.of(new SiteView(0, "s0", true), new SiteView(1, "s1", true));
   private final Board board = Boards.forFirstRule(SCRIPT, sites);
 
   @Test

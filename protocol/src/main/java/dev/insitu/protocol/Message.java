@@ -85,7 +85,8 @@ public sealed interface Message {
    * @param heardMs since when the active team has heard every site that it does not list
    * @param overdue sites that are late: other leads reply at once, and whoever takes over waits
    *     less for them
-   * @param unreachable the sites that the active team can't hear
+   * @param unreachable the sites that the active team can't hear. To its lead, a teammate lists
+   *     only the sites that it is the gateway of, here and as overdue.
    */
   record Pulse(
       Role role,

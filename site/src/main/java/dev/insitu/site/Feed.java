@@ -39,6 +39,11 @@ final class Feed {
   /** Even of bulky events, so many cross a slow line before its site is thought silent. */
   private static final int NOTES_PER_MESSAGE = 1024;
 
+  /**
+   * The first answer to a subscription is kept short, as the subscriber waits for a sign of life.
+   */
+  private static final int NOTES_PER_GREETING = 128;
+
   private static final int LAZY_NOTES_PER_BEAT = 4 * NOTES_PER_MESSAGE;
 
   private static final int MOST_LATE_MINUTES = 1 << 24;
@@ -86,7 +91,7 @@ final class Feed {
     long partsHad = Subscribe.SNAPSHOT - next;
     if (begun != null
         && partsHad >= 0
-        && partsHad * NOTES_PER_MESSAGE <= begun.notes.size()
+        && (partsHad - 1) * NOTES_PER_MESSAGE <= begun.notes.size()
         && state.backlog().reaches(begun.next)) {
       begun.part = (int) partsHad;
       snapshot = begun;
@@ -169,7 +174,9 @@ final class Feed {
     for (; next < state.backlog().next(); next++) {
       Backlog.Filed report = state.backlog().get(next);
       if (next - first == MOST_MERGED
-          || (next > first && notes.size() + report.notes().size() > NOTES_PER_MESSAGE)) {
+          || (next > first
+              && notes.size() + report.notes().size()
+                  > (greeted ? NOTES_PER_MESSAGE : NOTES_PER_GREETING))) {
         break;
       }
       notes.addAll(report.notes());
@@ -222,8 +229,9 @@ final class Feed {
   }
 
   private Reports nextPart(Snapshot taken) {
-    int from = taken.part * NOTES_PER_MESSAGE;
-    int until = Math.min(taken.notes.size(), from + NOTES_PER_MESSAGE);
+    // The first part is empty. It arrives at once, and shows that the line is busy and not broken.
+    int from = Math.max(0, taken.part - 1) * NOTES_PER_MESSAGE;
+    int until = Math.min(taken.notes.size(), taken.part * NOTES_PER_MESSAGE);
     boolean last = until == taken.notes.size();
     snapshot = last ? null : taken;
     return new Reports(

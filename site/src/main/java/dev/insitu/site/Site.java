@@ -283,6 +283,10 @@ public final class Site {
       helloMs = nowMs;
     }
 
+    if (earlier != null && earlier.isLive() && subscription.pace() != Message.Subscribe.Pace.LIVE) {
+      // The team may be giving way to one whose feed it had displaced, and which does not know.
+      announced = false;
+    }
     if (subscription.pace() != Message.Subscribe.Pace.OFF) {
       Consumer<Message> send =
           message ->
