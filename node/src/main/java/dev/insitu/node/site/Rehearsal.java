@@ -3,87 +3,113 @@ package dev.insitu.node.site;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.insitu.node.api.Api;
 import dev.insitu.node.config.NodeConfig;
-import dev.insitu.node.ingest.BatchFormat;
-import dev.insitu.node.ingest.Intake;
-import dev.insitu.protocol.Network;
-import dev.insitu.rules.Event;
+import dev.insitu.node.config.Tokens;
+import dev.insitu.node.http.HttpLimits;
+import dev.insitu.node.http.HttpServer;
 import dev.insitu.rules.Schema;
-import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
-import dev.insitu.site.Site;
-import java.util.ArrayDeque;
-import java.util.BitSet;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Saves made-up batches in a site that is thrown away, so that the first real ones find their code
- * loaded and compiled.
+ * Posts made-up batches to a site that is thrown away, so that the first real ones find their code
+ * loaded and compiled, from the socket to the report.
  */
 final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final int BATCHES = 100;
   private static final int EVENTS = 50;
-  private static final long NOW_MS = 1_000_000_000_000L;
+  private static final int PATIENCE_MS = 30_000;
 
-  private final Queue<byte[]> log = new ArrayDeque<>();
-  private final Site site;
-  private long index;
+  private final String token = UUID.randomUUID().toString();
+  private int serial;
 
-  private Rehearsal(NodeConfig config, List<Schema> streams) {
-    site =
-        new Site(
-            config.name(),
-            config.topology(),
-            streams,
-            Network.NOWHERE,
-            entry -> CompletableFuture.completedFuture(log.add(entry)));
-    site.onLeadership(true);
-  }
+  private Rehearsal() {}
 
-  static void ofSite(NodeConfig config, List<Schema> streams) {
-    Rehearsal rehearsal = new Rehearsal(config, streams);
-    streams.forEach(rehearsal::save);
-  }
-
-  private void save(Schema stream) {
-    Intake intake = new Intake("", stream, new BitSet(), NOW_MS, 0);
-    for (int batch = 0; batch < BATCHES; batch++) {
-      site.poll(NOW_MS + 10 * index);
-      while (!log.isEmpty()) {
-        site.apply(index++, log.remove());
-      }
-      BatchFormat format = BatchFormat.values()[batch % BatchFormat.values().length];
-      List<Event> events = format.decode(body(format, stream).getBytes(UTF_8), intake);
-      Batch.Identity identity = new Batch.Identity(index, index, index);
-      byte[] encoded = Saves.encode(new Batch(stream.name(), identity, 0, events));
-      Saves.receipts(site.apply(index++, site.entryFor(List.of(encoded), NOW_MS)));
+  static void ofSite(NodeConfig config, Script script) {
+    try {
+      new Rehearsal().play(new Understudy(config, script));
+    } catch (IOException failure) {
+      LOG.warn("The first batches may be slow, as a rehearsal failed: {}", failure.getMessage());
     }
   }
 
-  private static String body(BatchFormat format, Schema stream) {
-    List<Schema.Column> columns = stream.columns();
-    return switch (format) {
-      case CSV ->
-          columns.stream().map(Schema.Column::name).collect(joining(",", "", "\n"))
-              + columns.stream()
-                  .map(Rehearsal::value)
-                  .collect(joining(",", "", "\n"))
-                  .repeat(EVENTS);
-      case NDJSON ->
-          columns.stream()
-              .map(column -> "\"" + column.name() + "\":" + value(column))
-              .collect(joining(",", "{", "}\n"))
-              .repeat(EVENTS);
-    };
+  private void play(Understudy site) throws IOException {
+    HttpServer.Settings settings =
+        new HttpServer.Settings(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Tokens.of(token),
+            Optional.empty(),
+            HttpLimits.DEFAULT);
+    List<Schema> streams = site.streams();
+    try (HttpServer server = Api.forSite(settings, site)) {
+      for (int batch = 0; batch < BATCHES && !streams.isEmpty(); batch += 2) {
+        Schema stream = streams.get(batch / 2 % streams.size());
+        post(server.address(), stream, "text/csv", csv(stream));
+        post(server.address(), stream, "application/x-ndjson", ndjson(stream));
+      }
+    }
   }
 
-  private static String value(Schema.Column column) {
+  private void post(InetSocketAddress address, Schema stream, String type, String body)
+      throws IOException {
+    String request =
+        String.join(
+            "\r\n",
+            "POST /v1/streams/" + stream.name() + "/events HTTP/1.1",
+            "Host: rehearsal",
+            "Connection: close",
+            "Authorization: Bearer " + token,
+            "Idempotency-Key: " + serial,
+            "Content-Type: " + type,
+            "Content-Length: " + body.getBytes(UTF_8).length,
+            "",
+            body);
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      socket.setSoTimeout(PATIENCE_MS);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      String answer = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      if (!answer.startsWith("HTTP/1.1 200")) {
+        throw new IOException(answer.substring(answer.lastIndexOf('\n') + 1));
+      }
+    }
+  }
+
+  private String csv(Schema stream) {
+    return stream.columns().stream().map(Schema.Column::name).collect(joining(",", "", "\n"))
+        + lines(() -> stream.columns().stream().map(this::value).collect(joining(",")));
+  }
+
+  private String ndjson(Schema stream) {
+    return lines(
+        () ->
+            stream.columns().stream()
+                .map(column -> "\"" + column.name() + "\":" + value(column))
+                .collect(joining(",", "{", "}")));
+  }
+
+  private static String lines(Supplier<String> line) {
+    return Stream.generate(line).limit(EVENTS).collect(joining("\n", "", "\n"));
+  }
+
+  /** Keys come again, and now and then a score is high enough for its event to be pushed. */
+  private String value(Schema.Column column) {
+    serial++;
     return switch (column.type()) {
-      case TEXT, UNCERTAIN_TEXT -> "\"+10000000000\"";
-      case INT, UNCERTAIN_INT -> "60";
-      case UNCERTAIN_BOOLEAN -> "0.0125";
+      case TEXT, UNCERTAIN_TEXT -> "\"+" + (10_000_000_000L + serial % 2_003) + "\"";
+      case INT, UNCERTAIN_INT -> Integer.toString(serial % 701);
+      case UNCERTAIN_BOOLEAN -> serial % 31 == 0 ? "0.9" : "0.0012";
     };
   }
 }

@@ -92,7 +92,7 @@ public final class SiteNode implements Role, SiteApi {
 
   @Override
   public HttpServer serve(HttpServer.Settings settings) throws IOException {
-    Rehearsal.ofSite(chassis.config(), streams());
+    Rehearsal.ofSite(chassis.config(), chassis.script());
     return Api.forSite(settings, this);
   }
 

@@ -1,0 +1,145 @@
+package dev.insitu.node.site;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.insitu.node.api.SiteApi;
+import dev.insitu.node.config.NodeConfig;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.link.LinkEncoder;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.site.Batch;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.SavedEvent;
+import dev.insitu.site.Saves;
+import dev.insitu.site.Site;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The site of a {@link Rehearsal}. It filters by the first rules and encodes its reports, but its
+ * log is a queue, nobody hears it, and its time passes only with each batch.
+ */
+final class Understudy implements SiteApi, Network {
+  private static final long BATCH_MS = 50;
+
+  private final NodeConfig config;
+  private final Script script;
+  private final Queue<byte[]> log = new ArrayDeque<>();
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final LinkEncoder encoder;
+  private final Site site;
+  private long index;
+  private long nowMs = 1_000_000_000_000L;
+
+  Understudy(NodeConfig config, Script script) {
+    this.config = config;
+    this.script = script;
+    encoder = new LinkEncoder(config.topology().beatMs());
+    site =
+        new Site(
+            config.name(),
+            config.topology(),
+            script.streams(),
+            this,
+            entry -> completedFuture(log.add(entry)));
+    site.onLeadership(true);
+    passTime();
+    String coordinator = config.topology().coordinators().get(0);
+    site.receive(coordinator, catalog());
+    site.receive(
+        coordinator,
+        new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
+  }
+
+  private Message.Catalog catalog() {
+    List<LaneSpec> lanes = new ArrayList<>();
+    for (List<Rule> group : Lane.group(script.rules())) {
+      List<LaneSpec.Member> members =
+          group.stream().map(rule -> new LaneSpec.Member(rule.text(), 1, 0, Time.FOREVER)).toList();
+      lanes.add(new LaneSpec(lanes.size(), config.plan(), Time.DAWN, Time.FOREVER, members));
+    }
+    return new Message.Catalog(1, lanes);
+  }
+
+  private void passTime() {
+    nowMs += BATCH_MS;
+    site.poll(nowMs);
+    while (!log.isEmpty()) {
+      site.apply(index++, log.remove());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch) {
+    passTime();
+    byte[] entry = site.entryFor(List.of(Saves.encode(batch)), nowMs);
+    return completedFuture(Saves.receipts(site.apply(index++, entry)).get(0));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity) {
+    return completedFuture(site.receiptFor(identity));
+  }
+
+  @Override
+  public CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit) {
+    return completedFuture(site.read(stream, fromSeq, limit));
+  }
+
+  @Override
+  public BitSet summedColumns(String stream) {
+    return site.summedColumns(stream, script.rules());
+  }
+
+  @Override
+  public String site() {
+    return config.group().name();
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return script.streams();
+  }
+
+  @Override
+  public Optional<String> hindrance() {
+    return Optional.empty();
+  }
+
+  @Override
+  public long steadyMs() {
+    return nowMs;
+  }
+
+  @Override
+  public long clusterMs(long steadyMs) {
+    return steadyMs;
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void send(String node, Message message) {
+    encoder.encode(message);
+  }
+
+  @Override
+  public boolean isCongested(String node) {
+    return false;
+  }
+}
