@@ -38,15 +38,24 @@ public final class Launcher {
     for (LocalNode node : host.nodes()) {
       List<String> options = new ArrayList<>();
       options.addAll(List.of("-XX:-UsePerfData", "-XX:+ExitOnOutOfMemoryError"));
-      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "-Xms128m"));
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
       if (node.site() == null) {
         options.add("-XX:MaxRAMPercentage=" + 65 / host.nodes().size());
+        // Memory that is first touched during a collection prolongs it, and a long one is taken
+        // for a death.
+        options.add("-XX:InitialRAMPercentage=" + 35 / host.nodes().size());
+        options.add("-XX:+AlwaysPreTouch");
       } else {
         double size = traffic.relativeSize(traffic.sites().indexOf(node.site()));
         options.add(
             "-Xmx%dm".formatted(IDLE_HEAP_MB + (long) (size * (memberHeapMb - IDLE_HEAP_MB))));
         // Or each member would make threads for the whole machine.
         options.add("-XX:ActiveProcessorCount=2");
+        options.add("-Xms128m");
+        if (host.nodes().size() > Runtime.getRuntime().availableProcessors()) {
+          // The optimizing compilers of so many processes would starve the first batches.
+          options.add("-XX:TieredStopAtLevel=1");
+        }
       }
       options.addAll(extraOptions);
       if (running(node).isEmpty()) {

@@ -60,7 +60,7 @@ final class Meter {
 
   /** Every step of the journal. A node that doesn't answer is caught up with later. */
   void followMetrics(LocalNode node, Client client) throws InterruptedException {
-    for (long atMs = 0; atMs <= programme.spanMs(); atMs += Journal.STEP_MS) {
+    for (long atMs = -Journal.STEP_MS; atMs <= programme.spanMs(); atMs += Journal.STEP_MS) {
       Clock.sleepUntil(programme.startMs() + atMs);
       try {
         Metrics metrics = Metrics.of(client, node);
