@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,9 @@ final class Judge {
   // When a key was last tidied or rested, for as long as those requests may be on their way.
   private final Map<String, Long> tidiedMs = new LinkedHashMap<>();
   private final Map<String, Long> restedMs = new LinkedHashMap<>();
+
+  /** The cases with alerts on their way to the log. */
+  private final Set<Case> raising = new LinkedHashSet<>();
 
   private int pulls;
 
@@ -91,7 +95,8 @@ final class Judge {
 
   /** Closes the books on alerts that reached the log, and has those that were lost raised again. */
   void wakeRaised(long nowMs) {
-    for (Case open : board.cases()) {
+    raising.removeIf(open -> open.raised.isEmpty());
+    for (Case open : raising) {
       if (open.raised.stream().anyMatch(raised -> raised.ticket().isSpent(nowMs))) {
         board.wake(open);
       }
@@ -107,6 +112,7 @@ final class Judge {
       judge(open, standpoint, active, effort);
       if (open.waiting == null && open.parked == null) {
         board.close(open);
+        raising.remove(open);
         if (active) {
           tidy(open.dossier, standpoint.nowMs());
         }
@@ -152,6 +158,7 @@ final class Judge {
       quietUntilMs = Math.min(quietUntilMs, hearing.quietUntil(standpoint.nowMs()));
     }
     for (Case.Raised raised : open.raised) {
+      raising.add(open);
       open.waiting = new Span(raised.endMs(), ends.lastMs()).hull(open.waiting);
     }
     for (SiteView site : open.parked == null ? Set.<SiteView>of() : standpoint.unreachable()) {

@@ -17,6 +17,12 @@ final class Passes {
   /** The events that one pass may look at: some tens of milliseconds of work. */
   private static final long PASS_EFFORT = 60_000;
 
+  /** A standby also serves the log, which must not wait for work that nobody waits for. */
+  private static final long STANDBY_EFFORT = PASS_EFFORT / 2;
+
+  /** A snapshot whose next part has not come for this long is not waited for. */
+  private static final long SNAPSHOT_PATIENCE_MS = 2_000;
+
   private final Topology topology;
   private final List<SiteView> sites;
   private final Docket docket;
@@ -63,7 +69,10 @@ final class Passes {
       closedBeat = site.reachable ? Math.min(closedBeat, site.closedBeat) : closedBeat;
     }
     boolean gathering = active && closedBeat < beat && nowMs - topology.timeOf(beat) < GATHER_MS;
-    if (!behind && (gathering || nowMs - passedMs < PASS_EVERY_MS)) {
+    if (!(behind && active) && (gathering || nowMs - passedMs < PASS_EVERY_MS)) {
+      return;
+    }
+    if (!active && areSnapshotsArriving(nowMs)) {
       return;
     }
     passedMs = nowMs;
@@ -81,7 +90,11 @@ final class Passes {
       }
       judge.wakeRaised(nowMs);
       if (judge.board().hasDue()) {
-        judge.work(standpointOf.apply(judge.board()), active, new Windows.Effort(), PASS_EFFORT);
+        judge.work(
+            standpointOf.apply(judge.board()),
+            active,
+            new Windows.Effort(),
+            active ? PASS_EFFORT : STANDBY_EFFORT);
         behind |= judge.board().hasDue();
       }
     }
@@ -91,5 +104,14 @@ final class Passes {
       }
       queries.answer(standpointOf, uplinks);
     }
+  }
+
+  /** While they are, each key would be judged anew for each of its sites. */
+  private boolean areSnapshotsArriving(long nowMs) {
+    long arriving =
+        sites.stream()
+            .filter(site -> site.isInSnapshot() && nowMs - site.heardMs < SNAPSHOT_PATIENCE_MS)
+            .count();
+    return 4 * arriving > sites.size();
   }
 }

@@ -81,6 +81,10 @@ final class SiteView {
     return snapshotNext == NO_CURSOR ? cursor : Message.Subscribe.SNAPSHOT - snapshotPart;
   }
 
+  boolean isInSnapshot() {
+    return snapshotNext != NO_CURSOR;
+  }
+
   boolean hasCursor() {
     return cursor != NO_CURSOR;
   }
