@@ -103,6 +103,54 @@
   </build>
 
   <profiles>
+    <!-- Error Prone and NullAway check the main code, in every build but that of ./insitu. -->
+    <profile>
+      <id>lint</id>
+      <activation>
+        <jdk>[17,26)</jdk>
+        <property>
+          <name>!insitu.build</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <compilerArgs>
+                    <arg>-XDcompilePolicy=simple</arg>
+                    <arg>--should-stop=ifError=FLOW</arg>
+                    <arg>${lint.plugin} ${lint.checks} ${lint.scope} ${lint.nullness}</arg>
+                  </compilerArgs>
+                  <annotationProcessorPaths>
+                    <path>
+                      <groupId>com.google.errorprone</groupId>
+                      <artifactId>error_prone_core</artifactId>
+                      <version>2.42.0</version>
+                    </path>
+                    <path>
+                      <groupId>com.uber.nullaway</groupId>
+                      <artifactId>nullaway</artifactId>
+                      <version>0.14.4</version>
+                    </path>
+                  </annotationProcessorPaths>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+      <properties>
+        <lint.plugin>-Xplugin:ErrorProne -XepDisableAllWarnings</lint.plugin>
+        <lint.checks>-Xep:NullAway:ERROR</lint.checks>
+        <lint.scope>-XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.insitu</lint.scope>
+        <!-- picocli fills these fields in. -->
+        <lint.nullness>-XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</lint.nullness>
+      </properties>
+    </profile>
     <!-- Flink is large, and only a comparison needs it. -->
     <profile>
       <id>benchmarks</id>

@@ -46,6 +46,16 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <!-- JMH and Flink fill in fields behind the lint's back, and JMH needs its own processor. -->
+          <execution>
+            <id>default-compile</id>
+            <configuration combine.self="override"/>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
         <executions>

@@ -5,6 +5,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.insitu.lab.bench.Bench;
+import dev.insitu.lab.bench.BenchReport;
+import dev.insitu.lab.bench.FaultPlan;
+import dev.insitu.lab.bench.FaultPlan.Aim;
+import dev.insitu.lab.bench.FaultPlan.Harm;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.lab.traffic.Scenario;
+import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.protocol.Time;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -13,18 +22,29 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What analysts and operators do. Starting a cluster takes long, so these share one. */
+/**
+ * Real processes under faults, and in the hands of analysts. They start slowly, so these share
+ * them.
+ */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RunningClusterTest {
+  /** A machine that is slow enough breaks these without any bug. */
+  private static final Set<Kind> MATTERS_OF_SPEED = Set.of(Kind.LATE, Kind.UNHEARD, Kind.STATUS);
+
   private static TestCluster cluster;
 
   @BeforeAll
@@ -41,6 +61,26 @@ class RunningClusterTest {
   @AfterAll
   static void stop() throws IOException {
     cluster.processes().down();
+  }
+
+  /** Comes first, as its check must know every event that the cluster has saved. */
+  @Test
+  @Order(1)
+  void nothingIsLostAndEachMatchIsAlertedOnceThroughAKillAndACut() throws Exception {
+    TrafficSpec traffic =
+        TrafficSpec.of(Scenario.ORDINARY, 1, TestCluster.SITES, 2_000, Time.FOREVER)
+            .withFraudsPerMinute(60, 1_000);
+    FaultPlan faults = new FaultPlan(List.of(Harm.KILL, Harm.CUT), Aim.SITE_LEADER, 2, 4_000);
+
+    BenchReport report =
+        Bench.run(
+            cluster.processes(),
+            new Bench.Spec(traffic, 20_000, 2_000, 0, faults),
+            System.err::println);
+
+    assertThat(report.violations()).allMatch(it -> MATTERS_OF_SPEED.contains(it.kind()));
+    assertThat(report.checkedAlerts()).isPositive();
+    assertThat(report.perThousandEvents().records()).isPositive();
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -11,6 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 2% have a late
  * alert, and none of them is in this sample: see docs/faults.md.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class OrdealTest {
   static LongStream seeds() {
     return LongStream.range(0, 30);

@@ -17,10 +17,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@link Sweep#play} throws unless a run gives exactly the reference's alerts, on time. */
+@Execution(ExecutionMode.CONCURRENT)
 class ReplayTest {
   private static final long MINUTE_MS = 60_000;
 
