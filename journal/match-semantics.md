@@ -4,7 +4,7 @@
 
 ## The semantics
 
-"Fraud with probability 0.8" has several readings. The contract fixes one; the case for it is reasoned, not measured.
+"Fraud with probability 0.8" has several readings. We fixed on one; the case for it is reasoned, not measured.
 
 **Round each score first,** and run an ordinary rule. Then four calls at 0.51 are certain fraud and a hundred at 0.49
 are none, and the threshold says nothing about the alert.

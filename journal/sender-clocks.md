@@ -64,7 +64,7 @@ sample, and a later, faster request corrects it.
 
 Changing the shift can swap two events that are close in time. So the estimate stays put unless it is
 at least 20 ms too high, or a step is proven, and it only falls between steps. Across a backward step,
-events are stamped early for up to 4 seconds, which the contract allows.
+events are stamped early for up to 4 seconds, which [the API](../docs/http-api.md) allows for.
 
 ## What was checked
 
