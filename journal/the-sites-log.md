@@ -25,3 +25,14 @@ has looked, and an entry that crosses a checkpoint is sent back. That holds up s
 every ten minutes.
 
 None of these alternatives was built; they were dropped on the reasoning above.
+
+## Slow disks
+
+One alert of [the independent check](independent-check.md) took 2.4 s while all three disks of its site
+did 20 operations a second, at which a synced write takes up to half a second. We looked for syncs to
+spare, and found none. An idle leader made 40 calls of `fdatasync` in 10 s and none of `fsync`: one for each
+beat's close, and one for its report. Ratis's metadata entries are off, and entries that wait share a sync.
+
+But a report is worked out from a committed close, a pull takes one more report, and each may first wait for a
+batch's sync. To put close and report into one entry, the leader would have to know which batches lie before it
+while they are still uncommitted. That is no small change, and it was not made.
