@@ -2,6 +2,7 @@ package dev.insitu.node.replication;
 
 import dev.insitu.node.replication.disk.LogFiles;
 import dev.insitu.node.replication.disk.LogStateMachine;
+import dev.insitu.node.replication.disk.SegmentCache;
 import dev.insitu.node.replication.election.Standing;
 import dev.insitu.node.replication.election.VoteGate;
 import dev.insitu.node.replication.election.Watchdog;
@@ -100,7 +101,9 @@ final class Member {
 
   void start() throws IOException {
     try {
+      long closedIndex = files.lastClosedIndex();
       ratis.start();
+      SegmentCache.allowEviction(ratis.getDivision(files.group()).getRaftLog(), closedIndex);
       files.syncDirectories();
     } catch (IOException | RuntimeException e) {
       close();

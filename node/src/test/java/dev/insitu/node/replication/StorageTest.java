@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.node.replication.disk.LogFiles;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +57,28 @@ class StorageTest {
       group.startAll();
       assertThat(group.tape("m1").texts()).isEqualTo(acknowledged);
     }
+  }
+
+  @Test
+  void aReplayDoesNotLeaveTheLogInTheHeap() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      List<String> acknowledged = group.writeSeries(group.leader(), "entry", 120, MEGABYTE);
+      group.assertAllHold(acknowledged);
+      String follower = group.except(group.leader()).get(0);
+      long beforeBytes = liveBytes();
+
+      group.stop(follower);
+      group.start(follower);
+      group.assertAllHold(acknowledged);
+      await("the heap to be as before", () -> liveBytes() < beforeBytes + 60 * MEGABYTE);
+    }
+  }
+
+  private static long liveBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 
   @Test

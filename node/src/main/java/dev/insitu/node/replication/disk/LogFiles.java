@@ -17,6 +17,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogFiles {
   private static final int MARKER_BYTES = 3 * Long.BYTES;
+  private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
 
   private final Path root;
   private final RaftGroupId group;
@@ -51,6 +55,21 @@ public final class LogFiles {
 
   public Path segments() {
     return groupFolder().resolve("current");
+  }
+
+  /** The last entry of the last segment that is closed, or -1. */
+  public long lastClosedIndex() throws IOException {
+    if (Files.notExists(segments())) {
+      return -1;
+    }
+    try (Stream<Path> paths = Files.list(segments())) {
+      return paths
+          .map(path -> CLOSED_SEGMENT.matcher(path.getFileName().toString()))
+          .filter(Matcher::matches)
+          .mapToLong(name -> Long.parseLong(name.group(1)))
+          .max()
+          .orElse(-1);
+    }
   }
 
   private Path groupFolder() {
