@@ -24,7 +24,16 @@ public record Metrics(List<String> lines) {
   }
 
   public long framesSent() {
-    return sum("insitu_link_frames_total{reach=\"distant\"}");
+    return sum("insitu_link_frames_total{reach=\"distant\"}")
+        + sum("insitu_link_sent_datagrams_total");
+  }
+
+  public long datagramBytesSent() {
+    return sum("insitu_link_sent_datagram_bytes_total");
+  }
+
+  public long datagramBytesReceived() {
+    return sum("insitu_link_received_datagram_bytes_total");
   }
 
   private long sum(String series) {

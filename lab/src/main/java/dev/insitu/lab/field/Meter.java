@@ -69,6 +69,14 @@ final class Meter {
             tally -> {
               tally.add(Sum.RECORDS, rise(node.name() + " records", metrics.recordsSent()));
               tally.add(Sum.FRAMES, rise(node.name() + " frames", metrics.framesSent()));
+              // The kernel counts UDP only by interface, which the report holds these against.
+              long sent = rise(node.name() + " sent", metrics.datagramBytesSent());
+              long received = rise(node.name() + " received", metrics.datagramBytesReceived());
+              if (node.site() == null) {
+                tally.add(Sum.BETWEEN_TEAMS_BYTES, sent);
+              } else {
+                tally.add(Sum.SITE_LINK_BYTES, sent + received);
+              }
             });
       } catch (IOException downForNow) {
         journal.count("unanswered scrapes", 1);

@@ -28,6 +28,7 @@ final class Fabric {
   final class Connection {
     private final LinkEncoder encoder = new LinkEncoder(beatMs);
     private final LinkDecoder decoder = new LinkDecoder(beatMs);
+    private final Tariff tariff = new Tariff();
     private final int life;
     private final int delayMs;
     private long lastArrivalMs;
@@ -109,7 +110,7 @@ final class Fabric {
     byte[] bytes = connection.encoder.encode(message);
     long leavesMs = timeline.nowMs();
     if (far) {
-      int wireBytes = Meter.wireBytes(bytes.length + (bytes.length < 128 ? 1 : 3));
+      int wireBytes = connection.tariff.wireBytes(message, bytes.length, leavesMs);
       meter.count(
           1,
           wireBytes,

@@ -30,7 +30,7 @@ public final class Stethoscope implements Network {
   /** The first half of a sample only teaches the encoder, as a link's past would have. */
   private static final int SAMPLE = 2_000;
 
-  /** The TCP/IP headers of a packet and of its acknowledgement: most of a quiet site's bytes. */
+  /** The TCP/IP headers of a packet and of its acknowledgement. */
   private static final int HEADER_BYTES = 2 * 52;
 
   private record Reading(long steadyMs, long events, long bytes) {}
@@ -84,7 +84,9 @@ public final class Stethoscope implements Network {
   private long distantBytes() {
     return distant.get(Count.SENT_BYTES)
         + distant.get(Count.RECEIVED_BYTES)
-        + HEADER_BYTES * distant.get(Count.FRAMES);
+        + HEADER_BYTES * distant.get(Count.FRAMES)
+        + distant.get(Count.SENT_DATAGRAM_BYTES)
+        + distant.get(Count.RECEIVED_DATAGRAM_BYTES);
   }
 
   private double periodMs(long steadyMs) {

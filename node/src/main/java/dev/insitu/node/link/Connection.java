@@ -4,7 +4,6 @@ import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.protocol.wire.link.LinkEncoder;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -33,9 +32,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Map<String, Peer> welcome;
   private final Inbox inbox;
+  private final Datagrams datagrams;
   private final int beatMs;
   private @Nullable Peer dialed;
   private @Nullable Peer peer;
+  private @Nullable Courier courier;
   private boolean greeted;
 
   // Made on first use, since most links are spares and these hold adaptive models.
@@ -49,7 +50,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
    * @param dialed whom this end dialed, or null if the other end did
    */
   Connection(
-      Channel channel, Map<String, Peer> welcome, @Nullable Peer dialed, Inbox inbox, int beatMs) {
+      Channel channel,
+      Map<String, Peer> welcome,
+      @Nullable Peer dialed,
+      Inbox inbox,
+      Datagrams datagrams,
+      int beatMs) {
+    this.datagrams = datagrams;
     this.beatMs = beatMs;
     this.channel = channel;
     this.welcome = welcome;
@@ -61,18 +68,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Sends messages from the peer's outbox, in one flush. */
   void write(List<Message> messages) {
     Peer peer = identified();
-    ByteBuf frames = channel.alloc().buffer();
+    Courier courier = courier();
     try {
-      messages.forEach(message -> encode(message, frames, peer.counters));
-      int bytes = frames.readableBytes();
-      peer.counters.add(Count.FRAMES, 1);
-      peer.outbox.adjust(bytes);
-      channel.writeAndFlush(frames).addListener(done -> peer.outbox.adjust(-bytes));
+      boolean routine = messages.size() == 1 && Datagrams.isRoutine(messages.get(0));
+      messages.forEach(message -> courier.send(encode(message, peer.counters), routine));
+      courier.flush();
     } catch (RuntimeException unfit) {
       // The encoder remembers what the decoder will never see, so the connection is of no more use.
-      frames.release();
       peer.counters.add(Count.DROPPED_MESSAGES, messages.size());
       refuse(unfit.toString());
+      courier.flush();
     } finally {
       peer.outbox.adjust(-messages.stream().mapToLong(Outbox::guessBytes).sum());
     }
@@ -81,7 +86,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Stops sending, but reads on until the other end has done the same, so nothing is lost. */
   void retire() {
     identified().onGone(this);
-    channel.writeAndFlush(Unpooled.buffer(1).writeByte(0));
+    courier().finish();
     channel.eventLoop().schedule(() -> channel.close(), ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
   }
 
@@ -98,15 +103,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer == null || !channel.isOpen()) {
       return;
     }
-    if (frame instanceof byte[] payload) {
-      inbox.deliver(peer.name, decode(payload));
-    } else if (frame == Frames.Signal.GREETING) {
+    if (frame instanceof Signal.Greeting) {
       greeted = true;
       peer.onLive(this);
       endDial();
-    } else {
+    } else if (frame instanceof Signal.Farewell) {
       peer.onGone(this);
+      courier().finish();
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      courier().receive(frame);
     }
   }
 
@@ -129,12 +135,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer.distant) {
       Sockets.narrow(channel);
     }
-    channel.writeAndFlush(Unpooled.buffer(1).writeByte(LinkEncoder.VERSION));
+    courier =
+        new Courier(channel, peer, datagrams, payload -> inbox.deliver(name, decode(payload)));
+    courier.greet();
     channel.eventLoop().schedule(this::requireGreeting, ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
   }
 
   private Peer identified() {
     return Objects.requireNonNull(peer, "the connection is not live");
+  }
+
+  private Courier courier() {
+    return Objects.requireNonNull(courier);
   }
 
   private void requireGreeting() {
@@ -143,14 +155,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void encode(Message message, ByteBuf frames, LinkCounters counters) {
+  private byte[] encode(Message message, LinkCounters counters) {
     if (encoder == null) {
       encoder = new LinkEncoder(beatMs);
     }
-    Frames.write(encoder.encode(message), frames);
+    byte[] payload = encoder.encode(message);
     counters.add(Count.MESSAGES, 1);
     counters.add(Count.RECORDS, encoder.lastRecords());
     counters.add(Count.RECORD_BYTES, encoder.lastRecordBytes());
+    return payload;
   }
 
   private Message decode(byte[] payload) {

@@ -10,20 +10,19 @@ import java.util.List;
 
 /**
  * What lies inside TLS: a version byte, and then frames, each a varint length and one encoded
- * message. An empty frame says that the sender has moved on to a newer connection.
+ * message. An empty frame says that the next one is a {@link Signal} instead.
  */
 final class Frames extends ByteToMessageDecoder {
   static final int LIMIT_BYTES = 8 * 1024 * 1024;
   private static final int LENGTH_LIMIT_BITS = 28;
 
-  /** What this decoder passes on besides the payloads of frames. */
-  enum Signal {
-    GREETING,
-    FAREWELL
-  }
-
   private boolean greeted;
+  private boolean signalFollows;
   private boolean corrupt;
+
+  static void write(Signal signal, ByteBuf out) {
+    write(Signal.encode(signal), out.writeByte(0));
+  }
 
   static void write(byte[] payload, ByteBuf out) {
     if (payload.length > LIMIT_BYTES) {
@@ -46,7 +45,7 @@ final class Frames extends ByteToMessageDecoder {
       int version = in.readUnsignedByte();
       require(version == LinkEncoder.VERSION, "it speaks another version of the link protocol");
       greeted = true;
-      out.add(Signal.GREETING);
+      out.add(new Signal.Greeting());
     }
   }
 
@@ -63,8 +62,12 @@ final class Frames extends ByteToMessageDecoder {
     }
     require(length <= LIMIT_BYTES, "a frame is too long");
     if (in.writerIndex() - at >= length) {
-      out.add(length == 0 ? Signal.FAREWELL : ByteBufUtil.getBytes(in, at, length));
+      byte[] payload = ByteBufUtil.getBytes(in, at, length);
       in.readerIndex(at + length);
+      if (length > 0) {
+        out.add(signalFollows ? Signal.decode(payload) : payload);
+      }
+      signalFollows = length == 0;
     }
   }
 

@@ -8,8 +8,14 @@ public final class LinkCounters {
     /** All that was handed to TCP, handshakes and TLS included. */
     SENT_BYTES,
     RECEIVED_BYTES,
-    /** Network sends, each of one or more messages. */
+    /** Sends to TCP, each of one or more messages. */
     FRAMES,
+    SENT_DATAGRAMS,
+    /** With their IP and UDP headers. */
+    SENT_DATAGRAM_BYTES,
+    RECEIVED_DATAGRAM_BYTES,
+    /** Times that a link fell back on TCP because a datagram did not arrive. */
+    DATAGRAM_LOSSES,
     MESSAGES,
     /** The parts of sent messages that concern a key or an event. */
     RECORDS,

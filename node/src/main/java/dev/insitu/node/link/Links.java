@@ -40,11 +40,12 @@ public final class Links implements Network, AutoCloseable {
   private final LinkCounters near = new LinkCounters();
   private final LinkCounters distant = new LinkCounters();
   private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Datagrams datagrams = new Datagrams(this::resolve);
   private final EventLoopGroup thread;
   private final EventLoop loop;
   private int accepted;
 
-  /** Looking up an address may block. Each peer has at most one lookup waiting here. */
+  /** Looking up an address may block. Each dial and each connection makes one lookup. */
   private final ExecutorService resolver =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("link-resolver", true));
 
@@ -71,6 +72,7 @@ public final class Links implements Network, AutoCloseable {
 
   /** Listens, and dials every peer, so that spare links are warm before they are needed. */
   public void open() throws IOException {
+    datagrams.open(loop, config.listen().link().resolve());
     ChannelFuture binding =
         Sockets.listener(loop)
             .childHandler(pipeline(null))
@@ -121,9 +123,12 @@ public final class Links implements Network, AutoCloseable {
     return peer;
   }
 
+  private CompletableFuture<InetSocketAddress> resolve(String peer) {
+    return CompletableFuture.supplyAsync(() -> config.peers().of(peer).link().resolve(), resolver);
+  }
+
   private void dial(Peer peer) {
-    CompletableFuture.supplyAsync(() -> config.peers().of(peer.name).link().resolve(), resolver)
-        .whenCompleteAsync((address, failure) -> connect(peer, address), loop);
+    resolve(peer.name).whenCompleteAsync((address, failure) -> connect(peer, address), loop);
   }
 
   private void connect(Peer peer, @Nullable InetSocketAddress address) {
@@ -160,7 +165,7 @@ public final class Links implements Network, AutoCloseable {
         }
         Inbox inbox = new Inbox(config.topology(), executor, receiver, channel);
         Connection connection =
-            new Connection(channel, peers, dialed, inbox, config.topology().beatMs());
+            new Connection(channel, peers, dialed, inbox, datagrams, config.topology().beatMs());
         Sockets.watch(channel, dialed != null);
         channel
             .pipeline()

@@ -155,7 +155,7 @@ final class Peer {
     }
   }
 
-  private static long nowMs() {
+  static long nowMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

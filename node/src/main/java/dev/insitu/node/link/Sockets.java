@@ -8,16 +8,20 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
-/** TCP as links need it: on epoll where there is one, since only it can notice a black hole. */
+/**
+ * Sockets as links need them: on epoll where there is one, since only it can notice a black hole.
+ */
 public final class Sockets {
   private static final boolean NATIVE = Epoll.isAvailable();
 
@@ -54,6 +58,12 @@ public final class Sockets {
         .group(loop)
         .channel(NATIVE ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true);
+  }
+
+  public static Bootstrap datagrams(EventLoop loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(NATIVE ? EpollDatagramChannel.class : NioDatagramChannel.class);
   }
 
   /** Has the kernel end a connection that leads nowhere. One end's probes serve both. */

@@ -28,7 +28,7 @@ class FramesTest {
     while (stream.isReadable()) {
       channel.writeInbound(stream.readRetainedSlice(Math.min(pieceBytes, stream.readableBytes())));
     }
-    assertThat(channel.<Object>readInbound()).isEqualTo(Frames.Signal.GREETING);
+    assertThat(channel.<Object>readInbound()).isEqualTo(new Signal.Greeting());
     assertThat(channel.inboundMessages()).containsExactlyElementsOf(payloads);
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.lab.cluster.shaper;
 
+import dev.insitu.node.link.Datagrams;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,12 +27,20 @@ final class Meter {
   }
 
   void count(int payload, int bareSegments) {
+    add(payload, (segmentsFor(payload) + bareSegments) * HEADER_BYTES);
+  }
+
+  void countDatagram(int payload) {
+    add(payload, Datagrams.HEADER_BYTES);
+  }
+
+  private void add(int payload, int headers) {
     long now = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
     if (now != second) {
       second = now;
       secondBytes = 0;
     }
-    int headers = (segmentsFor(payload) + bareSegments) * HEADER_BYTES;
+
     payloadBytes += payload;
     segments += segmentsFor(payload);
     headerBytes += headers;

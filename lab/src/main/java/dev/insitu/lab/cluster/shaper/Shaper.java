@@ -26,8 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Stands for the wide-area network between places: TCP proxies that add delay, limit bandwidth,
- * count bytes and can be cut. All of its state belongs to one thread.
+ * Stands for the wide-area network between places: proxies that add delay, limit bandwidth, count
+ * bytes and can be cut. All of its state belongs to one thread.
  */
 public final class Shaper implements AutoCloseable {
   /** Kept small, so that a slow line pushes back on the sender instead of filling this. */
@@ -72,7 +72,13 @@ public final class Shaper implements AutoCloseable {
             .bind(Address.loopback(0).resolve())
             .syncUninterruptibly()
             .channel();
-    return Address.loopback(((InetSocketAddress) listener.localAddress()).getPort());
+    Address entrance = Address.loopback(((InetSocketAddress) listener.localAddress()).getPort());
+    // Should the same port be taken for UDP, the link does without datagrams.
+    Sockets.datagrams(loop)
+        .handler(new Chute(forth, target.resolve()))
+        .bind(entrance.resolve())
+        .awaitUninterruptibly();
+    return entrance;
   }
 
   /** Silently stops all that a place sends, and all that is sent to it, or lets either through. */

@@ -1,5 +1,7 @@
 package dev.insitu.lab.cluster.shaper;
 
+import java.util.stream.Stream;
+
 /** The way from one place to another: out by one's line, across the distance, in by the other's. */
 record Way(Line out, Line in, long delayNanos, Meter meter) {
   /** What a router would queue for one connection before its sender had to slow down. */
@@ -21,6 +23,10 @@ record Way(Line out, Line in, long delayNanos, Meter meter) {
   int windowBytes() {
     double inFlight = Math.min(out.bytesIn(delayNanos), in.bytesIn(delayNanos));
     return QUEUE_BYTES + (int) Math.min(inFlight, WINDOW_LIMIT_BYTES);
+  }
+
+  void countDatagram(int payloadBytes) {
+    Stream.of(meter, out.meter, in.meter).forEach(one -> one.countDatagram(payloadBytes));
   }
 
   void count(int payloadBytes, int bareSegments) {

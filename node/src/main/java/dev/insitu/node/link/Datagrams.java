@@ -1,0 +1,128 @@
+package dev.insitu.node.link;
+
+import dev.insitu.protocol.Message;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramPacket;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's one UDP socket, on the port of its links. If that can't be had, or datagrams don't get
+ * through, links work all the same and only cost more. All calls must come from the event loop.
+ */
+public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
+  /** IPv4 and UDP. */
+  public static final int HEADER_BYTES = 28;
+
+  /** The receiver confirms after so many datagrams, or with the first after so long. */
+  public static final int CONFIRM_EVERY = 128;
+
+  public static final long CONFIRM_EVERY_MS = 30_000;
+
+  /** For so long after a confirmation, the sender relies on datagrams. */
+  public static final long LEASE_MS = 3 * CONFIRM_EVERY_MS / 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Datagrams.class);
+
+  /** All sites beat at once. The kernel may grant less. */
+  private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
+
+  private final Map<Integer, Consumer<byte[]>> receivers = new HashMap<>();
+  private final Function<String, CompletableFuture<InetSocketAddress>> addresses;
+  private @Nullable Channel socket;
+  private int lastId;
+
+  Datagrams(Function<String, CompletableFuture<InetSocketAddress>> addresses) {
+    this.addresses = addresses;
+  }
+
+  /** Whether a message is so regular that its loss will soon show, by the next one. */
+  public static boolean isRoutine(Message message) {
+    return message instanceof Message.Pulse
+        || message instanceof Message.Reports reports
+            && reports.kind() == Message.Reports.Kind.STREAM
+            && reports.next() == reports.first() + 1
+            && !reports.answers();
+  }
+
+  /** The bytes on the wire of a message that goes as a datagram; empty if it is too long. */
+  public static OptionalInt wireBytes(int payloadBytes) {
+    return payloadBytes > Departures.LONGEST_DATAGRAM_PAYLOAD
+        ? OptionalInt.empty()
+        : OptionalInt.of(HEADER_BYTES + Seal.OVERHEAD_BYTES + payloadBytes);
+  }
+
+  /** May be called from any other thread, and returns when the socket is open or has failed. */
+  void open(EventLoop loop, InetSocketAddress address) {
+    ChannelFuture binding =
+        Sockets.datagrams(loop)
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .handler(this)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      LOG.warn(
+          "Can't take datagrams on {}, so beats cost more: {}",
+          address,
+          binding.cause().getMessage());
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    socket = context.channel();
+  }
+
+  boolean isOpen() {
+    return socket != null;
+  }
+
+  CompletableFuture<InetSocketAddress> addressOf(String peer) {
+    return addresses.apply(peer);
+  }
+
+  /** Draws a seal, and hands on the datagrams that claim to bear it until the channel closes. */
+  Seal admit(Channel connection, Consumer<byte[]> receiver) {
+    do {
+      lastId = (lastId + 1) % Seal.IDS;
+    } while (receivers.putIfAbsent(lastId, receiver) != null);
+    Seal seal = Seal.draw(lastId);
+    connection.closeFuture().addListener(closed -> receivers.remove(seal.id()));
+    return seal;
+  }
+
+  void send(byte[] datagram, InetSocketAddress address) {
+    if (socket != null && socket.isWritable()) {
+      socket.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+    byte[] datagram = ByteBufUtil.getBytes(packet.content());
+    if (datagram.length > Seal.OVERHEAD_BYTES) {
+      receivers.getOrDefault(Seal.idOf(datagram), stray -> {}).accept(datagram);
+    }
+  }
+
+  /** An error concerns one datagram, which is then as good as lost. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("A datagram failed", cause);
+  }
+}

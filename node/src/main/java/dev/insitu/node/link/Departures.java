@@ -1,0 +1,92 @@
+package dev.insitu.node.link;
+
+import dev.insitu.protocol.Time;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Numbers the messages of one connection, and sends each in its stream or as a datagram.
+ *
+ * <p>A datagram needs no acknowledgement of its own, which makes it a third of the price. It is
+ * used only while the other end keeps confirming that they get through, and is kept until then, to
+ * be sent again in the stream. After a loss the stream carries everything for a while.
+ */
+final class Departures {
+  /** With its headers this fits any path's packets. */
+  static final int LONGEST_DATAGRAM_PAYLOAD = 1_184;
+
+  private static final int MOST_UNCONFIRMED = 2 * Datagrams.CONFIRM_EVERY;
+  private static final long TRIAL_EVERY_MS = 60_000;
+  private static final long PAUSE_AFTER_LOSS_MS = 120_000;
+
+  /** The two ways to the other end. */
+  interface Ways {
+    void stream(byte[] payload);
+
+    void signal(Signal signal);
+
+    void datagram(long number, byte[] payload);
+  }
+
+  private final Ways ways;
+  private final NavigableMap<Long, byte[]> unconfirmed = new TreeMap<>();
+  private long next;
+
+  /** The number that the other end would give the next message in the stream. */
+  private long nextInStream;
+
+  private long leasedUntilMs = Time.DAWN;
+  private long pausedUntilMs = Time.DAWN;
+  private long nextTrialMs = Time.DAWN;
+
+  Departures(Ways ways) {
+    this.ways = ways;
+  }
+
+  void send(byte[] payload, boolean mayBeDatagram, long nowMs) {
+    long number = next++;
+    boolean fits = mayBeDatagram && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
+    if (fits && nowMs < leasedUntilMs && unconfirmed.size() < MOST_UNCONFIRMED) {
+      unconfirmed.put(number, payload);
+      ways.datagram(number, payload);
+      return;
+    }
+    if (fits && nowMs >= Math.max(nextTrialMs, pausedUntilMs)) {
+      // Only a copy, so that a path without datagrams costs no time.
+      nextTrialMs = nowMs + TRIAL_EVERY_MS;
+      ways.datagram(number, payload);
+    }
+    stream(number, payload);
+  }
+
+  void confirm(long number, long nowMs) {
+    unconfirmed.headMap(number).clear();
+    leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + Datagrams.LEASE_MS;
+  }
+
+  /** Returns whether the missing message was a datagram. If not, it is still in the stream. */
+  boolean repeatFrom(long missing, long nowMs) {
+    if (!unconfirmed.containsKey(missing)) {
+      return false;
+    }
+    unconfirmed.headMap(missing).clear();
+    repeatAll();
+    leasedUntilMs = Time.DAWN;
+    pausedUntilMs = nowMs + PAUSE_AFTER_LOSS_MS;
+    return true;
+  }
+
+  /** Sends in the stream all that may not have arrived. */
+  void repeatAll() {
+    unconfirmed.forEach(this::stream);
+    unconfirmed.clear();
+  }
+
+  private void stream(long number, byte[] payload) {
+    if (number != nextInStream) {
+      ways.signal(new Signal.Jump(number));
+    }
+    nextInStream = number + 1;
+    ways.stream(payload);
+  }
+}

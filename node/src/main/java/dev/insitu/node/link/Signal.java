@@ -1,0 +1,59 @@
+package dev.insitu.node.link;
+
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import io.netty.handler.codec.CorruptedFrameException;
+
+/** What the two ends of a connection tell each other about the connection itself. */
+sealed interface Signal {
+  /** The first byte has come, and names this version of the protocol. */
+  record Greeting() implements Signal {}
+
+  /** The sender has moved on to a newer connection. */
+  record Farewell() implements Signal {}
+
+  /** The sender takes datagrams that are sealed like this. */
+  record Offer(Seal seal) implements Signal {}
+
+  /** The next message in the stream has this number: others went as datagrams, or it did. */
+  record Jump(long number) implements Signal {}
+
+  /** Datagrams get through, and every message before this number has arrived. */
+  record Confirmation(long number) implements Signal {}
+
+  /** Later messages wait for this one. */
+  record Missing(long number) implements Signal {}
+
+  static byte[] encode(Signal signal) {
+    ByteWriter out = new ByteWriter();
+    if (signal instanceof Offer offer) {
+      out.writeByte('O');
+      out.writeVarLong(offer.seal().id());
+      out.writeBytes(offer.seal().key().getEncoded());
+    } else if (signal instanceof Jump jump) {
+      out.writeByte('J');
+      out.writeVarLong(jump.number());
+    } else if (signal instanceof Confirmation confirmation) {
+      out.writeByte('C');
+      out.writeVarLong(confirmation.number());
+    } else if (signal instanceof Missing missing) {
+      out.writeByte('M');
+      out.writeVarLong(missing.number());
+    } else {
+      out.writeByte('F');
+    }
+    return out.toByteArray();
+  }
+
+  static Signal decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return switch (in.readByte()) {
+      case 'O' -> new Offer(Seal.of(in.readVarInt(), in.readBytes()));
+      case 'J' -> new Jump(in.readVarLong());
+      case 'C' -> new Confirmation(in.readVarLong());
+      case 'M' -> new Missing(in.readVarLong());
+      case 'F' -> new Farewell();
+      default -> throw new CorruptedFrameException("unknown kind of signal");
+    };
+  }
+}

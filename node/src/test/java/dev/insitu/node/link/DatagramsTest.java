@@ -1,0 +1,119 @@
+package dev.insitu.node.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.node.config.Address;
+import dev.insitu.node.config.Endpoints;
+import dev.insitu.node.link.LinkCounters.Count;
+import dev.insitu.node.link.TestLinks.End;
+import dev.insitu.protocol.Message;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The coordinator dials. The site knows it only by an address that passes on datagrams. */
+class DatagramsTest {
+  @TempDir Path folder;
+  private TestLinks nodes;
+  private End site;
+  private End coordinator;
+  private DatagramSocket middle;
+  private Thread relaying;
+  private long beats;
+
+  @BeforeEach
+  void link() throws Exception {
+    nodes = new TestLinks(folder);
+    site = nodes.make("s0a", nodes.certificateOf("s0a"), Runnable::run);
+    coordinator = nodes.open("c0");
+    middle = new DatagramSocket();
+    Address relay = Address.loopback(middle.getLocalPort());
+    Address real = nodes.addresses.put("c0", new Endpoints(relay, relay, relay)).link();
+    relaying = new Thread(() -> relay(real));
+    relaying.start();
+    site.links().open();
+    coordinator.links().send("s0a", new Message.Ping(0));
+    site.next();
+  }
+
+  @AfterEach
+  void close() {
+    middle.close();
+    nodes.close();
+  }
+
+  @Test
+  void aBeatCostsOneSmallDatagram() throws Exception {
+    beatUntilOffTcp();
+    long streamed = count(Count.SENT_BYTES);
+    long before = count(Count.SENT_DATAGRAM_BYTES);
+    exchangeBeat();
+    assertThat(count(Count.SENT_DATAGRAM_BYTES) - before).isLessThan(50);
+    assertThat(count(Count.SENT_BYTES)).isEqualTo(streamed);
+  }
+
+  @Test
+  void aLostDatagramIsSentAgainBeforeWhatFollowsIt() throws Exception {
+    beatUntilOffTcp();
+    middle.close();
+    relaying.join();
+
+    long datagrams = count(Count.SENT_DATAGRAMS);
+    Message lost = nextBeat();
+    site.links().send("c0", lost);
+    TestLinks.await(() -> count(Count.SENT_DATAGRAMS) > datagrams);
+    site.links().send("c0", new Message.Ping(1));
+    assertThat(coordinator.next().message()).isEqualTo(lost);
+    assertThat(coordinator.next().message()).isEqualTo(new Message.Ping(1));
+
+    exchangeBeat();
+    assertThat(count(Count.SENT_DATAGRAMS)).isEqualTo(datagrams + 1);
+    assertThat(count(Count.DATAGRAM_LOSSES)).isEqualTo(1);
+  }
+
+  private void beatUntilOffTcp() throws InterruptedException {
+    long frames;
+    do {
+      assertThat(beats).isLessThan(500);
+      frames = count(Count.FRAMES);
+      exchangeBeat();
+      // A trial copy may arrive before the stream is even written.
+      Thread.sleep(100);
+    } while (count(Count.FRAMES) > frames);
+  }
+
+  private void exchangeBeat() throws InterruptedException {
+    Message beat = nextBeat();
+    site.links().send("c0", beat);
+    assertThat(coordinator.next().message()).isEqualTo(beat);
+  }
+
+  private Message nextBeat() {
+    beats++;
+    return new Message.Reports(
+        Message.Reports.Kind.STREAM, beats, beats + 1, beats, 0, 1, false, List.of());
+  }
+
+  private long count(Count count) {
+    return site.links().distant().get(count);
+  }
+
+  private void relay(Address target) {
+    try {
+      while (true) {
+        DatagramPacket packet = new DatagramPacket(new byte[2048], 2048);
+        middle.receive(packet);
+        packet.setSocketAddress(target.resolve());
+        middle.send(packet);
+      }
+    } catch (IOException closed) {
+      // The test has cut the way.
+    }
+  }
+}
