@@ -65,10 +65,51 @@ is then likely near the coordinator. That ended the wrong answers of that kind, 
 Snapshots now come in smaller parts, and a site keeps to the detour that answered. With the 2 s back in the
 test, its seed 12 failed by 10 ms: the longer grace outlived its reason. 480df78 ends it sooner.
 
-So the ordeal does not pass. The missing revisions (seeds 203087 and 209813) follow cuts of 65 minutes,
-for alerts that were 55 to 59 minutes old when the site returned. In both, a second site was away from
-before that return until the alert was over an hour old. It looks as if the revision waits for that site,
-and ages out. That is not mended.
+## A second look at the late ones
+
+We had put the remaining 2% down to delays that must add up. Printing the faults and messages around each
+late alert showed that half of them were bugs.
+
+- **A new judge gave an overdue site a whole new grace.** Other teams pulse only once a second, so just after a
+  takeover its contact with them looked stale, and it took itself for the one that had been cut off. This was
+  the largest cause, and we had tuned timeouts around it without seeing it.
+- **A judge that restarted quickly held the standby back,** since any message counted as its sign of life.
+- **A probe restarted a snapshot** whose first part was still crossing a 1 Mbit/s line. The first part is now empty.
+- **A team that won the role back waited for reports** that the sites were sending to the loser.
+
+| variant | seeds | late | wrong |
+| --- | --- | --- | --- |
+| 202b153 | 3,000 | 52 | none |
+| the restart and the snapshot mended | the same | 43 | none of that kind |
+| and the new judge's grace | the same | 23 | none |
+| and less waiting by a standby that is half warm; not kept | the same | 22 | none |
+| that, with the old timeouts | 5,000 new | 84 | none |
+| that, with a last chance of 300 ms, probation, and the longer grace only for many sites | the same | 53 | 1 `unheard` |
+| **46eaa24: and only a gateway may give a site up** | 10,000, those included | **100** | none |
+| 46eaa24, `--apart` | 2,500 new | 1 | none |
+
+The variants were switches in a working tree, and have no commits of their own. The wrong `unheard` came from a
+teammate that judged a site by its own timers while its gateway had not even asked. That could also happen whenever
+a gateway was overloaded, so the verdict is now the gateway's alone, and travels in pulses.
+
+**So the ordeal still does not pass:** one seed in a hundred has a late alert, the slowest 2,953 ms. In those that we
+read, a site and the judge, or two sites, fail within about a second of each other. The sum is then a beat (0.5 s), a grace
+(0.75 s), a takeover (0.5 to 0.7 s), a last chance (0.3 s) and a commit. Only a shorter beat and faster pulses would
+close that, at a price in bytes on every ordinary day. The one late seed with faults apart is a cold team
+fetching snapshots.
+
+One of the 100 is not late. In seed 400330 a window's probability is 1 − 1.000205 × 10⁻¹², under a threshold of 1.
+Exact fractions say that it is no hit, as the system did; the reference's doubles round it up. We left the checker alone.
+
+## The two missing revisions
+
+Both followed cuts of 65 minutes. When the unheard site returned, a second site with events in the window was away,
+and the revision waited for it until it expired. Now, once such an alert is an hour old, it is revised as of the
+second site's last report. That mended seed 209813.
+
+In seed 203087 all coordinators had restarted meanwhile, so nobody had that site's events. The log has a `gap` for it,
+which is what the promises ask for, yet the checker demanded a revision. It now accepts a gap in just that case.
+[What a new judge must remember](pending-through-takeovers.md) is the other wrong answer of this kind.
 
 ## What it could not see
 

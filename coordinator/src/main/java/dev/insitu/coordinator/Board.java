@@ -113,6 +113,8 @@ final class Board {
       Event event = lane.restore(site.name, dossier.key, push);
       dossier.add(Sighting.of(lane, event, site, push.savedBeat(), push.seq()), holdings);
       reopen(dossier, endsHolding(event));
+      // The sweep must shed its events even if its case never closes.
+      dossiers.settle(dossier, true);
     } else if (statement instanceof Statement.OfKey change) {
       Dossier dossier = dossiers.open(change.key());
       Terms before = dossier.termsOf(site.index);

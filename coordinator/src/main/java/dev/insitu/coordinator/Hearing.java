@@ -24,11 +24,6 @@ final class Hearing {
   /** A pull is for the future, and can wait, if no event can yet exist that it bears on. */
   private static final long FUTURE_MS = Time.EARLIEST_MS + 3 * Uplinks.GATHER_MS;
 
-  /**
-   * A lowered ceiling is held for so many windows: the hysteresis that keeps a storm from flapping.
-   */
-  private static final int HELD_WINDOWS = 1;
-
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
   private static final int MARGIN_LEVELS = 1;
 

@@ -59,13 +59,20 @@ final class Windows {
     long firstMs = ends.firstMs() - member.rule().withinMs() + 1;
     List<Sighting> known = board.known(dossier, firstMs, ends.lastMs());
     known.removeIf(sighting -> (sighting.relevance() >> position & 1) == 0);
+    Map<SiteView, Steps> ceilings = board.ceilings(dossier, firstMs, ends.lastMs());
+    for (Sighting sighting : known) {
+      if (!sighting.site().reachable) {
+        // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
+        Steps more =
+            Steps.NONE.raise(
+                Time.floor(sighting.timeMs()),
+                Time.ceil(sighting.timeMs() + member.rule().withinMs()),
+                board.lane().firstClaim());
+        ceilings.merge(sighting.site(), more, Steps::max);
+      }
+    }
     return new Windows(
-        member,
-        known,
-        Crowd.of(Standpoint.events(known)),
-        board.ceilings(dossier, firstMs, ends.lastMs()),
-        Level.UNLIMITED,
-        effort);
+        member, known, Crowd.of(Standpoint.events(known)), ceilings, Level.UNLIMITED, effort);
   }
 
   /** The events looked at so far, for this key and others. */

@@ -46,6 +46,21 @@ class PendingTest {
   }
 
   @Test
+  void aWindowIsPendingEvenIfItsSiteWasToPushEveryEvent() {
+    stage.call("s0", 1, 0.7);
+    stage.pass(2_000);
+    CoordinatorMachine machine = stage.world.coordinators.get(0);
+    machine.coordinator().keyStatus("busy", "+1", machine.nowMs());
+    long askedMs = machine.nowMs();
+    stage.pass(1_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 1, 0.8, askedMs);
+    stage.pass(3_000);
+    assertThat(pending()).extracting(PendingWindow::endMs).contains(askedMs);
+  }
+
+  @Test
   void anEventThatAnAlertShowedOutlivesAllCoordinators() {
     stage.call("s0", 2, 0.9);
     stage.pass(2_000);

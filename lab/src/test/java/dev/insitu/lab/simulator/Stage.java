@@ -36,9 +36,12 @@ final class Stage {
   }
 
   void call(String site, int count, double premium) {
+    call(site, count, premium, world.sites.get(site).get(0).nowMs());
+  }
+
+  void call(String site, int count, double premium, long timeMs) {
     SiteMachine member = world.sites.get(site).get(0);
-    Event event =
-        new Event(member.nowMs(), site, List.of(new Value.Text("+1"), new Value.Chance(premium)));
+    Event event = new Event(timeMs, site, List.of(new Value.Text("+1"), new Value.Chance(premium)));
     member.save(Saves.encode(new Batch("calls", null, 0, Collections.nCopies(count, event))));
   }
 
