@@ -80,11 +80,12 @@ late alert showed that half of them were bugs.
 | variant | seeds | late | wrong |
 | --- | --- | --- | --- |
 | 202b153 | 3,000 | 52 | none |
-| the restart and the snapshot mended | the same | 43 | none of that kind |
-| and the new judge's grace | the same | 23 | none |
+| the restart and the snapshot mended | the same | 42 | none of this kind |
+| and tighter timeouts: a last chance of 300 ms, probation, the longer grace only for many sites | the same | 40 | none of this kind |
+| and the new judge's grace mended | the same | 23 | none |
 | and less waiting by a standby that is half warm; not kept | the same | 22 | none |
-| that, with the old timeouts | 5,000 new | 84 | none |
-| that, with a last chance of 300 ms, probation, and the longer grace only for many sites | the same | 53 | 1 `unheard` |
+| all mended, with the old timeouts | 5,000 new | 84 | none |
+| all mended, with the tighter ones | the same | 53 | 1 `unheard` |
 | **46eaa24: and only a gateway may give a site up** | 10,000, those included | **100** | none |
 | 46eaa24, `--apart` | 2,500 new | 1 | none |
 
