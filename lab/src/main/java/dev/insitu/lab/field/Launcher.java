@@ -42,9 +42,9 @@ public final class Launcher {
       if (node.site() == null) {
         options.add("-XX:MaxRAMPercentage=" + 65 / host.nodes().size());
         // Memory that is first touched during a collection prolongs it, and a long one is taken
-        // for a death.
-        options.add("-XX:InitialRAMPercentage=" + 35 / host.nodes().size());
-        options.add("-XX:+AlwaysPreTouch");
+        // for a death. So the whole heap is touched at the start, and never given back.
+        options.add("-XX:InitialRAMPercentage=" + 65 / host.nodes().size());
+        options.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxHeapFreeRatio=100"));
       } else {
         double size = traffic.relativeSize(traffic.sites().indexOf(node.site()));
         options.add(
