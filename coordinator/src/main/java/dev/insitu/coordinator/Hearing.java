@@ -134,7 +134,10 @@ final class Hearing {
 
   /** The ends that only the return of unreachable sites can decide. */
   @Nullable Span pending(Span ends) {
-    Span found = standpoint.unreachable().isEmpty() ? null : nextOpen(all, ends, false);
+    // Most keys have nothing to do with the missing sites, and hearing them has decided all.
+    boolean decided =
+        waiting == null && all == reachable && atUnreachable.isEmpty() && !rule.waitsForAllSites();
+    Span found = decided || standpoint.unreachable().isEmpty() ? null : nextOpen(all, ends, false);
     return found == null ? null : new Span(found.firstMs(), ends.lastMs());
   }
 

@@ -11,6 +11,7 @@ final class Band {
   static final double NEGLIGIBLE = 1e-26;
 
   private double[] mass = new double[0];
+  private double[] moved = mass;
   private int need;
   private int low;
   private int end;
@@ -67,15 +68,20 @@ final class Band {
     if (low < stop) {
       widen(low, stop + shift);
     }
-    double[] cells = mass;
-    double stays = 1 - chance;
-    int first = low;
-    int firstReached = Math.min(end, first + shift);
-    for (int value = end - 1; value >= firstReached; value--) {
-      cells[value] = stays * cells[value] + chance * cells[value - shift];
+    if (moved.length < mass.length) {
+      moved = new double[mass.length];
     }
-    for (int value = first; value < firstReached; value++) {
-      cells[value] *= stays;
+    // The copy lets the compiler vectorize the loop, in which all indexes are then the same.
+    double[] to = mass;
+    double[] from = moved;
+    int first = low;
+    int last = end;
+    int firstReached = Math.min(last, first + shift);
+    Arrays.fill(from, first, firstReached, 0);
+    System.arraycopy(to, first, from, firstReached, last - firstReached);
+    double stays = 1 - chance;
+    for (int value = first; value < last; value++) {
+      to[value] = stays * to[value] + chance * from[value];
     }
   }
 
