@@ -65,10 +65,12 @@ class ConnectorsTest {
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try (Broker broker = new Broker(root.resolve("kafka"));
         Receiver receiver = new Receiver();
-        LocalCluster up = LocalCluster.up(root.resolve("cluster"), shape, System.err::println)) {
-      cluster = up;
+        LocalCluster prepared =
+            LocalCluster.prepare(root.resolve("cluster"), shape, System.err::println)) {
+      cluster = prepared;
       broker.create("calls", "dead", "alerts");
       connect(JSON.readTree(CONNECTIONS.formatted(broker.address, receiver.url(), Receiver.TOKEN)));
+      cluster.startAll(System.err::println);
       Future<?> load = thread.submit(() -> produce(broker));
       for (int round = 0; round < ROUNDS; round++) {
         harmLeaders(cluster::kill, cluster::start);
@@ -96,8 +98,6 @@ class ConnectorsTest {
       Path file = Path.of(node.data()).resolveSibling("node.json");
       ObjectNode settings = (ObjectNode) JSON.readTree(file.toFile());
       JSON.writeValue(file.toFile(), settings.setAll((ObjectNode) connections.get(node.role())));
-      cluster.kill(node.name());
-      cluster.start(node.name());
     }
   }
 

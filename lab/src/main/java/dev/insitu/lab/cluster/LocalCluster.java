@@ -37,6 +37,14 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster up(Path root, ClusterSpec spec, Consumer<String> progress)
       throws IOException {
+    LocalCluster cluster = prepare(root, spec, progress);
+    cluster.startAll(progress);
+    return cluster;
+  }
+
+  /** The first half of {@link #up}: starts the network and writes the files, but starts no node. */
+  public static LocalCluster prepare(Path root, ClusterSpec spec, Consumer<String> progress)
+      throws IOException {
     LocalCluster cluster = new LocalCluster(Files.createDirectories(root));
     if (Files.exists(cluster.manifestFile)) {
       if (cluster.network().isRunning()) {
@@ -46,19 +54,23 @@ public final class LocalCluster implements AutoCloseable {
       progress.accept("keeping the data of the earlier cluster in " + root);
     }
     JsonFiles.write(cluster.manifestFile, new ClusterSetup(cluster.folder, spec).prepare());
+    return cluster;
+  }
+
+  /** The second half of {@link #up}. */
+  public void startAll(Consumer<String> progress) throws IOException {
     try {
-      progress.accept("starting %d nodes".formatted(cluster.nodes().size()));
-      for (LocalNode node : cluster.nodes()) {
-        cluster.start(node.name());
-      }
-      List<String> names = cluster.nodes().stream().map(LocalNode::name).toList();
+      List<String> names = nodes().stream().map(LocalNode::name).toList();
+      progress.accept("starting %d nodes".formatted(names.size()));
       for (String name : names) {
-        cluster.awaitReady(name, names);
+        start(name);
       }
-      progress.accept("all are ready; " + cluster.manifestFile + " lists them");
-      return cluster;
+      for (String name : names) {
+        awaitReady(name, names);
+      }
+      progress.accept("all are ready; " + manifestFile + " lists them");
     } catch (IOException | RuntimeException failure) {
-      cluster.down();
+      down();
       throw failure;
     }
   }

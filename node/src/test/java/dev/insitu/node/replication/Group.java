@@ -38,6 +38,11 @@ import org.apache.ratis.util.FileUtils;
 final class Group implements AutoCloseable {
   private static final long PATIENCE_S = 60;
 
+  /** Test classes run in two processes at once, and each draws its ports from its own range. */
+  private static final int PORTS = 4_000;
+
+  private static final int FIRST_PORT = 2_000 + PORTS * (Integer.getInteger("insitu.fork", 0) % 2);
+
   static {
     RatisOptions.prepareProcess();
   }
@@ -84,7 +89,8 @@ final class Group implements AutoCloseable {
   private InetSocketAddress unusedAddress() {
     while (true) {
       var address =
-          new InetSocketAddress("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 20_000));
+          new InetSocketAddress(
+              "127.0.0.1", FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS));
       try (ServerSocket probe = new ServerSocket(address.getPort(), 1, address.getAddress())) {
         if (!addresses.containsValue(address)) {
           return address;
