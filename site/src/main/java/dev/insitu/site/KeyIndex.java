@@ -18,10 +18,18 @@ import java.util.List;
 final class KeyIndex {
   private static final int FEWEST_EVENTS = 64;
   private static final int MOST_GROWTH = 16;
+  private static final int MOST_UNLINKED = 64;
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final Tape tape;
   private final long spanMs;
+
+  // The last table's newest events wait here until it is read. Nearly every bucket is a cache miss,
+  // and only in a short loop can the processor wait for many of them at once.
+  private final long[] hashes = new long[MOST_UNLINKED];
+  private final long[] seqs = new long[MOST_UNLINKED];
+  private final double[] weights = new double[MOST_UNLINKED];
+  private int unlinked;
 
   /** Each table is sized to fill in about {@code spanMs}, going by the one before. */
   KeyIndex(Tape tape, long spanMs) {
@@ -35,11 +43,18 @@ final class KeyIndex {
 
   /** Events must come in the order of their numbers. */
   void add(String key, SavedEvent saved, double weight) {
-    tableFor(saved).add(hash(key), saved.seq(), saved.event().time(), weight);
+    tableFor(saved).cover(saved.seq(), saved.event().time());
+    hashes[unlinked] = hash(key);
+    seqs[unlinked] = saved.seq();
+    weights[unlinked] = weight;
+    if (++unlinked == MOST_UNLINKED) {
+      link();
+    }
   }
 
   /** No less than the key's events from this instant on weigh together. */
   double weightFrom(String key, long fromMs) {
+    link();
     long hash = hash(key);
     double weight = 0;
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
@@ -50,6 +65,7 @@ final class KeyIndex {
 
   /** The numbers of all the key's events in a span of time, among others, the highest first. */
   LongList candidates(String key, long fromMs, long untilMs) {
+    link();
     long hash = hash(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
@@ -71,6 +87,7 @@ final class KeyIndex {
 
   /** Forgets the events before this number. Must follow any discarding of the tape. */
   void forgetBefore(long seq) {
+    link();
     while (!tables.isEmpty() && tables.get(0).lastSeq < seq) {
       tables.remove(0);
     }
@@ -83,6 +100,16 @@ final class KeyIndex {
         tables.get(i).shelve();
         return;
       }
+    }
+  }
+
+  private void link() {
+    if (unlinked > 0) {
+      KeyTable last = tables.get(tables.size() - 1);
+      for (int i = 0; i < unlinked; i++) {
+        last.link(hashes[i], seqs[i], weights[i]);
+      }
+      unlinked = 0;
     }
   }
 
@@ -104,6 +131,7 @@ final class KeyIndex {
   }
 
   private KeyTable open(SavedEvent first, int events, long newestMs) {
+    link();
     KeyTable table = new KeyTable(tape, first, events, newestMs);
     tables.add(table);
     return table;

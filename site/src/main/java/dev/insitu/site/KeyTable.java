@@ -51,15 +51,19 @@ final class KeyTable {
     return words == null ? 0 : words.capacity();
   }
 
-  void add(long hash, long seq, long timeMs, double weight) {
+  /** Makes an event part of this stretch. It can be found once it has been linked. */
+  void cover(long seq, long timeMs) {
+    lastSeq = seq;
+    oldestMs = Math.min(oldestMs, timeMs);
+    newestMs = Math.max(newestMs, timeMs);
+  }
+
+  void link(long hash, long seq, double weight) {
     int bucket = bucketOf(hash);
     int place = (int) (seq - firstSeq) + 1;
     set(place - 1, word(bucket) << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK));
     set(bucket, place);
     set(bucket + 1, Float.floatToRawIntBits(Math.nextUp((float) (weightOf(hash) + weight))));
-    lastSeq = seq;
-    oldestMs = Math.min(oldestMs, timeMs);
-    newestMs = Math.max(newestMs, timeMs);
   }
 
   double weightOf(long hash) {

@@ -1,5 +1,9 @@
 package dev.insitu.protocol.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * One number in each of many rows, stored as how many steps it lies above the least of them. A
  * number that is the same in every row takes no bits at all.
@@ -7,6 +11,12 @@ package dev.insitu.protocol.wire;
  * @param firstBit where the field begins in a row
  */
 record BitField(int firstBit, int bits, long least, long step) {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** A field of this width lies within one word, wherever in its first byte it begins. */
+  private static final int WORD_BITS = Long.SIZE - 7;
+
   static BitField fitting(long[] numbers, int firstBit) {
     long least = numbers.length == 0 ? 0 : numbers[0];
     long most = least;
@@ -49,6 +59,11 @@ record BitField(int firstBit, int bits, long least, long step) {
   }
 
   long get(byte[] rows, int offset) {
+    int start = offset + (firstBit >> 3);
+    if (bits <= WORD_BITS && start + Long.BYTES <= rows.length) {
+      long word = (long) WORD.get(rows, start);
+      return least + step * (word >>> (firstBit & 7) & ~(-1L << bits));
+    }
     long steps = 0;
     for (int bit = firstBit; bit < endBit(); bit = (bit | 7) + 1) {
       steps |= (rows[offset + (bit >> 3)] & 0xFFL) >>> (bit & 7) << bit - firstBit;
