@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.Statement;
 import java.util.List;
 
 /** The site's latest reports, from which a subscriber that has fallen behind can catch up. */
@@ -15,6 +16,7 @@ final class Backlog {
   record Filed(long closedBeat, long oldestMs, boolean answers, List<Note> notes) {}
 
   private final Filed[] ring = new Filed[MOST_REPORTS];
+  private final int[] notClaims = new int[MOST_REPORTS];
   private long first;
   private long next;
   private int notes;
@@ -37,11 +39,11 @@ final class Backlog {
     return ring[slot(number)];
   }
 
-  /** How many notes there are in this report and the later ones. It must be within reach. */
-  int notesFrom(long number) {
+  /** How many notes other than claims this report and the later ones hold. */
+  int notClaimsFrom(long number) {
     int count = 0;
     for (; number < next; number++) {
-      count += get(number).notes().size();
+      count += notClaims[slot(number)];
     }
     return count;
   }
@@ -51,8 +53,13 @@ final class Backlog {
       notes -= get(first).notes().size();
       ring[slot(first++)] = null;
     }
+    notClaims[slot(next)] = (int) report.notes().stream().filter(note -> !isClaim(note)).count();
     ring[slot(next++)] = report;
     notes += report.notes().size();
+  }
+
+  private static boolean isClaim(Note note) {
+    return note instanceof Note.Said said && said.statement() instanceof Statement.Claim;
   }
 
   private static int slot(long number) {

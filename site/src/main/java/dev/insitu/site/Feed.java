@@ -22,8 +22,8 @@ final class Feed {
   private static final long LAZY_MS = 20_000;
 
   /**
-   * So many notes fill a packet, and cost no more to send at once. In a storm, a standby that got
-   * them late would need seconds to judge them all when it takes over.
+   * So many pushes and limits are sent without waiting: a standby that takes over in a storm would
+   * need seconds to judge all of them. Claims take it no time, and are cheaper in bulk.
    */
   private static final int LAZY_NOTES = 256;
 
@@ -63,6 +63,9 @@ final class Feed {
 
   /** Before this, a standby gets nothing, however much there is to say. */
   private long earliestMs = Time.DAWN;
+
+  /** A burst that congestion interrupts goes on later, and is no larger for that. */
+  private int sentInBurst;
 
   private boolean greeted;
 
@@ -110,7 +113,6 @@ final class Feed {
     if (!isLive() && !isDue(nowMs)) {
       return;
     }
-    int sent = 0;
     while (snapshot != null || next != state.backlog().next() || !greeted) {
       if (congested.getAsBoolean()) {
         return;
@@ -124,16 +126,18 @@ final class Feed {
       send.accept(reports);
       retainedUntilMs = reports.kind() == Reports.Kind.STREAM ? retainedUntilMs : nowMs + LAZY_MS;
       greeted = true;
-      sent += reports.statements().size();
-      if (!isLive() && sent >= LAZY_NOTES_PER_BEAT - NOTES_PER_MESSAGE / 2) {
+      sentInBurst += reports.statements().size();
+      if (!isLive() && sentInBurst >= LAZY_NOTES_PER_BEAT - NOTES_PER_MESSAGE / 2) {
         // Bulk for a standby must leave the site's link free for the live feed most of the time.
         dueMs = afterBeat(nowMs);
         earliestMs = dueMs;
+        sentInBurst = 0;
         return;
       }
     }
     dueMs = afterBeat(nowMs + LAZY_MS - 2L * state.topology().beatMs());
     earliestMs = afterBeat(nowMs);
+    sentInBurst = 0;
   }
 
   private boolean isDue(long nowMs) {
@@ -142,10 +146,11 @@ final class Feed {
       earliestMs = dueMs;
     }
     return nowMs >= dueMs
+        || sentInBurst > 0
         || dueMs - nowMs > LAZY_MS
         || (nowMs >= earliestMs
             && state.backlog().reaches(next)
-            && state.backlog().notesFrom(next) >= LAZY_NOTES);
+            && state.backlog().notClaimsFrom(next) >= LAZY_NOTES);
   }
 
   private boolean needsLargeSnapshot() {
