@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What a match is](match-semantics.md), and how its probability is found.
 - [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up.
 - [Hot keys](hot-keys.md).
+- [The stall that was no change of lane](changing-lanes.md).
 
 **Bytes on the wire**
 - [Teams, the standby and the beat](teams-and-takeover.md).

@@ -99,6 +99,34 @@ real coordinator may do better. In a profile, 68% of the samples were in `Budget
 in `Tally.distribution`. Phones that hover at the threshold are the ones that cheap bounds can't
 settle, and each new event has the distribution worked out afresh.
 
+## The storm at full size
+
+One of eight coordinators owns 187,500 of the storm's phones. We simulated just those, at 400 sites, with
+the sites' costs scaled so that they filter as if among twenty times the traffic. The time is the wall
+time of the calls to `Coordinator`, on a busy machine, so it includes collections and sending.
+
+Until the phones' fourth calls, that takes a tenth of a core. The peak is the next three minutes, when
+some 7,000 events a second arrive and 45 alerts a second go out. It took **0.74 cores**, which leaves no
+margin. In a tenth of that load, most of the time went to 24,000 distributions on the finest grid, of about a
+hundred events each, for some 850 alerts.
+
+| change | cores at the peak, for a tenth of the phones |
+| --- | --- |
+| none | 0.054 |
+| convolve in place; skip the finest grid before the joint answer; remember the last exact window; visit only sites that have an allowance (ece7c32) | 0.027 |
+| shift by a copy, so that the loop is vectorized (48bc2b1) | 0.020 |
+
+The alerts and the statements are the same. At the whole load the second row took 0.23 to 0.40 cores,
+depending on what else the machine did, so eight coordinators have a margin of two or more. The last two
+rows ran side by side; the first did not. Two trials were dropped without a commit:
+
+- Giving up on the finest grid when unseen events remain saved a little, and pushed 4 to 13% more events.
+- Not judging the second half of a span whose first half is ruled out saved a tenth, and can double the
+  work for a hot key.
+
+A rush on one number by 100,000 phones was on time in the same simulation. While a site was cut off, every
+key was judged twice, once for the pending windows. Now only keys that concern that site are.
+
 ## The cost of a site, from 40 to 4,000
 
 Simulated: the main rule, ordinary traffic, three coordinators, and 50 phones a site, which make 3.3

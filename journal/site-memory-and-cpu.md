@@ -97,3 +97,26 @@ It was not built. Nor was the opening of a new lane timed at full size.
   the merged code, not by a test (07459be).
 - `insitu bench` did not finish in five minutes at 150,000 events a second, so capacity is measured with
   `Flood`, which checks no alerts.
+
+## The first seconds, on a packed machine
+
+At full size the first acknowledgements took up to 14 s. We expected the 30 million first claims to be
+the cause, and meant to pace them. They were not: nothing about them changed below.
+
+We reproduced it with `insitu field`: 7 sites of 5,000 events a second with the allowances of 400, and
+their 21 members and senders on 10 cores of a busy machine. One run each:
+
+| each on top of the last | acknowledgements in the first 5 s: p50 / p99 / max |
+| --- | --- |
+| as it was | 4,542 / 8,309 / 10,698 ms, and over 1 s until second 25 |
+| members without the optimizing compiler | 507 / 3,153 / 4,285 ms |
+| the senders too; metrics first read before the start; one request rehearsed over HTTP | 45 / 299 / 445 ms |
+| a hundred requests rehearsed, with filters and reports; on 9 cores | 29 / 187 / 242 ms |
+
+A sender repeats a batch after 500 ms, so a slow start feeds itself. `Rehearsal` used to leave out the
+HTTP server, the rules and the link's encoder. Its third row is an accident: the second request never
+went, as the first was refused.
+
+Without the optimizing compiler a member took about 0.2 cores there in the steady state, storm included.
+We have no figure with it from the same machine. `field up` leaves it out only where a machine has more
+nodes than cores.

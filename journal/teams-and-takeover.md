@@ -23,7 +23,7 @@ three coordinators only one works, and that a team which loses a member hands ov
 Sending all claims again takes about a second of a 1 Mbit/s link, and then 45 million inserts. A
 stateless filter for the meantime is the even split, which floods. So there is a standby. It does not
 need to be current, only close: the site's reports are a numbered stream, the standby reads the same
-stream 20 s behind in large frames, and on a takeover it asks for the rest.
+stream up to 20 s behind in large frames, and on a takeover it asks for the rest.
 
 | simulated, 400 sites, last hour | record bytes per 1,000 events: ordinary | storm |
 | --- | --- | --- |
@@ -33,6 +33,28 @@ stream 20 s behind in large frames, and on a takeover it asks for the rest.
 That is an eighth of all bytes at full size, and we pay it. A site stops feeding the standby while its
 own records cost more than half of pushing everything, because two copies would then cost more than
 centralizing. A takeover in that state, and under the `central` plan, is correct but slow.
+
+## A takeover in a storm
+
+At full size it made alerts 3.4 s late. The simulator, with one coordinator's share of the storm
+([how](coordinator-memory.md)), and real processes showed four causes beside
+[the tally](changing-lanes.md):
+
+- **The standby was 20 s behind,** and needed about 1.5 s of its core to catch up. It is now also fed whenever
+  256 pushes and limits wait. With 100 sites, each at half the real rate of the storm, it caught up in half
+  a second of processor time. At first claims counted too (2c97624), which by our reckoning added 3 bytes
+  to 1,000 ordinary events.
+- **The next standby fetched its snapshots in that same second.** A large one now waits 4 to 8 s, by the
+  site's seat. The price is that a second failure finds a cold standby for that much longer.
+- **Snapshots were not paced.** A burst should have been 4,096 notes a beat, but congestion ended it
+  before it was counted, and the next began at once. Real sites sent up to 380 kB in a second. Since
+  9cfe0d6 they sent 8,100 notes and at most 24 kB a second, in a shorter run whose snapshots were mostly claims.
+- **That standby judged each key anew for each of its sites,** for over 18 s of its core, while it also
+  serves the log. It now waits until most snapshots are in, and then takes about 7 s, in shorter passes.
+
+On real processes, with 7 sites at the full rate, a storm, a hot number, a site leader's kill and no added
+delay, no promise was broken. The slowest alert after the coordinator's kill took 1.9 s. That one run had all
+three coordinators on two cores, a seventh of a coordinator's full load, and snapshots still unpaced.
 
 ## The beat
 
