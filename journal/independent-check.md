@@ -3,7 +3,7 @@
 Our own history checker shares its authors' blind spots. So `tools/promise-check` was written from
 the promises and the documents alone, without reading the code, with an evaluator of its own. Its
 `PROMISES.md` lists what it checks. The evaluator agrees with enumerated worlds, and the checker
-catches all 35 doctored records of its tests.
+catches all 37 doctored records of its tests.
 
 ## The setting
 
@@ -140,6 +140,59 @@ so it doesn't show that the stall of run 2 can't recur.
    operations a second.
 5. **One status still named a site as pending** at 510 s, 3.5 s after two of its members were ready
    again and 0.4 s after the third.
+
+## Run 5, with packet loss
+
+Commit e9b657d remembers cluster time and pending windows, and sends routine messages as datagrams. It
+got all of run 2's faults with run 4's load and limits, and seed 5. The faults began with the load, and
+not half a minute into it. Then for 130 s packets between sites and coordinators were lost, doubled and
+reordered: 1% of each for 30 s, and 2% after that. Near the end of this a site was cut off for 10 s, and
+then the judge was killed. The loss excused nothing. Two checks were new, `P9` and `P10`. Of 39, 36 held.
+
+| | run 5, commit e9b657d |
+| --- | --- |
+| faults | 40, often overlapping, and the packet loss |
+| events saved | 4.67 million |
+| acknowledged batches lost, changed or doubled | 0 of 91,200 |
+| acknowledgement p99, worst site, no member down | 53 ms |
+| longest pause in saving for one failed member | 703 ms |
+| records with a wrong probability, or doubled | 0 of 3,061 |
+| matches with no alert by the end | 0 of 3,033 |
+| alerts that were late | **10**, by up to 555 ms |
+| under packet loss: late alerts, and the slowest | 0 of 530; 1,535 ms |
+| sites wrongly named as unheard | 0 of 185, but see 2 |
+| verdicts that should have waited for a site | 0 of 172 |
+| answers that had dropped a pending hit | 0 of 12,948 |
+| revisions that were owed and missing | 0 of 28 |
+| batches saved outside the cluster's time | 0 of 91,200 |
+| corrected times over 250 ms off | 0 of 57,065 |
+
+Run 4's first three findings did not recur. Under packet loss no healthy site was named as unreachable.
+
+1. **Slow disks made two alerts take 2,474 and 2,133 ms,** at 298 and 306 s, as in run 4.
+2. **After the power loss of everything, a site that was back stayed unreachable for 5 s.** All its members
+   were ready at 509.8 s, and it was named until 514.7 s; two others were named for 1.2 and 2.4 s after
+   their return. Eight alerts missed their deadlines, by 1 to 555 ms, and 66 statuses were still pending
+   (`P7`). Forty records have that site as `unheard` up to 4.5 s after it was ready. It was then neither
+   cut off nor without a leader, and `F4` passes them only because it allows 5 s after a return.
+3. **Two hits were listed as waiting for a cut site, and alerted without it** 0.1 to 0.4 s later (`P9`), at
+   248 and 711 s. The alerts were right, since that site's events were saved during the cut, and both were
+   revised. The listing was wrong: those windows did not wait for it.
+
+Two things were not tried. Datagrams alone were to be dropped at one site, but the machines have neither
+`iptables` nor `nft`. And a power loss here kills the programs and drops unsynced writes, but the kernel
+and its steady clock run on. So the clock results say nothing of a machine that was really off.
+
+## The project's own checker, changed in 96af406
+
+That commit added `checkWaited`, which is stricter, and `expiredWaiting`, which is a loosening. It excuses
+a missing revision if another site with events in the window stayed away past the hour, and has a gap.
+That is a fair reading where the window is known to hold that site's event, since it may then get no
+verdict. But the promise of a revision has no such exception, and a gap speaks only of missing matches.
+The excuse is also wider than that reading. Two histories made by hand fail the old checker and pass
+the new one: in one nobody could know of the other site's event, and in the other no coordinator had
+failed, so the revision could have been given. A third passes both: any fault at the unheard site, if it
+comes over an hour later, excuses a missing revision.
 
 ## The check's own faults
 

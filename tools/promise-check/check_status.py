@@ -1,10 +1,11 @@
 """Promise 5: what coordinators say about rules, keys and pending windows."""
 
+import math
 from functools import cache
 
 from check_log import EXACTNESS
 from evaluator import RULES
-from faults import ALERT_MS
+from faults import ALERT_MS, COORDINATORS
 
 
 def must_be_missing(note, faults):
@@ -59,4 +60,39 @@ def check_pending_windows(history, faults, report):
                         lambda: f"{note['node']} lists {window}, whose full probability is {full}")
 
 
-CHECKS = [check_rules, check_keys, check_pending_windows]
+def waiting_hits(history, listings, site):
+    """When each hit was first listed as waiting for a site that does hold one of its events."""
+    first = {}
+    for note in listings:
+        for window in note["body"]["windows"]:
+            rule, key, end = RULES[window["rule"]], window["key"], window["end"]
+            if ((rule.name, key, end) not in first and site in window["waiting_for"]
+                    and rule.reaches_threshold(window["at_least"])
+                    and any(event.site == site and event.sent <= note["answered"]
+                            for event in rule.window(history.events_of(rule.name, key), end))):
+                first[rule.name, key, end] = note["answered"]
+    return first
+
+
+def check_pending_lasts(history, faults, report):
+    """What one coordinator has called pending is known, so no takeover may forget it."""
+    for outage in (outage for outage in faults.outages if outage.place != COORDINATORS):
+        listings = sorted((note for note in history.answers("pending")
+                           if outage.has_begun < note["asked"] and note["answered"] < outage.may_end),
+                          key=lambda note: note["answered"])
+        listed = [{(w["rule"], w["key"]) for w in note["body"]["windows"] if outage.place in w["waiting_for"]}
+                  for note in listings]
+        for (name, key, end), since in waiting_hits(history, listings, outage.place).items():
+            alerts = [a for a in history.alerts.get((name, key), []) if RULES[name].stands_for(a["end"], end)]
+            report.hold("P9 a hit that was listed as pending gets no verdict without its site",
+                        not any(a["end"] == end and outage.place in a["unheard"] and a["seen"] > since
+                                for a in alerts),
+                        since, lambda: f"{name} {key} end={end} waited for {outage.place}")
+            until = min((alert["seen"] - ALERT_MS for alert in alerts), default=math.inf)
+            for note, keys in zip(listings, listed):
+                if since < note["asked"] and note["answered"] < until:
+                    report.hold("P10 a pending hit stays listed while its site is away", (name, key) in keys,
+                                note["asked"], lambda: f"{note['node']} lacks {name} {key} end={end}")
+
+
+CHECKS = [check_rules, check_keys, check_pending_windows, check_pending_lasts]

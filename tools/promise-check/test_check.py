@@ -79,6 +79,10 @@ class Record:
             {"rule": "burst_abroad", "key": "+3", "end": 57_002, "at_least": 1.0, "waiting_for": ["s3"]}]})
         self.batch = self.notes[1]
 
+    def list_as_pending(self, verdict, asked):
+        window = {**verdict, "at_least": verdict["probability"], "waiting_for": ["s3"]}
+        self.answer("pending", {"windows": [window]}, asked=asked, answered=asked + 10)
+
     def call(self, site, time, caller, duration, premium, abroad):
         row, seq = [time, caller, "+9", duration, premium, abroad], len(self.saved[site])
         self.saved[site].append([seq, time + 5, *row])
@@ -150,6 +154,8 @@ DOCTORINGS = [
     ("P5", lambda r: r.pending["windows"].clear()),
     ("P6", lambda r: r.pending["windows"][0].update(end=57_001)),
     ("P8", lambda r: r.key.update(probability=0.5)),
+    ("P9", lambda r: r.list_as_pending(r.partial, 55_100)),
+    ("P10", lambda r: r.list_as_pending(r.held, 58_000)),
 ]
 
 
