@@ -23,6 +23,11 @@ public final class ClusterClock {
   /** A takeover or a reconnection prompts a refresh, unless the last was this recent. */
   private static final long FRESH_MS = 2_000;
 
+  /**
+   * A smaller correction is not made. Each one shifts senders' times against their earlier ones.
+   */
+  private static final long NOISE_MS = 15;
+
   /** A reading errs by at most half its round trip. */
   private static final long SLOWEST_ROUND_TRIP_MS = 400;
 
@@ -208,7 +213,8 @@ public final class ClusterClock {
         !leading && fromCoordinator && (atSite ? theirs.isLive() : theirs == Trust.AUTHORITY);
     Trust gained = theirs.isLive() ? Trust.LEARNED : theirs;
     if (refreshes || gained.outranks(trust)) {
-      adopt(theirOffsetMs, gained);
+      boolean noise = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) <= NOISE_MS;
+      adopt(noise ? offsetMs : theirOffsetMs, gained);
     } else if (leading && !fromCoordinator && gained == trust) {
       adopt(offsetMs, Trust.LEARNED);
     }
