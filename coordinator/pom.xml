@@ -10,11 +10,6 @@
   <artifactId>insitu-coordinator</artifactId>
   <description>Pulls, verdicts and the state of the alert log</description>
 
-  <properties>
-    <!-- NullAway can't follow one test of Case.parked in the Judge. -->
-    <lint.checks>-Xep:NullAway:ERROR -XepOpt:NullAway:ExcludedClasses=dev.insitu.coordinator.Judge</lint.checks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.insitu</groupId>

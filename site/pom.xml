@@ -10,11 +10,6 @@
   <artifactId>insitu-site</artifactId>
   <description>The event cache and the local filter</description>
 
-  <properties>
-    <!-- LaneFilter calls a function only for the filter that it makes. -->
-    <lint.checks>-Xep:NullAway:ERROR -Xep:ReturnValueIgnored:OFF</lint.checks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.insitu</groupId>

@@ -180,9 +180,14 @@ final class Docket {
                 .map(site -> site.name)
                 .distinct()
                 .toList();
-        List<String> awaited =
-            holders.isEmpty() || member.rule().waitsForAllSites() ? standpoint.unheard() : holders;
-        if (!awaited.isEmpty()) {
+        boolean waitsForAll = member.rule().waitsForAllSites();
+        List<String> awaited = holders.isEmpty() || waitsForAll ? standpoint.unheard() : holders;
+        // What the reachable sites may yet prove by themselves is waiting for nobody.
+        boolean inHand =
+            holders.isEmpty()
+                && !waitsForAll
+                && windows.amongReachable().firstOpen(new Span(endMs, endMs)) != null;
+        if (!awaited.isEmpty() && !inHand) {
           found.add(
               new PendingWindow(
                   place.rule(),

@@ -161,11 +161,13 @@ final class Judge {
       raising.add(open);
       open.waiting = new Span(raised.endMs(), ends.lastMs()).hull(open.waiting);
     }
-    for (SiteView site : open.parked == null ? Set.<SiteView>of() : standpoint.unreachable()) {
-      gaps.note(site, open.parked.firstMs(), standpoint.nowMs());
-    }
-    if (active && open.parked != null) {
-      board.notePending(open.dossier, open.parked);
+    if (open.parked != null) {
+      for (SiteView site : standpoint.unreachable()) {
+        gaps.note(site, open.parked.firstMs(), standpoint.nowMs());
+      }
+      if (active) {
+        board.notePending(open.dossier, open.parked);
+      }
     }
     if (want != null) {
       pull(open, want, standpoint.nowMs());

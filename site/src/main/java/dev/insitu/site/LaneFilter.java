@@ -79,7 +79,7 @@ final class LaneFilter {
     if (audit != null || (adaptive && pushing)) {
       doubtNewEvents(allowance);
     }
-    cache.unchecked().forEach(filterOf::apply);
+    cache.unchecked().forEach(trail -> keys.put(trail, new KeyFilter(setting, trail)));
     serve(requests, urgent, filterOf);
     visited.stream().filter(this::isIdle).forEach(trail -> filterOf.apply(trail).release());
     boolean settled = audit(filterOf);

@@ -127,11 +127,7 @@ final class TruthCheck {
     if (alert.unheard().isEmpty()) {
       return;
     }
-    long allBackMs =
-        evidence.faults.stream()
-            .filter(it -> it.delaysEverything() || alert.unheard().contains(it.site()))
-            .mapToLong(Fault::recoveredMs)
-            .reduce(last.atMs() + Fault.DEADLINE_MS, Math::max);
+    long allBackMs = firstCalmMs(alert, last.atMs() + Fault.DEADLINE_MS);
     if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)
         && !expiredWaiting(alert, allBackMs)) {
       double full =
@@ -142,25 +138,41 @@ final class TruthCheck {
     }
   }
 
+  /** The first instant, from this one on, at which the log and all the unheard sites were well. */
+  private long firstCalmMs(Alert alert, long fromMs) {
+    long calmMs =
+        evidence.faults.stream()
+            .filter(it -> it.delaysEverything() || alert.unheard().contains(it.site()))
+            .filter(it -> it.fromMs() <= fromMs)
+            .mapToLong(Fault::recoveredMs)
+            .reduce(fromMs, Math::max);
+    return calmMs == fromMs ? calmMs : firstCalmMs(alert, calmMs);
+  }
+
   /**
-   * Whether another site with events in the window was away from then until the window was over an
-   * hour old, and a gap record owns up to it. No verdict may pass over that site.
+   * Whether the revision could not be worked out: a site whose events the alert counted was away
+   * from then until the window was over an hour old, the coordinators that had those events failed
+   * meanwhile, and a gap record owns up to it.
    */
   private boolean expiredWaiting(Alert alert, long allBackMs) {
+    long expiryMs = alert.endMs() + Time.LATEST_MS;
     return evidence.faults.stream()
+        .filter(it -> it.delaysItsSite() && it.fromMs() <= allBackMs && it.untilMs() > expiryMs)
         .filter(
-            it ->
-                it.delaysItsSite()
-                    && it.fromMs() <= allBackMs
-                    && it.untilMs() > alert.endMs() + Time.LATEST_MS)
-        .map(Fault::site)
-        .filter(site -> window(alert).stream().anyMatch(it -> it.site().equals(site)))
+            cut ->
+                !alert.unheard().contains(cut.site())
+                    && window(alert).stream()
+                        .anyMatch(it -> it.site().equals(cut.site()) && isAsOf(alert, it)))
+        .filter(
+            cut ->
+                evidence.faults.stream()
+                    .anyMatch(it -> it.site().isEmpty() && it.showsBetween(cut.fromMs(), expiryMs)))
         .anyMatch(
-            site ->
+            cut ->
                 evidence.gaps.stream()
                     .anyMatch(
                         gap ->
-                            gap.site().equals(site)
+                            gap.site().equals(cut.site())
                                 && gap.fromMs() <= alert.endMs()
                                 && alert.endMs() <= gap.untilMs()));
   }

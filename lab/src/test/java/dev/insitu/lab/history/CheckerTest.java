@@ -155,6 +155,41 @@ class CheckerTest {
   }
 
   @Test
+  void takesAGapForARevisionOnlyIfTheCoordinatorsLostWhatItNeeds() {
+    alertWithoutACutSitesEvent();
+    fault(Fault.Kind.SITE_CUT, "s1", 15_000, 2 * HOUR_MS);
+    publish(new Command.Gap("s1", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.REVISION);
+    fault(Fault.Kind.COORDINATORS_DOWN, "", 16_000, 17_000);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void takesNoSiteThatTheAlertDidNotCountAsAnExcuseForItsRevision() {
+    alertWithoutACutSitesEvent();
+    fault(Fault.Kind.SITE_CUT, "s3", 24_000, 2 * HOUR_MS);
+    fault(Fault.Kind.COORDINATORS_DOWN, "", 30_000, 31_000);
+    history.saved("calls", List.of(new SavedEvent(0, 600_000, call("s3", 9_500))), 600_010);
+    publish(new Command.Gap("s3", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.REVISION);
+  }
+
+  @Test
+  void takesNoLaterFaultAsAnExcuseForARevision() {
+    alertWithoutACutSitesEvent();
+    fault(Fault.Kind.SITE_MACHINE, "s2", 2 * HOUR_MS, 2 * HOUR_MS + 1_000);
+    assertThat(broken()).containsExactly(Kind.REVISION);
+  }
+
+  @Test
+  void findsAnAlertThatPassesOverAnEventThatTheLogHasShown() {
+    publish(alert, 10_700);
+    fault(Fault.Kind.SITE_CUT, "s0", 11_000, 20_000);
+    publish(alert(false, 10_000, 0.81, 10_500, "s0"), 12_000);
+    assertThat(broken()).contains(Kind.UNHEARD);
+  }
+
+  @Test
   void findsARevisionOfNothing() {
     publish(alert(true, 10_000, 0.81, 10_500), 10_700);
     assertThat(broken()).containsExactly(Kind.REVISION);
@@ -200,6 +235,12 @@ class CheckerTest {
     history.ruleStatus("twice", true, List.of("s2"), 66_000, 66_100);
     history.keyStatus("twice", "k", clear, 52_000, 52_100);
     assertThat(broken()).containsExactly(Kind.STATUS, Kind.STATUS, Kind.STATUS);
+  }
+
+  private void alertWithoutACutSitesEvent() {
+    fault(Fault.Kind.SITE_CUT, "s2", 5_000, 20_000);
+    history.saved("calls", List.of(event("s2", 0, 8_000)), 8_010);
+    publish(alert(false, 10_000, 0.81, 10_500, "s2"), 10_700);
   }
 
   private History start(boolean waitsForAllSites) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,28 @@ class PendingTest {
     stage.call("s1", 1, 0.8, askedMs);
     stage.pass(3_000);
     assertThat(pending()).extracting(PendingWindow::endMs).contains(askedMs);
+  }
+
+  @Test
+  void aHitThatNeedsNoMissingSiteIsNeverListed() {
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    CoordinatorMachine judge =
+        stage.world.coordinators.stream()
+            .filter(machine -> machine.coordinator().isActive())
+            .findFirst()
+            .orElseThrow();
+    List<PendingWindow> listed = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      judge
+          .coordinator()
+          .pending("", PendingWindow.Cursor.START, 10, judge.nowMs())
+          .thenAccept(listed::addAll);
+      stage.pass(20);
+    }
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(listed).isEmpty();
   }
 
   @Test
