@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -66,7 +67,7 @@ final class Dossiers {
   }
 
   /** Does its share of the sweep for the time that has passed. */
-  void sweep(long elapsedMs, long floorMs, java.util.function.Predicate<Dossier> referred) {
+  void sweep(long elapsedMs, long floorMs, Predicate<Dossier> referred) {
     sweepCredit =
         Math.min(
             sweepCredit + (double) sweep.size() * elapsedMs / SWEEP_MS, sweep.size() / 64.0 + 1);

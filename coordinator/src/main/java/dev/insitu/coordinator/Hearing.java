@@ -2,14 +2,11 @@ package dev.insitu.coordinator;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +18,6 @@ final class Hearing {
   /** Once the known events give this much, the unseen ones can't matter within 1e-9. */
   static final double CERTAIN = 1 - 1e-10;
 
-  /** A pull is for the future, and can wait, if no event can yet exist that it bears on. */
-  private static final long FUTURE_MS = Time.EARLIEST_MS + 3 * Uplinks.GATHER_MS;
-
-  /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
-  private static final int MARGIN_LEVELS = 1;
-
-  /**
-   * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
-   */
-  private static final double LEAST_USEFUL = 1.0 / 4096;
-
   /**
    * The probability of a window with more events than this is too dear to work out for each end.
    */
@@ -40,10 +26,6 @@ final class Hearing {
   /** The events that one hearing may look at before it gives other keys their turn. */
   private static final long TURN_EFFORT = 30_000;
 
-  private static final int RUSH_EVENTS = 2_048;
-  private static final double RUSH_WEIGHT = 0.25;
-
-  private final Lane lane;
   private final Lane.Member member;
   private final Rule rule;
   private final Case open;
@@ -58,7 +40,7 @@ final class Hearing {
   /** The ends that are left open, and the pull that would decide the first of them. */
   @Nullable Span waiting;
 
-  Inquiry.@Nullable Want want;
+  final Doubts doubts;
 
   /** Whether some end waits for something other than that pull. */
   boolean needsBeat;
@@ -75,7 +57,7 @@ final class Hearing {
       Standpoint standpoint,
       Ledger ledger,
       @Nullable Proposals proposals) {
-    this.lane = lane;
+
     this.member = member;
     this.rule = member.rule();
     this.open = open;
@@ -84,6 +66,7 @@ final class Hearing {
     this.reachable = windows.amongReachable();
     this.alerted = ledger.alertedEnds(rule.name(), open.dossier.key);
     this.proposals = proposals;
+    this.doubts = new Doubts(lane, rule, open, reachable, standpoint.nowMs());
     this.atUnreachable =
         standpoint.unreachable().isEmpty()
             ? List.of()
@@ -123,10 +106,12 @@ final class Hearing {
       if (complete || isCertain(endMs)) {
         needsBeat = true;
       } else {
-        fromMs = doubt(found, ends) + 1;
+        Long alertMs = alertAfter(endMs);
+        fromMs =
+            doubts.add(endMs, ends, alertMs == null ? Time.FOREVER : alertMs - rule.quietMs()) + 1;
       }
       // A pull also cuts the claims beyond its span, so the far future can wait for the answer.
-      if (rule.quietMs() > 1 || fromMs > standpoint.nowMs() + FUTURE_MS) {
+      if (rule.quietMs() > 1 || fromMs > standpoint.nowMs() + Doubts.FUTURE_MS) {
         return;
       }
     }
@@ -230,86 +215,5 @@ final class Hearing {
     return Sighting.endsWindow(window, endMs)
         && all.isKnownHit(endMs)
         && member.evaluator().probability(Standpoint.events(window)) >= CERTAIN;
-  }
-
-  /** Works out the cheapest pull that decides the doubt from here on, and returns its last end. */
-  private long doubt(Span first, Span ends) {
-    long nowMs = standpoint.nowMs();
-    long firstMs = first.firstMs();
-    Span near = reachFrom(firstMs).within(firstMs, ends.lastMs());
-    Span doubted =
-        new Span(firstMs, Objects.requireNonNullElse(reachable.lastOpen(near), near).lastMs());
-    boolean urgent = firstMs < nowMs + FUTURE_MS;
-
-    Span sure = reachable.under(Level.NONE).firstOpen(doubted);
-    int level =
-        sure != null
-                || (want != null && want.level() == Level.NONE)
-                || (urgent && Inquiry.roundAfter(open.inquiry) > 0)
-                || (urgent && isRush(firstMs))
-                || lane.plan() != Plan.ADAPTIVE
-            ? Level.NONE
-            : levelFor(doubted);
-    long fromMs = firstMs - rule.withinMs() + 1;
-    long lastMs = doubted.lastMs();
-    if (lane.plan() == Plan.EVEN) {
-      lastMs += rule.withinMs();
-    } else if (sure != null && sure.firstMs() + rule.quietMs() > lastMs) {
-      lastMs = sure.firstMs();
-    } else if (level > Level.NONE) {
-      // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
-      lastMs += rule.withinMs();
-    }
-    if (!urgent && sure == null && (level == Level.NONE || reachable.hasUnlimited())) {
-      // No window ends there yet. It is enough to hear of any event that would end one.
-      want = new Inquiry.Want(doubted, Level.NONE, false).and(want);
-    } else {
-      want = new Inquiry.Want(new Span(fromMs, lastMs), level, urgent).and(want);
-    }
-    return doubted.lastMs();
-  }
-
-  /**
-   * The ends that one pull should decide: a window's worth, unless the last pull only led to the
-   * next doubt. Late events may have left hundreds, too many for a round trip each.
-   */
-  private Span reachFrom(long firstMs) {
-    long lastMs = firstMs + rule.withinMs();
-    long newestMs = standpoint.nowMs() + Time.EARLIEST_MS;
-    Inquiry last = open.inquiry;
-    if (last != null
-        && last.want.urgent()
-        && last.want.events().lastMs() < firstMs
-        && firstMs < newestMs) {
-      return new Span(firstMs, Math.max(lastMs, newestMs));
-    }
-    Long alertMs = alertAfter(firstMs);
-    return new Span(firstMs, alertMs == null ? lastMs : Math.min(lastMs, alertMs - rule.quietMs()));
-  }
-
-  /**
-   * Whether so many events are known, and so much of a hit, that the rest should come now. Dealing
-   * lower ceilings would put off thousands of events to the moment at which the alert is due.
-   */
-  private boolean isRush(long endMs) {
-    return all.window(endMs).size() > RUSH_EVENTS
-        && open.dossier.weight(endMs - rule.withinMs() + 1, endMs) > RUSH_WEIGHT;
-  }
-
-  /** A level that rules out these ends if every site keeps under it, or none. */
-  private int levelFor(Span ends) {
-    int low = Level.atLeast(LEAST_USEFUL * lane.heaviest()) + MARGIN_LEVELS;
-    if (reachable.under(low).firstOpen(ends) != null) {
-      return Level.NONE;
-    }
-    for (int high = Level.WHOLE; high - low > 1; ) {
-      int middle = (low + high) / 2;
-      if (reachable.under(middle).firstOpen(ends) == null) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return low - MARGIN_LEVELS;
   }
 }

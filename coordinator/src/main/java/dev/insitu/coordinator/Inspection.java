@@ -4,6 +4,7 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
 import dev.insitu.rules.Rule;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one window in full from the reachable sites, for a revision or for someone who asked. */
@@ -60,8 +61,7 @@ final class Inspection {
    * The finding, or null while events are still being pulled. A part of the window is enough if it
    * makes the hit certain and has an event that is sought.
    */
-  @Nullable Finding advance(
-      Standpoint standpoint, Uplinks uplinks, java.util.function.Predicate<Sighting> sought) {
+  @Nullable Finding advance(Standpoint standpoint, Uplinks uplinks, Predicate<Sighting> sought) {
     Windows windows = windows();
     List<Sighting> counted = standpoint.counted(windows.known());
     boolean complete = windows.amongReachable().isComplete(endMs);

@@ -28,6 +28,9 @@ final class Judge {
   /** A key with this many events in a window is worth leaving alone while an alert stands. */
   private static final int HOT = 512;
 
+  /** A window that was this far past its hour when it began to wait is owed no gap. */
+  private static final long BLOCKED_SLACK_MS = 120_000;
+
   private final Board board;
   private final Ledger ledger;
   private final Uplinks uplinks;
@@ -154,7 +157,8 @@ final class Judge {
       open.parked = pending == null ? open.parked : pending.hull(open.parked);
       open.waiting = hearing.waiting == null ? open.waiting : hearing.waiting.hull(open.waiting);
       open.needsBeat |= hearing.needsBeat || !open.raised.isEmpty();
-      want = hearing.want == null ? want : hearing.want.and(want);
+      Inquiry.Want more = hearing.doubts.want();
+      want = more == null ? want : more.and(want);
       quietUntilMs = Math.min(quietUntilMs, hearing.quietUntil(standpoint.nowMs()));
     }
     for (Case.Raised raised : open.raised) {
@@ -188,7 +192,7 @@ final class Judge {
     if (open.waiting == null || !active) {
       open.unblockedMs = standpoint.nowMs();
     } else if (open.waiting.firstMs() < standpoint.horizonMs()
-        && open.unblockedMs < open.waiting.firstMs() + Time.LATEST_MS + 120_000) {
+        && open.unblockedMs < open.waiting.firstMs() + Time.LATEST_MS + BLOCKED_SLACK_MS) {
       for (Sighting sighting : open.dossier.sightings()) {
         gaps.note(sighting.site(), open.waiting.firstMs(), standpoint.nowMs());
       }

@@ -23,6 +23,8 @@ final class Passes {
   /** A snapshot whose next part has not come for this long is not waited for. */
   private static final long SNAPSHOT_PATIENCE_MS = 2_000;
 
+  private static final int STANDBY_WAKES_EVERY_BEATS = 8;
+
   private final Topology topology;
   private final List<SiteView> sites;
   private final Docket docket;
@@ -85,7 +87,7 @@ final class Passes {
         board ->
             standpoints.computeIfAbsent(board, unused -> Standpoint.of(board, topology, nowMs));
     for (Judge judge : docket.judges()) {
-      if (news && (active || beat % 8 == 0)) {
+      if (news && (active || beat % STANDBY_WAKES_EVERY_BEATS == 0)) {
         judge.wakeWaiting(nowMs);
       }
       judge.wakeRaised(nowMs);

@@ -33,6 +33,7 @@ final class Roles {
    */
   private static final long FAST_SILENCE_MS = 450;
 
+  private static final long COLD_SILENCE_MS = 3 * FAST_SILENCE_MS / 2;
   private static final long SLOW_SILENCE_MS = 2_500;
 
   /** If more sites than this are late at once, the fault is likely not theirs. */
@@ -159,7 +160,7 @@ final class Roles {
         && last.pulse().role() == Role.ACTIVE
         && pulse.role() != Role.ACTIVE) {
       // It has given up or been restarted, so there is no need to wait for its silence.
-      activeSeenMs = Math.min(activeSeenMs, nowMs - 3 * FAST_SILENCE_MS / 2);
+      activeSeenMs = Math.min(activeSeenMs, nowMs - COLD_SILENCE_MS);
     }
     if (isLead()
         && leads.contains(from)
@@ -287,7 +288,8 @@ final class Roles {
       return role == Role.ACTIVE ? Role.STANDBY : role;
     }
     long silenceMs = listenedMs - Math.max(activeSeenMs, watchingSinceMs);
-    boolean due = silenceMs > (role == Role.STANDBY ? (warm ? 2 : 3) : 4) * FAST_SILENCE_MS / 2;
+    long standbysPatienceMs = warm ? FAST_SILENCE_MS : COLD_SILENCE_MS;
+    boolean due = silenceMs > (role == Role.STANDBY ? standbysPatienceMs : 2 * FAST_SILENCE_MS);
     if (!outranked && (role == Role.ACTIVE || due)) {
       return Role.ACTIVE;
     }

@@ -3,10 +3,11 @@
  *
  * <ul>
  *   <li>Hearing the sites: {@link Reception} takes their reports in, and {@link Uplinks} speaks to
- *       them. {@link Roles} decides which team judges.
- *   <li>What is known: a {@link Board} for each lane, with a {@link Dossier} for each key.
+ *       them. {@link Attendance} decides who can be heard, and {@link Roles} which team judges.
+ *   <li>What is known: a {@link Board} for each lane, with a {@link Dossier} for each key. {@link
+ *       Hearsay} adds what only the log tells.
  *   <li>Judging: the {@link Judge} holds a {@link Hearing} on each open {@link Case}, over its
- *       {@link Windows}. An {@link Inquiry} pulls what is missing.
+ *       {@link Windows}. Its {@link Doubts} become an {@link Inquiry}, which pulls what is missing.
  *   <li>What is durable: {@link Proposals} go through the log into the {@link Ledger}.
  * </ul>
  */

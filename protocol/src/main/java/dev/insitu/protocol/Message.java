@@ -79,7 +79,8 @@ public sealed interface Message {
    * A sign of life, between the leads of teams, and between a lead and its teammates.
    *
    * @param epoch rises with each takeover; of two active teams equally warm, the lower yields
-   * @param fit whether the sender, and for a lead its whole team, is able to serve
+   * @param fit to another lead, whether the whole team can serve; to a teammate, whether some team
+   *     is known to judge
    * @param warm whether it has every reachable site's claims
    * @param contactMs when the sender's team last heard from another, in cluster time
    * @param heardMs since when the active team has heard every site that it does not list

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The saved events, by number. Their rows lie on the tape, and the heads of batches here. */
@@ -141,11 +142,7 @@ final class EventStore {
   }
 
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
-  void scan(
-      Schema stream,
-      long fromSeq,
-      long untilSeq,
-      java.util.function.Predicate<SavedEvent> visitor) {
+  void scan(Schema stream, long fromSeq, long untilSeq, Predicate<SavedEvent> visitor) {
     for (int i = batchOf(fromSeq);
         i < batches.size() && batches.get(i).firstSeq() < untilSeq;
         i++) {
@@ -207,7 +204,7 @@ final class EventStore {
   }
 
   /** The length of the prefix of batches that pass a test which only a prefix passes. */
-  private int countWhile(java.util.function.Predicate<Stored> test) {
+  private int countWhile(Predicate<Stored> test) {
     int low = 0;
     int high = batches.size();
     while (low < high) {

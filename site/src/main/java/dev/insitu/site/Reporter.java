@@ -72,7 +72,7 @@ final class Reporter {
     if (state.isSealed()) {
       return state.checkpoint();
     }
-    if (state.owesIndexing()) {
+    if (state.indexer().isOwed()) {
       return null;
     }
     long beat = state.topology().beatOf(nowMs) - 1;
@@ -103,7 +103,7 @@ final class Reporter {
   }
 
   private void planReport() {
-    state.catchUp();
+    state.indexer().catchUp();
     filters.keySet().retainAll(state.lanes());
     uncarried.keySet().retainAll(state.lanes());
     if (carryingEpoch != state.epoch()) {

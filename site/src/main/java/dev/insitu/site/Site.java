@@ -15,30 +15,26 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One member of a site. Every member follows the site's log into a {@link SiteState}; the leader
- * also runs a {@link Reporter}, and a {@link Feed} for each team that subscribes.
+ * also runs a {@link Reporter}, and the {@link Feeds}.
  *
  * <p>All calls must come from one thread.
  */
 public final class Site {
   private static final byte[] NO_RESULT = {};
-  private static final long HELLO_EVERY_MS = 2_000;
 
-  private final String node;
   private final int position;
   private final Topology topology;
   private final List<Schema> streams;
   private final Tape tape;
-  private final Network network;
+
   private final Function<byte[], CompletableFuture<?>> log;
-  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final Feeds feeds;
   private final TrimPoints trimPoints = new TrimPoints();
 
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
@@ -49,12 +45,6 @@ public final class Site {
   private byte @Nullable [] proposed;
   private boolean caughtUp;
   private boolean leading;
-  private boolean announced;
-
-  /** The gateway that is being fed by way of another coordinator, and when it was last hailed. */
-  private @Nullable String detoured;
-
-  private long helloMs;
   private long throttledMs = Time.FOREVER;
   private long nowMs = Time.DAWN;
 
@@ -76,11 +66,11 @@ public final class Site {
       Network network,
       Function<byte[], CompletableFuture<?>> log) {
     this.tape = new Tape(pages);
-    this.node = node;
+
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
     this.streams = streams;
-    this.network = network;
+    this.feeds = new Feeds(node, topology, network);
     this.log = log;
   }
 
@@ -145,14 +135,7 @@ public final class Site {
    * rules count until the coordinators have sent theirs.
    */
   public BitSet summedColumns(String stream, List<Rule> firstRules) {
-    List<Rule> rules =
-        state == null || state.catalogVersion() == 0
-            ? firstRules
-            : state.lanes().stream()
-                .flatMap(cache -> cache.lane().members().stream())
-                .filter(member -> member.untilMs() > nowMs)
-                .map(Lane.Member::rule)
-                .toList();
+    List<Rule> rules = state == null || state.catalogVersion() == 0 ? firstRules : rules();
     BitSet columns = new BitSet();
     for (Rule rule : rules) {
       if (rule.stream().name().equals(stream) && rule.body() instanceof Rule.Having having) {
@@ -263,8 +246,8 @@ public final class Site {
       return;
     }
     if (content instanceof Message.Subscribe subscription) {
-      subscribe(
-          state, message instanceof Message.Relay relay ? relay.from() : from, from, subscription);
+      String gateway = message instanceof Message.Relay relay ? relay.from() : from;
+      feeds.subscribe(state, gateway, from, subscription, nowMs);
     } else if (content instanceof Message.Requests requests) {
       reporter(state).receive(requests);
     } else if (content instanceof Message.Catalog catalog) {
@@ -273,35 +256,12 @@ public final class Site {
     advance();
   }
 
-  private void subscribe(
-      SiteState state, String gateway, String via, Message.Subscribe subscription) {
-    int team = Topology.indexOf(topology.teams(), gateway);
-    Feed earlier = feeds.remove(team);
-    if (subscription.pace() == Message.Subscribe.Pace.LIVE) {
-      feeds.values().removeIf(Feed::isLive);
-      detoured = via.equals(gateway) ? null : gateway;
-      helloMs = nowMs;
-    }
-
-    if (earlier != null && earlier.isLive() && subscription.pace() != Message.Subscribe.Pace.LIVE) {
-      // The team may be giving way to one whose feed it had displaced, and which does not know.
-      announced = false;
-    }
-    if (subscription.pace() != Message.Subscribe.Pace.OFF) {
-      Consumer<Message> send =
-          message ->
-              network.send(
-                  via, via.equals(gateway) ? message : new Message.Relay(node, gateway, message));
-      feeds.put(team, new Feed(state, subscription, earlier, send, () -> network.isCongested(via)));
-    }
-  }
-
   /**
    * Does a few milliseconds of the indexing that a replay or a new rule has left to do, and returns
    * whether there is more. Each poll does so once.
    */
   public boolean catchUp() {
-    boolean behind = state != null && state.catchUp();
+    boolean behind = state != null && state.indexer().catchUp();
     caughtUp |= state != null && !behind;
     return behind;
   }
@@ -327,22 +287,8 @@ public final class Site {
       }
       return;
     }
-    if (!announced) {
-      announced = true;
-      topology
-          .teams()
-          .forEach(team -> network.send(topology.gateway(team, position), new Message.Hello()));
-    }
-    if (detoured != null && Math.abs(nowMs - helloMs) >= HELLO_EVERY_MS) {
-      helloMs = nowMs;
-      network.send(detoured, new Message.Hello());
-    }
     Reporter current = reporter(state);
-    for (Feed feed : feeds.values()) {
-      if (feed.isLive() || current.isWorthCopying()) {
-        feed.pump(nowMs);
-      }
-    }
+    feeds.pump(current.isWorthCopying(), nowMs);
     Entry.Move move = inFlight == null ? current.next(nowMs) : null;
     if (move != null) {
       propose(move);
@@ -377,8 +323,7 @@ public final class Site {
   private void standDown() {
     reporter = null;
     inFlight = null;
-    announced = false;
-    detoured = null;
+
     feeds.clear();
   }
 }

@@ -8,7 +8,6 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.rules.Schema;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +26,12 @@ final class SiteState {
 
   private static final int EXPIRE_EVERY_BEATS = 64;
 
-  /** Ten to forty milliseconds of indexing. */
-  private static final int CATCH_UP_EVENTS = 16_384;
-
   private final String site;
   private final Topology topology;
   private final List<Schema> streams;
   private final Tape tape;
   private final EventStore store;
+  private final Indexer indexer;
   private final Backlog backlog;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
   private final Map<String, Long> bookmarks;
@@ -57,6 +54,7 @@ final class SiteState {
     this.topology = topology;
     this.streams = streams;
     this.store = new EventStore(site, streams, tape, start.nextSeq(), start.savedAtMs());
+    this.indexer = new Indexer(this, streams);
     this.backlog = new Backlog(start.nextReport());
     this.bookmarks = new TreeMap<>(start.bookmarks());
     this.catalog = start.catalog();
@@ -81,6 +79,10 @@ final class SiteState {
 
   EventStore store() {
     return store;
+  }
+
+  Indexer indexer() {
+    return indexer;
   }
 
   Backlog backlog() {
@@ -215,10 +217,10 @@ final class SiteState {
   }
 
   private void close(long beat) {
-    finishIndexing();
+    indexer.finish();
     closedBeat = Math.max(closedBeat, beat);
     closedSeq = store.firstSavedAfter(closedMs());
-    indexSome(built());
+    indexer.advance();
     if (++closes % EXPIRE_EVERY_BEATS == 0) {
       long floorMs = closedMs() - Time.KEPT_MS;
       for (LaneCache cache : lanes()) {
@@ -229,71 +231,8 @@ final class SiteState {
     lanes().forEach(cache -> cache.sweep(closedMs()));
   }
 
-  /**
-   * Indexes a few more events for the lanes that are behind, as they are after a replay, when new,
-   * or after a large beat. Returns whether any still is. Each member does this at its own pace.
-   */
-  boolean catchUp() {
-    indexSome(built());
-    if (isBehind()) {
-      return true;
-    }
-    List<LaneCache> unbuilt = lanes().stream().filter(cache -> !cache.isBuilt()).toList();
-    indexSome(unbuilt);
-    unbuilt.forEach(cache -> cache.shelve(closedMs()));
-    return !unbuilt.stream().allMatch(LaneCache::isBuilt);
-  }
-
-  /** Whether a report would have to wait for the index. A new lane's can be left out of it. */
-  boolean owesIndexing() {
-    return isBehind() || lanes().stream().anyMatch(cache -> cache.isOpen() && !cache.isBuilt());
-  }
-
-  private boolean isBehind() {
-    return resumeSeq(built()) < closedSeq;
-  }
-
-  private List<LaneCache> built() {
-    return lanes().stream().filter(LaneCache::isBuilt).toList();
-  }
-
-  private void finishIndexing() {
-    index(built(), closedSeq);
-  }
-
-  private void indexSome(List<LaneCache> caches) {
-    long fromSeq = Math.max(store.firstSeq(), resumeSeq(caches));
-    index(caches, fromSeq + Math.min(CATCH_UP_EVENTS, closedSeq - fromSeq));
-  }
-
-  private long resumeSeq(List<LaneCache> caches) {
-    return caches.stream().mapToLong(LaneCache::resumeSeq).min().orElse(closedSeq);
-  }
-
-  private void index(List<LaneCache> caches, long untilSeq) {
-    for (Schema stream : streams) {
-      List<LaneCache> readers = new ArrayList<>(caches);
-      readers.removeIf(
-          cache ->
-              cache.resumeSeq() >= untilSeq || !cache.lane().stream().name().equals(stream.name()));
-      store.scan(
-          stream,
-          resumeSeq(readers),
-          untilSeq,
-          saved -> {
-            for (LaneCache cache : readers) {
-              if (saved.seq() >= cache.resumeSeq()) {
-                cache.index(saved, reportedSeq);
-              }
-            }
-            return true;
-          });
-    }
-    caches.forEach(cache -> cache.markIndexed(untilSeq, closedSeq));
-  }
-
   private void file(Entry.Report report) {
-    finishIndexing();
+    indexer.finish();
     report.carried().forEach(this::apply);
     for (Note note : report.notes()) {
       if (note instanceof Note.Pushed pushed) {

@@ -1,0 +1,91 @@
+package dev.insitu.site;
+
+import dev.insitu.rules.Schema;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Brings the lanes' indexes up to the closed events, in steps too short to hold up saving. */
+final class Indexer {
+  /** Ten to forty milliseconds of indexing. */
+  private static final int CATCH_UP_EVENTS = 16_384;
+
+  private final SiteState state;
+  private final List<Schema> streams;
+
+  Indexer(SiteState state, List<Schema> streams) {
+    this.state = state;
+    this.streams = streams;
+  }
+
+  /** Takes one step for the lanes that are built. */
+  void advance() {
+    indexSome(built());
+  }
+
+  /**
+   * Indexes a few more events for the lanes that are behind, as they are after a replay, when new,
+   * or after a large beat. Returns whether any still is. Each member does this at its own pace.
+   */
+  boolean catchUp() {
+    advance();
+    if (isBehind()) {
+      return true;
+    }
+    List<LaneCache> unbuilt = state.lanes().stream().filter(cache -> !cache.isBuilt()).toList();
+    indexSome(unbuilt);
+    unbuilt.forEach(cache -> cache.shelve(state.closedMs()));
+    return !unbuilt.stream().allMatch(LaneCache::isBuilt);
+  }
+
+  /** Whether a report would have to wait for the index. A new lane's can be left out of it. */
+  boolean isOwed() {
+    return isBehind()
+        || state.lanes().stream().anyMatch(cache -> cache.isOpen() && !cache.isBuilt());
+  }
+
+  private boolean isBehind() {
+    return resumeSeq(built()) < state.closedSeq();
+  }
+
+  private List<LaneCache> built() {
+    return state.lanes().stream().filter(LaneCache::isBuilt).toList();
+  }
+
+  /** Indexes every closed event for the lanes that are built. */
+  void finish() {
+    index(built(), state.closedSeq());
+  }
+
+  private void indexSome(List<LaneCache> caches) {
+    long fromSeq = Math.max(state.store().firstSeq(), resumeSeq(caches));
+    index(caches, fromSeq + Math.min(CATCH_UP_EVENTS, state.closedSeq() - fromSeq));
+  }
+
+  private long resumeSeq(List<LaneCache> caches) {
+    return caches.stream().mapToLong(LaneCache::resumeSeq).min().orElse(state.closedSeq());
+  }
+
+  private void index(List<LaneCache> caches, long untilSeq) {
+    for (Schema stream : streams) {
+      List<LaneCache> readers = new ArrayList<>(caches);
+      readers.removeIf(
+          cache ->
+              cache.resumeSeq() >= untilSeq || !cache.lane().stream().name().equals(stream.name()));
+      state
+          .store()
+          .scan(
+              stream,
+              resumeSeq(readers),
+              untilSeq,
+              saved -> {
+                for (LaneCache cache : readers) {
+                  if (saved.seq() >= cache.resumeSeq()) {
+                    cache.index(saved, state.reportedSeq());
+                  }
+                }
+                return true;
+              });
+    }
+    caches.forEach(cache -> cache.markIndexed(untilSeq, state.closedSeq()));
+  }
+}
