@@ -90,6 +90,46 @@ The restart is slow because a member is not ready until it has indexed all that 
 compiler shares its core. Indexing the last window first, and the rest while serving, should fix that.
 It was not built. Nor was the opening of a new lane timed at full size.
 
+## A second look at the restart
+
+A member was restarted on a copy of a real site's log, fed at 5,000 events a second. The machine was
+shared and often overloaded, so that like runs differ by a third and more.
+
+**A replay left the whole log in the heap.** With 8.6 million events a restarted member held 235 MB after a full
+collection, where its peers held 123. After a start, Ratis evicts no segment beyond the last snapshot until it has closed a new one,
+and our snapshot marks the log's beginning. `SegmentCache` lifts that limit, by reflection for want of a setting, and the
+member then held 122 MB (4002e72). We expected the old code to run out of its 448 MB at full size. With 21 million events and
+254 MB of log it did not, in the one run that was made.
+
+**Indexing** took nearly half of the core thread's time in waiting for a bucket. Events are now linked 64 at a time, so that
+the misses overlap, and a row's field is read as one word (37a5f90). The variants ran side by side, 18 times each, on
+20 minutes of a mean site's events (*core*):
+
+| | ns an event: least, median, most |
+| --- | --- |
+| before | 703, 857, 1,207 |
+| linking 64 at a time | 529, 710, 946 |
+| and fields read as words (kept) | 442, 568, 898 |
+| and numbers turned into text two digits at a time (dropped) | 473, 632, 960 |
+
+**The whole restart on one core did not get measurably faster, and the goal is still missed.** With 21.0 million
+events, from the start of the process until `/ready`, in alternating runs:
+
+| | seconds | most resident |
+| --- | --- | --- |
+| before (9e6ac33), one core, `-Xmx448m` | 51 | 644 MB |
+| before, one core, `-Xmx1g` | 48, 61, 59 | 1,233 MB |
+| after, one core, `-Xmx448m` | 55, 55, 56 | 649 MB |
+| after, two cores, `-Xmx448m` | 39, 26, 40 | 641 MB |
+
+The later build also has other changes, and in these runs took 17 to 22 s to open its port, against 11 to 13. Its longer
+rehearsal is the likely cause, but that was not isolated. The files were in the system's cache throughout.
+
+No single bottleneck is left. Of 55 s, the core thread takes 14 to 19, the compilers 14 to 16 and the collector about 9.
+A class archive, huge pages and higher compiler thresholds were tried once each, and none stood out from the noise. Indexing
+only the last window before serving remains the way to 30 s on one core. Its price is that a pull or a late event
+could have to wait for the rest.
+
 ## Mistakes
 
 - The index let a lane's first events pass under the site's share, assuming that a lane opens with it.
