@@ -48,6 +48,17 @@
         </includes>
       </resource>
     </resources>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A dozen nodes on two cores start in two thirds of the time with the plainest collector. -->
+          <environmentVariables>
+            <INSITU_NODE_JAVA_OPTIONS>-XX:-UseG1GC -XX:+UseSerialGC</INSITU_NODE_JAVA_OPTIONS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

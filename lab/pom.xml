@@ -34,8 +34,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- No pause can disturb simulated time, so take the collector with the least overhead. -->
-          <argLine>-XX:+UseParallelGC</argLine>
+          <!-- Pauses can't disturb simulated time, and on two cores deep inlining costs more than it saves. -->
+          <argLine>-XX:+UseParallelGC -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000</argLine>
         </configuration>
       </plugin>
     </plugins>
