@@ -110,20 +110,23 @@ final class ConsoleTour implements AutoCloseable {
     photograph("markup");
   }
 
-  /** Asking for a key's verdict pulls its calls, so its window is known to involve s2. */
+  /**
+   * Asking for a key's verdict pulls its calls, so its window is known to involve s2. The key sorts
+   * before those of earlier tests, as the console shows only the first pending windows.
+   */
   void seeACutSite() throws IOException, InterruptedException {
     Locator rule = page.locator("#rule-states li:has-text('premium_roaming')");
-    plant("+385922222222", "+88216000002", "0,s2,%s,%s,2400,0.7,true", "1,s0,%s,%s,900,0.99,true");
+    plant("+385022222222", "+88216000002", "0,s2,%s,%s,2400,0.7,true", "1,s0,%s,%s,900,0.99,true");
     new Nodes(List.of(address), cluster.processes().token(), null)
-        .get("/v1/rules/premium_roaming/keys/+385922222222");
+        .get("/v1/rules/premium_roaming/keys/+385022222222");
     cluster.processes().cut("s2");
     assertThat(rule).containsText("pending");
     assertThat(rule).containsText("can't hear s2");
     assertThat(page.locator("#sites .poor")).hasAttribute("aria-label", "s2: unheard");
     Assertions.assertThat(cluster.attempt("status").exitCode()).isEqualTo(Failures.FOUND_WANTING);
 
-    plant("+385922222222", "+88216000002", "0,s1,%s,%s,900,0.99,true");
-    assertThat(page.locator("#pending li:has-text('+385922222222')").first())
+    plant("+385022222222", "+88216000002", "0,s1,%s,%s,900,0.99,true");
+    assertThat(page.locator("#pending li:has-text('+385022222222')").first())
         .containsText("waits for s2");
     photograph("cut");
 

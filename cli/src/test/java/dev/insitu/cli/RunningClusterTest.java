@@ -83,7 +83,9 @@ class RunningClusterTest {
     assertThat(report.perThousandEvents().records()).isPositive();
   }
 
+  /** Precedes the replacement of rules, whose windows would fill the first page of pending ones. */
   @Test
+  @Order(2)
   void theConsoleShowsAFraudACutAndANewRule() throws Exception {
     Optional<Path> chromium = ConsoleTour.findChromium();
     String excuse = "The console is not tested: put chromium on the PATH, or name it in CHROMIUM.";

@@ -1,0 +1,2 @@
+/** JMH benchmarks of single steps. */
+package dev.insitu.benchmarks.micro;
