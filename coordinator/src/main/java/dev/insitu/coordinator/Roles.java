@@ -130,12 +130,23 @@ final class Roles {
         role == Role.ACTIVE && leads.size() > 1 && pausedMs > 2 * FAST_SILENCE_MS
             ? Role.STANDBY
             : role;
+    if (pausedMs > 2 * FAST_SILENCE_MS) {
+      forgetLead();
+    }
     watchingSinceMs = nowMs;
     activeSeenMs = Math.min(activeSeenMs, nowMs);
     contactMs = Time.DAWN;
     pulsedLeadsMs = Time.DAWN;
     pulsedTeamMs = Time.DAWN;
     heard.replaceAll((from, last) -> new Heard(last.pulse(), nowMs));
+  }
+
+  /**
+   * A teammate that has lost its lead waits for a new pulse: the last one's role and sites are
+   * stale.
+   */
+  private void forgetLead() {
+    heard.remove(lead);
   }
 
   /**
@@ -197,6 +208,7 @@ final class Roles {
             .allMatch(teammate -> recent(teammate, FAST_SILENCE_MS, listenedMs) != null);
     if (!fit) {
       role = Role.SPARE;
+      forgetLead();
     } else {
       role =
           isLead()

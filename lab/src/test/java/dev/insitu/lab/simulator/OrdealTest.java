@@ -8,9 +8,10 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 2% have a late
+ * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 1% have a late
  * alert, and none of them is in this sample: see docs/faults.md.
  */
 @Execution(ExecutionMode.CONCURRENT)
@@ -28,6 +29,13 @@ class OrdealTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyPromiseHolds(long seed) {
+    assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
+  }
+
+  /** Seeds that once gave a wrong answer. */
+  @ParameterizedTest
+  @ValueSource(longs = {400_674, 600_049})
+  void anOldWrongAnswerStaysMended(long seed) {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
 
