@@ -31,7 +31,8 @@ a model of their own that learns nothing, but at full size the beats carry nearl
 a datagram is kept until a confirmation every 30 s, and a hole is asked for and filled over TCP. The cores
 can't tell that anything changed.
 
-A lost datagram shows only when something follows it. So only beats and pulses go this way. Requests, answers,
+A lost datagram shows only when something follows it, or after 1.5 s of silence
+([added in review](review-of-the-cores.md#a-second-review)). So only beats and pulses go this way. Requests, answers,
 snapshots and detours stay on TCP, and so does a link that has lost a datagram, for two minutes. A lossy path thus
 behaves much as before. A new connection first sends a *copy* as a datagram, so a firewall costs bytes and no time.
 

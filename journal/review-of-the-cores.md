@@ -81,3 +81,51 @@ Keys that never recur, a need of 1, and a window of 1 s were within 5% of `centr
   Reasoned.
 - In 32 ordeals with short windows and mostly late events, one had six late alerts, the first after
   2.2 s. Two short cuts overlapped while it needed two pulls in a row.
+
+## A second review
+
+What landed between `202b153` and `5eccb74` was read once more: the datagrams, attendance, roles and
+hearsay, the feeds, the clock, the faster convolution and index, and the changes to tests. All is
+reasoned unless it names a test. No way was found to lose an event, or to a false or double alert.
+
+### Fixed
+
+**Datagrams that stopped getting through went unnoticed.** A hole showed only by a later message, and
+between leads those are datagrams too. If UDP failed in mid-run while TCP worked, each lead would hear
+nobody and stand down, until some other message happened to take the stream; the lease is 45 s. And a
+cut between leads ended no connection, so its stale pulses all arrived afterward. `DatagramsTest`
+showed the link's part: a last lost beat had not arrived after 30 s. Now a receiver that has had
+datagrams, and then nothing for 1.5 s, asks over TCP for the next message. On a calm local cluster
+of two sites, watched for 25 s, no link fell back on TCP for that.
+
+**No fuzz test reached the signals.** `SignalFuzzTest` now does, and `DatagramsTest` sends a stranger's
+packets. Neither found anything, nor did a search of 590,000 inputs.
+
+**The checker took a backfill for a coordinator's failure** when it accepted a gap in place of a
+revision. `CheckerTest` now refuses that, and a gap for the wrong site or span.
+
+### The changed tests
+
+A gap stands for a revision only if a site whose events the alert counted was away until the window
+expired, a coordinator failed meanwhile, and the gap names that site and covers the window's end. The
+promises would allow it even without the failure: such a window gets no verdict until the site
+returns, and by then it is owed a gap. So this exception is no looser than they are. The checker still
+asks less than they do in two ways. It demands a revision only once all of an alert's unheard sites are
+back, and it counts an event as known only if the same rule's evidence has shown it.
+
+The commits that shortened the tests changed no fault, seed, workload, limit or assertion. Two things
+are tested less. The nodes of the `cli` tests run with the serial collector, and not the one that is
+shipped. `ConnectorsTest` no longer restarts every node before its load, which was only its way to
+configure them.
+
+### Left
+
+- If UDP fails at once, the 1.5 s are long enough for other teams to take over needlessly, and alerts
+  may be late. With a beat above 1.5 s, every beat is asked about, which costs what datagrams save.
+- A stranger can guess a seal's id, and each such packet costs the links' thread one failed
+  decryption. Nothing limits their rate. Replaying a captured datagram can renew a lease, but delivers
+  nothing twice.
+- `SegmentCache` raises Ratis's limit just after the start. If the log were truncated into a closed
+  segment in between, the limit would be too high until the next segment is closed.
+- `Courier` holds two watches, the seals and the buffer, and `Roles.poll` both takes a role and builds
+  three kinds of pulse, in which `fit` and `contactMs` change their meaning. Both would read better split.

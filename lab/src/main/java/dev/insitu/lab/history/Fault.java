@@ -48,6 +48,10 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
     return kind == Kind.SITE_CUT || kind == Kind.SITE_DOWN;
   }
 
+  boolean hitsCoordinators() {
+    return kind == Kind.COORDINATOR || kind == Kind.COORDINATORS_DOWN;
+  }
+
   boolean delaysEverything() {
     return kind == Kind.COORDINATORS_DOWN || kind == Kind.BACKFILL;
   }

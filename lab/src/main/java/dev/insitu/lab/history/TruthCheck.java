@@ -151,8 +151,8 @@ final class TruthCheck {
 
   /**
    * Whether the revision could not be worked out: a site whose events the alert counted was away
-   * from then until the window was over an hour old, the coordinators that had those events failed
-   * meanwhile, and a gap record owns up to it.
+   * from then until the window was over an hour old, a coordinator, which may have had those
+   * events, failed meanwhile, and a gap record owns up to it.
    */
   private boolean expiredWaiting(Alert alert, long allBackMs) {
     long expiryMs = alert.endMs() + Time.LATEST_MS;
@@ -166,7 +166,8 @@ final class TruthCheck {
         .filter(
             cut ->
                 evidence.faults.stream()
-                    .anyMatch(it -> it.site().isEmpty() && it.showsBetween(cut.fromMs(), expiryMs)))
+                    .anyMatch(
+                        it -> it.hitsCoordinators() && it.showsBetween(cut.fromMs(), expiryMs)))
         .anyMatch(
             cut ->
                 evidence.gaps.stream()

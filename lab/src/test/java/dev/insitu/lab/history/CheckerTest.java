@@ -160,8 +160,20 @@ class CheckerTest {
     fault(Fault.Kind.SITE_CUT, "s1", 15_000, 2 * HOUR_MS);
     publish(new Command.Gap("s1", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
     assertThat(broken()).containsExactly(Kind.REVISION);
+    fault(Fault.Kind.BACKFILL, "", 16_000, 17_000);
+    assertThat(broken()).containsExactly(Kind.REVISION);
     fault(Fault.Kind.COORDINATORS_DOWN, "", 16_000, 17_000);
     assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void takesNoLostRevisionWithoutAGapThatOwnsUpToIt() {
+    alertWithoutACutSitesEvent();
+    fault(Fault.Kind.SITE_CUT, "s1", 15_000, 2 * HOUR_MS);
+    fault(Fault.Kind.COORDINATORS_DOWN, "", 16_000, 17_000);
+    publish(new Command.Gap("s1", 10_001, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    publish(new Command.Gap("s2", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.REVISION);
   }
 
   @Test

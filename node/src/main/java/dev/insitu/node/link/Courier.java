@@ -19,6 +19,9 @@ final class Courier implements Departures.Ways {
   /** A datagram and the stream may pass each other by this much before one counts as lost. */
   private static final long REORDERING_MS = 25;
 
+  /** Longer than the slowest pulse and any usual beat, and too short for a lead to stand down. */
+  private static final long SILENCE_MS = 1_500;
+
   private final Channel channel;
   private final Peer peer;
   private final Datagrams datagrams;
@@ -29,6 +32,8 @@ final class Courier implements Departures.Ways {
   private @Nullable Seal theirSeal;
   private @Nullable InetSocketAddress address;
   private boolean watchingHole;
+  private boolean watchingSilence;
+  private long heardMs;
 
   Courier(Channel channel, Peer peer, Datagrams datagrams, Consumer<byte[]> receiver) {
     this.channel = channel;
@@ -73,6 +78,7 @@ final class Courier implements Departures.Ways {
   /** Takes a message or a signal from the stream. */
   void receive(Object frame) {
     if (frame instanceof byte[] payload) {
+      heardMs = Peer.nowMs();
       arrivals.fromStream(payload);
       watchForHole();
     } else if (frame instanceof Signal.Jump jump) {
@@ -128,6 +134,24 @@ final class Courier implements Departures.Ways {
       flush();
     }
     watchForHole();
+    heardMs = Peer.nowMs();
+    if (!watchingSilence) {
+      watchForSilence();
+    }
+  }
+
+  /**
+   * If datagrams stop getting through, no later one shows the hole. So their end is asked about.
+   */
+  private void watchForSilence() {
+    long leftMs = heardMs + SILENCE_MS - Peer.nowMs();
+    watchingSilence = leftMs > 0;
+    if (watchingSilence) {
+      channel.eventLoop().schedule(this::watchForSilence, leftMs, TimeUnit.MILLISECONDS);
+    } else if (channel.isOpen()) {
+      signal(new Signal.Missing(arrivals.next()));
+      flush();
+    }
   }
 
   private void watchForHole() {

@@ -64,7 +64,7 @@ final class Departures {
     leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + Datagrams.LEASE_MS;
   }
 
-  /** Returns whether the missing message was a datagram. If not, it is still in the stream. */
+  /** Returns whether the missing message was a datagram. If not, it is in the stream or unsent. */
   boolean repeatFrom(long missing, long nowMs) {
     if (!unconfirmed.containsKey(missing)) {
       return false;

@@ -21,7 +21,7 @@ sealed interface Signal {
   /** Datagrams get through, and every message before this number has arrived. */
   record Confirmation(long number) implements Signal {}
 
-  /** Later messages wait for this one. */
+  /** This one is awaited: later messages have come, or datagrams have stopped. */
   record Missing(long number) implements Signal {}
 
   static byte[] encode(Signal signal) {

@@ -10,8 +10,10 @@ import dev.insitu.protocol.Message;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ class DatagramsTest {
   private TestLinks nodes;
   private End site;
   private End coordinator;
+  private Address real;
   private DatagramSocket middle;
   private Thread relaying;
   private long beats;
@@ -34,7 +37,7 @@ class DatagramsTest {
     coordinator = nodes.open("c0");
     middle = new DatagramSocket();
     Address relay = Address.loopback(middle.getLocalPort());
-    Address real = nodes.addresses.put("c0", new Endpoints(relay, relay, relay)).link();
+    real = nodes.addresses.put("c0", new Endpoints(relay, relay, relay)).link();
     relaying = new Thread(() -> relay(real));
     relaying.start();
     site.links().open();
@@ -75,6 +78,35 @@ class DatagramsTest {
     exchangeBeat();
     assertThat(count(Count.SENT_DATAGRAMS)).isEqualTo(datagrams + 1);
     assertThat(count(Count.DATAGRAM_LOSSES)).isEqualTo(1);
+  }
+
+  /** Nobody probes for a pulse, so on a link between leads nothing else would show its loss. */
+  @Test
+  void aLostDatagramIsSentAgainEvenIfNothingFollowsIt() throws Exception {
+    beatUntilOffTcp();
+    middle.close();
+    relaying.join();
+
+    exchangeBeat();
+    assertThat(count(Count.DATAGRAM_LOSSES)).isEqualTo(1);
+  }
+
+  @Test
+  void aStrangersDatagramsChangeNothing() throws Exception {
+    beatUntilOffTcp();
+    Random random = new Random(1);
+    try (DatagramSocket stranger = new DatagramSocket()) {
+      for (int length = 0; length < 3_000; length += 1 + length / 8) {
+        byte[] forged = new byte[Short.BYTES + length];
+        random.nextBytes(forged);
+        // The ids of seals are easy to guess.
+        ByteBuffer.wrap(forged).putShort((short) 1);
+        stranger.send(new DatagramPacket(forged, length, real.resolve()));
+      }
+    }
+    exchangeBeat();
+    exchangeBeat();
+    assertThat(count(Count.CONNECTIONS)).isEqualTo(1);
   }
 
   private void beatUntilOffTcp() throws InterruptedException {
