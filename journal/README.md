@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, and
 **Bytes on the wire**
 - [Teams, the standby and the beat](teams-and-takeover.md).
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
+- [Beats as datagrams](datagram-beats.md).
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
 - [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).

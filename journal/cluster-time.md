@@ -63,3 +63,15 @@ much, once, when the cut ends. A disk that is moved to another machine brings th
 and is outvoted. An old copy of a disk, from the same boot and hour but an earlier founding of time, outranks
 members that rebooted. Many machines keep only whole seconds while off, so a cut-off site without a time
 server of its own will often fall back on the 15 s.
+
+## Noise is left alone
+
+Every ten minutes, and at each takeover, a node read cluster time again and took the reading. That moved its clock by a
+millisecond or two, and with it every sender's shift. A storm's calls are exactly a quarter of a window apart, so one
+millisecond puts five of them in a window, and makes a true hit of a near one. In a rehearsal at 50 sites, 71% of the storm's
+phones that called in those seconds were alerted, 890 a second. We infer that this was the cause, since the rate fell to a
+seventh at the next takeover.
+
+A correction of 15 ms or less is no longer made (17b8481), as a reading is not that exact anyway. This changes which
+windows are hits in that workload, and so makes it lighter. The next rehearsal still had 410 alerts a second; its storm began
+30 s after the start, when senders' estimates may not have settled.

@@ -41,3 +41,22 @@ probes still do, and it dials again.
 
 ## Measured
 
+On real processes, on a quiet 32-core machine: four sites at 5,000 events a second under the main rule, 60 s after
+30 s of warm-up, seeds 7311 to 7313, the two commits in turn. The median, and in brackets the worst. No promise was broken.
+
+| | bytes per 1,000 events | on sites' links | among coordinators | slowest alert (ms) | cores at the sites |
+| --- | --- | --- | --- | --- | --- |
+| TCP, 4002e72 | 364 (376) | 105 (108) | 259 (268) | 759 (784) | 2.02 (2.22) |
+| **datagrams, e9b657d** | **263 (265)** | 74 (77) | 189 (189) | 758 (759) | 1.93 (1.95) |
+
+At [full size](full-size.md) the same 90 s of the same calls cost 90 bytes where they had cost 125. Those are single runs, with
+other changes between them; the beats account for 32 of the 35 by arithmetic.
+
+Under 1 to 2% of loss, duplication and reordering, the [independent check](independent-check.md) found none of 530 alerts late.
+UDP failing alone in mid-run is tested only on one link, in `DatagramsTest`. We had missed that case: see
+[the review](review-of-the-cores.md#a-second-review).
+
+## What is left of a beat
+
+28 of its 48 bytes are IP and UDP. Among coordinators, most of what is left is Ratis's own heartbeats, 2.9 kB a second
+however many sites there are. That is over half of all bytes at four sites, and under 2% at 400.

@@ -44,6 +44,8 @@ Netty's `TCP_INFO` lacks the segment counts. It models them, and for this traffi
 same 128. It was not compared for bulk or two-way traffic, where we expect it to count too many
 acknowledgements.
 
+Beats and pulses no longer pay this: see [the datagrams](datagram-beats.md).
+
 ## Noticing a black hole
 
 There are no heartbeats of the link's own. `TCP_USER_TIMEOUT` ends a connection whose data has gone

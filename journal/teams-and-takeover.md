@@ -79,7 +79,6 @@ Requests that can wait are gathered for ten seconds, and their answers ride the 
 reports that names its own keys costs a few bytes more than answers that refer to requests, but the
 standby can read it without having seen those.
 
-## What we would try next
+## The price of a beat
 
-Four fifths of a beat is TCP/IP headers, half of that the bare acknowledgement. Reports are numbered and
-resent by cursor already, so they could go over DTLS without acknowledgements, at about half the cost.
+The bytes above are for TCP. Beats have since become [datagrams](datagram-beats.md), at 48 bytes instead of 128.

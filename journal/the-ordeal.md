@@ -99,6 +99,10 @@ read, a site and the judge, or two sites, fail within about a second of each oth
 close that, at a price in bytes on every ordinary day. The one late seed with faults apart is a cold team
 fetching snapshots.
 
+The next 3,000 seeds had a wrong `unheard` again (600049). A teammate whose lead had died stopped polling, as its log was stale.
+When the lead came back, the teammate took that for a pause of its own, believed the dead lead's last pulse, and judged by a
+list of lost sites that was 7 s old. It now forgets that pulse (f72b5cc).
+
 One of the 100 is not late. In seed 400330 a window's probability is 1 − 1.000205 × 10⁻¹², under a threshold of 1.
 Exact fractions say that it is no hit, as the system did; the reference's doubles round it up. We left the checker alone.
 
@@ -109,7 +113,10 @@ and the revision waited for it until it expired. Now, once such an alert is an h
 second site's last report. That mended seed 209813.
 
 In seed 203087 all coordinators had restarted meanwhile, so nobody had that site's events. The log has a `gap` for it,
-which is what the promises ask for, yet the checker demanded a revision. It now accepts a gap in just that case.
+which is what the promises ask for, yet the checker demanded a revision. Our first exception to that was too wide, and a
+reviewer rightly called it a loosening. It now needs a site whose events the alert counted, a coordinator's failure, and the
+gap; [a second reviewer](review-of-the-cores.md#the-changed-tests) holds that no looser than the promises. The checker also
+used to take any later fault as an excuse for a missing revision, and no longer does.
 [What a new judge must remember](pending-through-takeovers.md) is the other wrong answer of this kind.
 
 ## What it could not see
