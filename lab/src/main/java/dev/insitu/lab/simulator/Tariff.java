@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.node.link.Cadence;
 import dev.insitu.node.link.Datagrams;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
@@ -7,12 +8,15 @@ import java.util.OptionalInt;
 
 /**
  * What the messages of one connection cost on the wire. As on a real link that loses nothing, the
- * routine ones go as datagrams once the first has been confirmed.
+ * routine ones of a steady flow go as datagrams once the first has been confirmed.
  */
 final class Tariff {
   /** A signal with a message's number, and its framing. */
   private static final int SIGNAL_BYTES = 6;
 
+  private final Cadence cadence = new Cadence();
+  private long sentMs;
+  private boolean flowing;
   private int unconfirmed;
   private long confirmedMs = Time.DAWN;
   private boolean afterDatagram;
@@ -22,10 +26,14 @@ final class Tariff {
         Meter.wireBytes(
             payloadBytes + (payloadBytes < 128 ? 1 : 3) + (afterDatagram ? SIGNAL_BYTES : 0));
     OptionalInt asDatagram = Datagrams.wireBytes(payloadBytes);
-    if (!Datagrams.isRoutine(message) || asDatagram.isEmpty()) {
+    boolean asked = flowing && nowMs - sentMs > Datagrams.SILENCE_MS;
+    flowing &= !asked;
+    sentMs = nowMs;
+    if (!Datagrams.isRoutine(message) || !cadence.admits(nowMs) || asDatagram.isEmpty()) {
       afterDatagram = false;
-      return inStream;
+      return inStream + (asked ? Meter.wireBytes(SIGNAL_BYTES) : 0);
     }
+    flowing = true;
     afterDatagram = nowMs - confirmedMs < Datagrams.LEASE_MS;
     int bytes = asDatagram.getAsInt() + (afterDatagram ? 0 : inStream);
     if (++unconfirmed == Datagrams.CONFIRM_EVERY

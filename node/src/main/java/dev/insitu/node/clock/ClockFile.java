@@ -56,6 +56,10 @@ public final class ClockFile {
 
   void write(ClockMemory memory) throws IOException {
     boolean first = !Files.exists(file);
+    if (first) {
+      // A coordinator that mirrors the log keeps nothing else, so nobody has made its folder.
+      Files.createDirectories(file.toAbsolutePath().getParent());
+    }
     Files.writeString(file, lineOf(memory), US_ASCII, CREATE, WRITE, DSYNC);
     if (first) {
       try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent(), READ)) {

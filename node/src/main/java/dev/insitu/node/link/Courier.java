@@ -19,9 +19,6 @@ final class Courier implements Departures.Ways {
   /** A datagram and the stream may pass each other by this much before one counts as lost. */
   private static final long REORDERING_MS = 25;
 
-  /** Longer than the slowest pulse and any usual beat, and too short for a lead to stand down. */
-  private static final long SILENCE_MS = 1_500;
-
   private final Channel channel;
   private final Peer peer;
   private final Datagrams datagrams;
@@ -144,7 +141,7 @@ final class Courier implements Departures.Ways {
    * If datagrams stop getting through, no later one shows the hole. So their end is asked about.
    */
   private void watchForSilence() {
-    long leftMs = heardMs + SILENCE_MS - Peer.nowMs();
+    long leftMs = heardMs + Datagrams.SILENCE_MS - Peer.nowMs();
     watchingSilence = leftMs > 0;
     if (watchingSilence) {
       channel.eventLoop().schedule(this::watchForSilence, leftMs, TimeUnit.MILLISECONDS);

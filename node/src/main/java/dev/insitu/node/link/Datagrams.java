@@ -37,6 +37,9 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   /** For so long after a confirmation, the sender relies on datagrams. */
   public static final long LEASE_MS = 3 * CONFIRM_EVERY_MS / 2;
 
+  /** A receiver asks about a flow that stops for this long: too short for a lead to stand down. */
+  public static final long SILENCE_MS = 1_500;
+
   private static final Logger LOG = LoggerFactory.getLogger(Datagrams.class);
 
   /** All sites beat at once. The kernel may grant less. */
@@ -51,13 +54,13 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
     this.addresses = addresses;
   }
 
-  /** Whether a message is so regular that its loss will soon show, by the next one. */
+  /** Whether a message is of a kind that comes in a steady flow, and is missed if it does not. */
   public static boolean isRoutine(Message message) {
     return message instanceof Message.Pulse
+        || message instanceof Message.Requests
         || message instanceof Message.Reports reports
             && reports.kind() == Message.Reports.Kind.STREAM
-            && reports.next() == reports.first() + 1
-            && !reports.answers();
+            && reports.next() == reports.first() + 1;
   }
 
   /** The bytes on the wire of a message that goes as a datagram; empty if it is too long. */

@@ -29,6 +29,7 @@ final class Departures {
   }
 
   private final Ways ways;
+  private final Cadence cadence = new Cadence();
   private final NavigableMap<Long, byte[]> unconfirmed = new TreeMap<>();
   private long next;
 
@@ -45,7 +46,8 @@ final class Departures {
 
   void send(byte[] payload, boolean mayBeDatagram, long nowMs) {
     long number = next++;
-    boolean fits = mayBeDatagram && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
+    boolean fits =
+        mayBeDatagram && cadence.admits(nowMs) && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
     if (fits && nowMs < leasedUntilMs && unconfirmed.size() < MOST_UNCONFIRMED) {
       unconfirmed.put(number, payload);
       ways.datagram(number, payload);

@@ -61,13 +61,21 @@ class DeparturesTest implements Departures.Ways {
   }
 
   @Test
-  void onASoundPathOnlyTheFirstBeatNeedsTheStream() {
+  void onASoundPathOnlyTheFirstBeatsNeedTheStream() {
     for (int beat = 0; beat < 1_000; beat++, nowMs += 500) {
       send(beat, true);
       settle();
     }
     assertThat(received).hasSize(1_000);
-    assertThat(streamed).isEqualTo(1);
+    assertThat(streamed).isEqualTo(Cadence.STEADY_AFTER + 1);
+  }
+
+  @Test
+  void messagesThatComeNowAndThenKeepToTheStream() {
+    for (int message = 0; message < 100; message++, nowMs += 2_000) {
+      send(message, true);
+    }
+    assertThat(inFlight).isEmpty();
   }
 
   @Test
