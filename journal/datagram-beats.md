@@ -49,6 +49,8 @@ On real processes, on a quiet 32-core machine: four sites at 5,000 events a seco
 | TCP, 4002e72 | 364 (376) | 105 (108) | 259 (268) | 759 (784) | 2.02 (2.22) |
 | **datagrams, e9b657d** | **263 (265)** | 74 (77) | 189 (189) | 758 (759) | 1.93 (1.95) |
 
+In the simulator at 400 sites (seed 7303), all upkeep fell from 276 to 111 bytes a second a site.
+
 At [full size](full-size.md) the same 90 s of the same calls cost 90 bytes where they had cost 125. Those are single runs, with
 other changes between them; the beats account for 32 of the 35 by arithmetic.
 

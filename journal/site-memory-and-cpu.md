@@ -130,6 +130,22 @@ A class archive, huge pages and higher compiler thresholds were tried once each,
 only the last window before serving remains the way to 30 s on one core. Its price is that a pull or a late event
 could have to wait for the rest.
 
+## 110 minutes on real processes
+
+One site of three members, commit 202b153, `-Xmx448m`, 5,000 events a second under the three example rules; one run. No batch was
+refused. The figures are the leader's, which were the highest.
+
+| minute | resident | events held | on disk, an event |
+| --- | --- | --- | --- |
+| 80 | 661 MB | 23.7 million | 32.0 bytes |
+| 90 | 652 MB | 23.8 million | 33.4 bytes |
+| 100 | 652 MB | 23.8 million | 34.3 bytes |
+| 109 | 653 MB | 23.8 million | 33.8 bytes |
+
+A member of that build then took 71 s to restart on an overloaded core, and reached 2 GB resident, which we did not explain.
+On copies of the same disks, with all three members starting at once at 7376167 and the files cached, they were ready after 47,
+49 and 56 s with one core each, and after 24, 24 and 29 s with two. None passed 665 MB. So the 30 s are met only with two cores.
+
 ## Mistakes
 
 - The index let a lane's first events pass under the site's share, assuming that a lane opens with it.
