@@ -48,6 +48,12 @@ public final class Comparison implements Callable<Integer> {
   @Option(names = "--rules", description = "Rules on calls, keyed by caller or callee.")
   private Path rules = Path.of("examples/rules.sql");
 
+  @Option(names = "--only", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+  private Set<Contender> chosen = EnumSet.allOf(Contender.class);
+
+  @Option(names = "--seed", description = "Of the first round's calls. Each round takes the next.")
+  private long seed = 1;
+
   @Option(names = "--rounds", description = "How often each is run.")
   private int rounds = 3;
 
@@ -93,20 +99,12 @@ public final class Comparison implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Files.createDirectory(dir);
-    TrafficSpec usual =
-        TrafficSpec.of(
-            scenario, 1, sites, TrafficSpec.phonesFor((double) sites * rate), Time.FOREVER);
-    TrafficSpec traffic =
-        usual
-            .withOnset((historySeconds + warmUpSeconds) * 1000, usual.callers())
-            .withFraudsPerMinute(frauds, FRAUD_PACE_MS);
-    Bench.Spec spec =
-        new Bench.Spec(
-            traffic, historySeconds * 1000, warmUpSeconds * 1000, seconds * 1000, FaultPlan.NONE);
     Set<Contender> contenders =
         EnumSet.range(baseline == null ? Contender.ADAPTIVE : Contender.BASELINE, Contender.FLINK);
+    contenders.retainAll(chosen);
     Table table = new Table();
     for (int round = 1; round <= rounds; round++) {
+      Bench.Spec spec = spec(seed + round - 1);
       for (Contender contender : contenders) {
         String name = contender.name().toLowerCase(Locale.ROOT);
         Outcome outcome = run(contender, spec, dir.resolve(name + "-" + round));
@@ -117,6 +115,18 @@ public final class Comparison implements Callable<Integer> {
     }
     System.out.print(table);
     return table.keptEveryPromise() ? 0 : 1;
+  }
+
+  private Bench.Spec spec(long roundSeed) {
+    TrafficSpec usual =
+        TrafficSpec.of(
+            scenario, roundSeed, sites, TrafficSpec.phonesFor((double) sites * rate), Time.FOREVER);
+    TrafficSpec traffic =
+        usual
+            .withOnset((historySeconds + warmUpSeconds) * 1000, usual.callers())
+            .withFraudsPerMinute(frauds, FRAUD_PACE_MS);
+    return new Bench.Spec(
+        traffic, historySeconds * 1000, warmUpSeconds * 1000, seconds * 1000, FaultPlan.NONE);
   }
 
   private Outcome run(Contender contender, Bench.Spec spec, Path place)

@@ -209,6 +209,7 @@ public final class Bench {
         1000.0 * measuredEvents / cpuMs,
         siteCpuMs / elapsedMs,
         (cpuMs - siteCpuMs) / elapsedMs,
+        meter.most(reading -> reading.atSite() ? 0 : reading.cpuMs()) / elapsedMs,
         faults,
         savedEvents,
         verdict.alerts(),

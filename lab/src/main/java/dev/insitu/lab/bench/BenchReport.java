@@ -25,6 +25,7 @@ public record BenchReport(
     double eventsPerCoreSecond,
     double siteCores,
     double coordinatorCores,
+    double busiestCoordinatorCores,
     int faults,
     long checkedEvents,
     int checkedAlerts,
@@ -77,6 +78,7 @@ public record BenchReport(
         acknowledgements  %s; longest gap %,d ms
         alerts            %s
         processor         %,.0f events a core-second (sites %.2f cores, coordinators %.2f)
+                          the busiest coordinator %.3f cores
         checked           %,d events and %,d alerts against the reference: %s"""
             .formatted(
                 events,
@@ -97,6 +99,7 @@ public record BenchReport(
                 eventsPerCoreSecond,
                 siteCores,
                 coordinatorCores,
+                busiestCoordinatorCores,
                 checkedEvents,
                 checkedAlerts,
                 violations.isEmpty()

@@ -45,6 +45,17 @@ final class Meter {
         new Reading(node.site() != null, cpuMs, metrics.recordsSent(), metrics.framesSent()));
   }
 
+  /** The largest that any one process has added to a total. */
+  long most(ToLongFunction<Reading> part) {
+    long most = 0;
+    for (Map.Entry<Long, Reading> latest : latestByPid.entrySet()) {
+      Reading first = firstByPid.get(latest.getKey());
+      long before = first == null ? 0 : part.applyAsLong(first);
+      most = Math.max(most, part.applyAsLong(latest.getValue()) - before);
+    }
+    return most;
+  }
+
   long total(ToLongFunction<Reading> part) {
     return latestByPid.values().stream().mapToLong(part).sum()
         - firstByPid.values().stream().mapToLong(part).sum();
