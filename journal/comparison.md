@@ -6,7 +6,82 @@ against the reference. [The benchmarks' README](../benchmarks/README.md) says wh
 
     git worktree add ../baseline 0ed5cb3
 
-## From a cold start
+## On a quiet machine
+
+Measured with the nodes of 5eccb74, on 32 cores that did nothing else, over links of 1 Mbit/s:
+
+    INSITU_NODE_JAVA_OPTIONS="-XX:TieredStopAtLevel=4 -Xmx3g" benchmarks/run compare --dir /tmp/quiet \
+      --baseline ../baseline --rules examples/main-rule.sql --warm-up 45 --seconds 100 --frauds 30 --seed 7331
+
+That runs them in turn. To save time we ran each round's four side by side (`--only`), on eight cores each,
+which changed from round to round. Three rounds: the median, and in brackets the worst.
+
+| system | bytes per 1,000 events | of those, on sites' links | alert p50 (ms) | slowest alert (ms) | cores at the centre | cores at all sites | alerts checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 370 (375) | 108 (112) | 533 (547) | 772 (779) | 0.17 (0.18) | 1.98 (2.01) | 192 | 0 |
+| adaptive | 271 (280) | 78 (86) | 524 (570) | 796 (826) | 0.22 (0.23) | 1.84 (1.86) | 192 | 0 |
+| central | 4,142 (4,174) | 3,956 (3,967) | 546 (602) | 823 (872) | 0.41 (0.42) | 2.08 (2.17) | 192 | 0 |
+| flink | 3,935 (3,945) | 3,935 (3,945) | 457 (477) | 662 (714) | 0.28 (0.35) | not measured | 192 | 0 |
+
+Today's Insitu sends 27% less than the baseline, which is [the datagrams'](datagram-beats.md) gain. Its
+coordinators take 0.05 cores more. Flink sends 15 times as much, and alerts sooner. The start is cold: no
+system holds a full window.
+
+## The main rule at 400 sites, scaled
+
+Simulated at efc89a2. Every alert was held against a central evaluation, and the slowest took 1,016 ms.
+Two million events a second are too many for the simulator, so we scaled in two ways.
+
+**Thin:** 400 sites and 20,000 phones. Records follow the events, so their bytes per 1,000 events are taken
+as they are. Upkeep follows time, so a site's bytes a second are divided by five.
+
+    ./insitu traffic ordinary --sites 400 --phones 20000 --minutes 180 --seed 7303 --out calls.csv   # or storm
+    ./insitu simulate --rules examples/main-rule.sql --report report.json calls.csv
+
+**Dense:** that misses the frames which a busy site needs for requests, answers and the standby. So we also
+gave five sites their full load (`--sites 5 --phones 375000 --minutes 20 --onset 0 --seed 7304`), beside 395
+with one call each. All upkeep beyond that of 400 idle sites is charged to the five, which errs high.
+
+| bytes per 1,000 events | records | upkeep | in all | `central`'s 3,956 over that |
+| --- | --- | --- | --- | --- |
+| ordinary, thin, third hour | 27 | 22 | 50 | 80 |
+| ordinary, thin, second window | 75 | 22 | 97 | 41 |
+| ordinary, dense, second window | 44 | 64 | 108 | 37 |
+| storm, thin, its second window | 273 | 22 | 295 | 13.4 |
+| storm, thin, its second hour | 246 | 23 | 269 | 14.7 |
+| storm, dense, its second window | 289 | 242 | 531 | 7.5 |
+
+The aim of 170 is met either way, even by the thin records with the dense upkeep (139). **The aim of eight
+times in a storm is not shown.** The dense figure misses it, and is the nearer to the 630 that
+[the full size](full-size.md) measured under three rules. Of its upkeep, 78 bytes are among coordinators.
+The 3,956 is from the table above, on ordinary traffic.
+
+Datagrams cut the thin upkeep from 276 to 111 bytes a second a site (4002e72 and e9b657d), with the same
+records and alerts.
+
+## A storm on real processes
+
+These attempts failed, and give no ratio.
+
+- Three clusters side by side with a window of history each, three times. None finished in 370 s, and a
+  bench was killed, we think for lack of memory.
+- `adaptive` alone, in real time. Its check filled a heap of 20 GB with 15.6 million events, and we stopped it.
+  Under the bench's collector an event takes over 1,300 bytes; under G1, 15 GB held 10.6 million.
+- `adaptive` and `central` side by side, three sites each, on only six cores, which they saturated.
+  Acknowledgements took up to 7 and 38 s, and alerts up to 44 and 291 s. The check found 48 and 110 late
+  alerts and no other fault. They sent 5,767 and 30,044 bytes per 1,000 events: overload makes both plans dear.
+- `central` alone, three sites on five cores, with a window of history. It had not caught up after 100 s of
+  warm-up: it sent 30 records for each new event, and all 194 alerts were late, by minutes. That is more
+  than the history holds, so snapshots were probably sent again and again. We did not confirm that.
+
+## `central` in the simulator
+
+It once seemed to hang on 2.2 million events. It is only slow: each event is coded and decoded for two lanes,
+on one thread. At e9b657d, with 40 sites and the three example rules, it
+took 158 to 198 s on ordinary, storm and hot traffic, and `even` took 92 s in the storm. All four gave
+exactly the alerts of an independent evaluation (13, 98, 13 and 98).
+
+## Earlier, from a cold start
 
 Measured at 480df78, on 14 cores of a machine that had other work, over links of 1 Mbit/s:
 
@@ -25,7 +100,7 @@ Three runs of each in turn: the median, and in brackets the worst.
 The runs are short, and no system holds a full window yet. On so few cores Insitu's nodes run without the
 optimizing compiler, and Flink with it.
 
-## Warm, and incomplete
+## Earlier, warm and incomplete
 
 At f3664c1, on seven cores of a busy machine:
 
@@ -44,4 +119,4 @@ We stopped it after two rounds, and give both. `central` could not hold a full w
 | flink | 3,941, 3,941 | 3,941, 3,941 | 381, 385 | 532, 535 | 0.40, 0.33 | not measured |
 
 Insitu sends about a tenth of Flink's bytes, and a thirty-fifth on the sites' links. Flink alerts sooner.
-At this size today's Insitu is no better than the baseline.
+At this size f3664c1 was no better than the baseline.

@@ -127,6 +127,42 @@ rows ran side by side; the first did not. Two trials were dropped without a comm
 A rush on one number by 100,000 phones was on time in the same simulation. While a site was cut off, every
 key was judged twice, once for the pending windows. Now only keys that concern that site are.
 
+## From 3 to 12 coordinators
+
+The aim is three times the capacity. We compared the busiest coordinator's processor time under the same
+load, and did not drive either cluster to its limit.
+
+**On real processes** (5eccb74, a quiet machine, the two side by side, seeds 7341 to 7343), `central` pushes
+all 32,000 events a second, from a cold start, so few keys are near the threshold:
+
+    export INSITU_NODE_JAVA_OPTIONS="-XX:TieredStopAtLevel=4 -Xmx3g"
+    ./insitu cluster up --dir run --sites 8 --plan central --coordinators 12 --rules examples/main-rule.sql
+    ./insitu bench --dir run --rate 4000 --warm-up 45 --seconds 35 --seed 7341
+
+| coordinators | the busiest one's cores | all coordinators' cores | promises broken |
+| --- | --- | --- | --- |
+| 3 | 0.458, 0.449, 0.487 | 0.61, 0.66, 0.67 | 0, 0, 0 |
+| 12 | 0.238, 0.286, 0.237 | 1.40, 1.68, 1.49 | 0, **4, 1** |
+
+That is **1.9 times, and 1.6 at worst: a miss.** An idle coordinator takes about 0.07 cores, and without that it
+would be 2.3. We put the rest down to the gateways' passing on of three quarters of all events. One core
+took about 70,000 pushed events a second, with decoding, TLS and collections.
+
+In two runs of twelve coordinators, alerts named the healthy site s0 as `unheard`. We kept only the last
+complaint of each run, and have not found the cause. By their times, both were in the warm-up, when 36 processes
+were compiling on 17 cores, and in one of those runs the host withheld processor time.
+
+**Simulated** at efc89a2: `adaptive` in a storm, as above (40 sites, 100,000 phones, seed 7305), minutes 10 to 25,
+with 108,654 pushed events. A throwaway timer took the wall time of the calls to `Coordinator`, on a busy machine.
+
+| run | the one of 3 | the busiest of 12 | ratio | the same, with sending | events a core-second, of 3 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 10.3 s | 2.8 s | 3.6 | 2.9 | 10,500 |
+| 2 | 6.5 s | 2.3 s | 2.8 | 2.5 | 16,700 |
+
+There were only these two runs. Three and twelve coordinators gave the same 611 alerts, which we did not hold
+against the reference. The aim of 50,000 events a core-second is still missed.
+
 ## The cost of a site, from 40 to 4,000
 
 Simulated: the main rule, ordinary traffic, three coordinators, and 50 phones a site, which make 3.3

@@ -55,7 +55,11 @@ alert was held against the reference, and no promise was broken.
 
 The aim for 5,000 callers was at most 15,000 events. It is met for distinct events, and missed by 5%
 if the standby's copy counts. For 50,000, some 53,000 events were sent live a second time, though no
-team took over. We have not found why.
+team took over. A repeat at f3664c1 that also logged subscriptions showed why. The rush's pull is answered by
+one report of 4,096 events. When that was overdue, the gateway thought the site silent and probed by both
+detours at once. Each probe is a subscription from the gateway's cursor, so the site sent the report twice
+more: 117,410 sendings for 66,685 events. Repeats are dropped, so this costs only bytes. One run at e9b657d
+sent each of 66,073 events once, as no probe fell on that report. A gateway still probes that way, so it can recur.
 
 The cores that each coordinator used in the minute of the rush, less those in the 40 s before:
 

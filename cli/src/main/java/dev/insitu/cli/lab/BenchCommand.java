@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description = {
       "Loads a fresh local cluster with calls, measures it, and checks every promise.",
-      "Exits with 1 if one is broken. It needs about 600 bytes of memory an event."
+      "Exits with 1 if one is broken. It needs up to 2 kB of memory an event."
     },
     showDefaultValues = true,
     sortOptions = false)
