@@ -183,6 +183,49 @@ Two things were not tried. Datagrams alone were to be dropped at one site, but t
 `iptables` nor `nft`. And a power loss here kills the programs and drops unsynced writes, but the kernel
 and its steady clock run on. So the clock results say nothing of a machine that was really off.
 
+## Run 6, on the final code
+
+Commit 7376167 got run 5's faults, packet loss, load and limits on fresh machines, with seed 6. The checker
+was unchanged. Of 39 checks, 36 held. `C4`, `M2` and `P7` were broken.
+
+| | run 6, commit 7376167 |
+| --- | --- |
+| faults | 40, often overlapping, and the packet loss |
+| events saved | 4.67 million |
+| acknowledged batches lost, changed or doubled | 0 of 91,200 |
+| acknowledgement p99, worst site, no member down | 40 ms |
+| longest pause in saving for one failed member | 753 ms |
+| records with a wrong probability, or doubled | 0 of 2,917 |
+| matches with no alert by the end | 0 of 2,897 |
+| alerts that were late | **9**, by up to 715 ms |
+| under packet loss: late alerts, and the slowest | 0 of 478; 1,741 ms |
+| sites wrongly named as unheard | 0 of 124, but see 3 |
+| verdicts that should have waited for a site | 0 of 122 |
+| answers that had dropped a pending hit | 0 of 10,909 |
+| revisions that were owed and missing | 0 of 18 |
+| batches saved outside the cluster's time | 0 of 91,200 |
+| corrected times over 250 ms off | **43 of 57,123**, by up to 3.1 s |
+
+Run 5's third finding did not recur (`P9`, 0 of 116). Under packet loss no healthy site was named as unreachable.
+
+1. **A member that woke from a pause saved 43 batches with times 1.0 to 3.1 s too late** (`C4`). This is new,
+   and it is a wrong answer, not a slow one. The batches hold 2,214 events. Their site had no majority from 92 to
+   104 s: one member was emptied, and the other two were paused in turn. All 43 were saved at about 105 s,
+   and each had been sent to the member that woke at 104 s. Each error is the time from one such request until 0.7 to 1 s after the waking.
+   So it seems that the member took the wait in its sockets for a clock that was behind; its guard
+   [covers 250 ms](sender-clocks.md#delays-of-our-own-making). That is inferred from the clients' record alone.
+   Run 5 had the same faults without this, and one run each can't say whether the code or chance made the
+   difference. Alerts are checked on the saved times, so the check would not notice a match that these shifts made or hid.
+2. **Slow disks made four alerts take 2,135 to 2,715 ms** (`M2`), between 298 and 305 s, as in runs 4 and 5.
+3. **After the power loss of everything, five alerts were each 260 ms past their deadline** (`M2`), and 37 of 2,482 statuses
+   were still pending (`P7`). Two sites were named until 2.5 and 1.9 s after all their members were ready. Three records have the
+   second as `unheard` in that time, which `F4` passes only because it allows 5 s after a return. The judge changed
+   at 511 s, six seconds after it began and with no fault in force.
+
+As in run 5, datagrams alone were not dropped, and no machine was really off. HTTP was plain, and each team had one
+coordinator, so mirrors and the sharing of keys were not tried. Nor was anything that takes an hour. `PROMISES.md` was
+held against the documents again, and now names these and the other promises that the check leaves out.
+
 ## The project's own checker, changed in 96af406
 
 That commit added `checkWaited`, which is stricter, and `expiredWaiting`, which is a loosening. It excuses
