@@ -25,6 +25,14 @@ The site leader's first two rows are from after the fix of bug 3. Before them th
 1,317 / 1,397 and 1,517 / **8,347**. A kill only 15 s after the start, with cold code, is the first
 trial of every run. It was not slow, so we built no warm-up for coordinators.
 
+The same on the final code (7376167, seed 8801), each cell on a machine of its own. All 240 trials were in time, but at
+150 ms with little to spare.
+
+| round trip, beat | site leader | active coordinator | alert log's leader | longest gap in acknowledgements |
+| --- | --- | --- | --- | --- |
+| 80, 500 | 1,506 / 1,294 | 1,273 / 1,249 | 1,432 / 1,493 | 698 |
+| 150, 500 | 1,887 / 1,803 | 1,873 / 1,858 | 1,932 / 1,914 | 703 |
+
 ## A black-box check
 
 Five sites and 600 s of traffic, with 24 faults (kills, pauses, empty and old disks) and four cuts,

@@ -88,6 +88,8 @@ late alert showed that half of them were bugs.
 | all mended, with the tighter ones | the same | 53 | 1 `unheard` |
 | **46eaa24: and only a gateway may give a site up** | 10,000, those included | **100** | none |
 | 46eaa24, `--apart` | 2,500 new | 1 | none |
+| **7376167, the final code** | 10,000 new, from 800,000 | **98** | none |
+| 7376167, `--apart` | 2,500 new, from 900,000 | 1 | none |
 
 The variants were switches in a working tree, and have no commits of their own. The wrong `unheard` came from a
 teammate that judged a site by its own timers while its gateway had not even asked. That could also happen whenever
@@ -96,8 +98,12 @@ a gateway was overloaded, so the verdict is now the gateway's alone, and travels
 **So the ordeal still does not pass:** one seed in a hundred has a late alert, the slowest 2,953 ms. In those that we
 read, a site and the judge, or two sites, fail within about a second of each other. The sum is then a beat (0.5 s), a grace
 (0.75 s), a takeover (0.5 to 0.7 s), a last chance (0.3 s) and a commit. Only a shorter beat and faster pulses would
-close that, at a price in bytes on every ordinary day. The one late seed with faults apart is a cold team
-fetching snapshots.
+close that, at a price in bytes on every ordinary day. With faults apart, the first late seed was a cold team
+fetching snapshots. The second (902026, 3.7 s) came 2 s after a site's return, and we did not find its cause.
+
+Two of the last 98 were slower, at 4.6 and 6.0 s (803981, 807757). In both, all coordinators had just lost power and come back with
+other wall clocks, and one site's beats were seconds apart from the rest. The summary line leaves those out of its
+slowest alert, since their windows overlap a fault that excuses a part of the wait.
 
 The next 3,000 seeds had a wrong `unheard` again (600049). A teammate whose lead had died stopped polling, as its log was stale.
 When the lead came back, the teammate took that for a pause of its own, believed the dead lead's last pulse, and judged by a
