@@ -15,6 +15,7 @@ import dev.insitu.rules.Value;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,6 +37,7 @@ final class RuleReplacement {
       Map.of("eager", "", "patient", "QUIET 1 HOUR WAIT FOR ALL SITES");
   private static final int ROUNDS_IN_A_PHASE = 15;
   private static final int BATCH = 100;
+  private static final long MOST_CLOCK_ERROR_MS = 250;
 
   private record Id(int version, String key, long endMs) {}
 
@@ -43,6 +45,7 @@ final class RuleReplacement {
   private final List<Schema> streams;
   private final List<Nodes> sites = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
+  private final Map<Event, Long> savedAtMs = new IdentityHashMap<>();
   private final Random random = new Random(1);
   private long timeMs;
   private int round;
@@ -71,11 +74,15 @@ final class RuleReplacement {
 
     for (String name : ENDINGS.keySet()) {
       Map<Id, Double> due = due(name, createdMs.get(name), replacedMs.get(name));
-      TestCluster.await(() -> agree(raised(name), due));
-      Map<Id, Double> raised = raised(name);
+      TestCluster.await(() -> agree(name, raised(name), due));
+      Map<Id, JsonNode> raised = raised(name);
       assertThat(due.keySet()).extracting(Id::version).contains(1, 2);
       assertThat(raised.keySet()).as(name).containsExactlyInAnyOrderElementsOf(due.keySet());
-      due.forEach((id, chance) -> assertThat(raised.get(id)).isCloseTo(chance, within(1e-9)));
+      raised.forEach(
+          (id, record) ->
+              assertThat(record.get("probability").asDouble())
+                  .as(record.toString())
+                  .isCloseTo(exact(name, id, record, due.get(id)), within(1e-9)));
       cluster.run("rules", "delete", name);
     }
   }
@@ -125,7 +132,11 @@ final class RuleReplacement {
       String[] headers = {
         "Content-Type", "text/csv", "Idempotency-Key", UUID.randomUUID().toString()
       };
-      sites.get(site).call("POST", "/v1/streams/calls/events", csv.toString(), headers);
+      JsonNode receipt =
+          sites.get(site).call("POST", "/v1/streams/calls/events", csv.toString(), headers);
+      events
+          .subList(events.size() - BATCH, events.size())
+          .forEach(event -> savedAtMs.put(event, receipt.get("saved_at").asLong()));
     }
     Thread.sleep(50);
   }
@@ -134,8 +145,9 @@ final class RuleReplacement {
   private Map<Id, Double> due(String name, long createdMs, long replacedMs) {
     Map<Object, Match> alerts = new HashMap<>();
     Stream.concat(
-            hits(name, 1).filter(hit -> hit.endMs() >= createdMs && hit.endMs() < replacedMs),
-            hits(name, 2).filter(hit -> hit.endMs() >= replacedMs))
+            hits(name, 1, events)
+                .filter(hit -> hit.endMs() >= createdMs && hit.endMs() < replacedMs),
+            hits(name, 2, events).filter(hit -> hit.endMs() >= replacedMs))
         .forEach(hit -> alerts.putIfAbsent(ENDINGS.get(name).isEmpty() ? hit : hit.key(), hit));
     Map<Id, Double> due = new HashMap<>();
     for (Match hit : alerts.values()) {
@@ -144,26 +156,62 @@ final class RuleReplacement {
     return due;
   }
 
-  private Stream<Match> hits(String name, int version) {
+  private Stream<Match> hits(String name, int version, List<Event> calls) {
     String text = RULE.formatted(name, DEMANDS.get(version - 1), "");
-    return new Reference(Script.parseRule(text, streams)).alerts(events).stream();
+    return new Reference(Script.parseRule(text, streams)).alerts(calls).stream();
   }
 
-  private static boolean agree(Map<Id, Double> raised, Map<Id, Double> due) {
+  private boolean agree(String name, Map<Id, JsonNode> raised, Map<Id, Double> due) {
     return due.keySet().stream()
-        .allMatch(id -> Math.abs(raised.getOrDefault(id, 0.0) - due.get(id)) <= 1e-9);
+        .allMatch(
+            id ->
+                raised.containsKey(id)
+                    && Math.abs(
+                            raised.get(id).get("probability").asDouble()
+                                - exact(name, id, raised.get(id), due.get(id)))
+                        <= 1e-9);
+  }
+
+  /**
+   * The probability on all of the window's events, but for one case. Sites' clocks differ a little,
+   * so an event that was sent first may be saved just after the as_of of a later one's alert, which
+   * then must not count it. An unheard site's events are owed a revision whenever they were saved.
+   */
+  private double exact(String name, Id id, JsonNode record, double full) {
+    long asOfMs = record.get("as_of").asLong();
+    List<String> unheard = record.get("unheard").valueStream().map(JsonNode::asText).toList();
+    Value key = new Value.Text(id.key());
+    List<Event> sent =
+        events.stream()
+            .filter(event -> event.values().get(0).equals(key) && event.time() <= id.endMs())
+            .toList();
+    List<Event> counted =
+        sent.stream()
+            .filter(
+                event ->
+                    unheard.contains(event.site())
+                        || savedAtMs.get(event) <= asOfMs
+                        || savedAtMs.get(event) > asOfMs + MOST_CLOCK_ERROR_MS)
+            .toList();
+    return counted.size() == sent.size()
+        ? full
+        : hits(name, id.version(), counted)
+            .filter(hit -> hit.endMs() == id.endMs())
+            .mapToDouble(Match::probability)
+            .findFirst()
+            .orElse(full);
   }
 
   /** The last word on each match: its revision, if it has one. */
-  private Map<Id, Double> raised(String name) throws IOException {
-    Map<Id, Double> raised = new HashMap<>();
+  private Map<Id, JsonNode> raised(String name) throws IOException {
+    Map<Id, JsonNode> raised = new HashMap<>();
     for (JsonNode record : cluster.alerts(name)) {
       Id id =
           new Id(
               record.get("version").asInt(),
               record.get("key").asText(),
               record.get("end").asLong());
-      Double earlier = raised.put(id, record.get("probability").asDouble());
+      JsonNode earlier = raised.put(id, record);
       assertThat(record.get("type").asText()).isEqualTo(earlier == null ? "alert" : "revision");
     }
     return raised;

@@ -76,6 +76,8 @@ final class Meter {
                 tally.add(Sum.BETWEEN_TEAMS_BYTES, sent);
               } else {
                 tally.add(Sum.SITE_LINK_BYTES, sent + received);
+                // A coordinator counts its datagrams to sites among those to other teams.
+                tally.add(Sum.BETWEEN_TEAMS_BYTES, -received);
               }
             });
       } catch (IOException downForNow) {
