@@ -37,6 +37,7 @@ final class RuleReplacement {
       Map.of("eager", "", "patient", "QUIET 1 HOUR WAIT FOR ALL SITES");
   private static final int ROUNDS_IN_A_PHASE = 15;
   private static final int BATCH = 100;
+  private static final String CUT_SITE = "s2";
   private static final long MOST_CLOCK_ERROR_MS = 250;
 
   private record Id(int version, String key, long endMs) {}
@@ -62,14 +63,14 @@ final class RuleReplacement {
   void run() throws Exception {
     Map<String, Long> createdMs = put(1);
     playPast(createdMs);
-    cluster.processes().cut("s2");
+    cluster.processes().cut(CUT_SITE);
     do {
       playRound();
     } while (!cluster.attempt("rules", "list").out().contains("pending"));
     playPast(createdMs);
     Map<String, Long> replacedMs = put(2);
     playPast(replacedMs);
-    cluster.processes().heal("s2");
+    cluster.processes().heal(CUT_SITE);
     playPast(replacedMs);
 
     for (String name : ENDINGS.keySet()) {
@@ -179,7 +180,6 @@ final class RuleReplacement {
    */
   private double exact(String name, Id id, JsonNode record, double full) {
     long asOfMs = record.get("as_of").asLong();
-    List<String> unheard = record.get("unheard").valueStream().map(JsonNode::asText).toList();
     Value key = new Value.Text(id.key());
     List<Event> sent =
         events.stream()
@@ -187,19 +187,24 @@ final class RuleReplacement {
             .toList();
     List<Event> counted =
         sent.stream()
-            .filter(
-                event ->
-                    unheard.contains(event.site())
-                        || savedAtMs.get(event) <= asOfMs
-                        || savedAtMs.get(event) > asOfMs + MOST_CLOCK_ERROR_MS)
+            .filter(event -> savedAtMs.get(event) <= asOfMs || owed(record, event))
             .toList();
+    assertThat(sent)
+        .as("a fresh as_of")
+        .allMatch(event -> savedAtMs.get(event) <= asOfMs + MOST_CLOCK_ERROR_MS);
     return counted.size() == sent.size()
         ? full
         : hits(name, id.version(), counted)
             .filter(hit -> hit.endMs() == id.endMs())
             .mapToDouble(Match::probability)
             .findFirst()
-            .orElse(full);
+            .orElse(Double.NaN);
+  }
+
+  private static boolean owed(JsonNode record, Event event) {
+    return record.get("type").asText().equals("revision")
+        ? event.site().equals(CUT_SITE)
+        : record.get("unheard").valueStream().anyMatch(site -> site.asText().equals(event.site()));
   }
 
   /** The last word on each match: its revision, if it has one. */

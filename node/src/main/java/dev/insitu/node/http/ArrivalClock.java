@@ -13,8 +13,12 @@ public final class ArrivalClock {
   /** A longer time between two ticks is a pause. */
   private static final long PAUSE_MS = 150;
 
-  /** Enough to accept and read all that waited through a pause. */
-  private static final long AFTERMATH_MS = 250;
+  /**
+   * To accept and read all that waited takes longer after a longer pause: half of it is allowed.
+   */
+  private static final long SHORTEST_AFTERMATH_MS = 250;
+
+  private static final long LONGEST_AFTERMATH_MS = 3_000;
 
   /** A reading of the steady clock, and whether it was taken as soon as the request came. */
   public record Arrival(long steadyMs, boolean prompt) {}
@@ -32,7 +36,9 @@ public final class ArrivalClock {
   void tick() {
     long nowMs = steadyMs.getAsLong();
     if (nowMs - tickedMs > PAUSE_MS) {
-      doubtedUntilMs = nowMs + AFTERMATH_MS;
+      long aftermathMs =
+          Math.max(SHORTEST_AFTERMATH_MS, Math.min(LONGEST_AFTERMATH_MS, (nowMs - tickedMs) / 2));
+      doubtedUntilMs = Math.max(doubtedUntilMs, nowMs + aftermathMs);
     }
     tickedMs = nowMs;
   }
