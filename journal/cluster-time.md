@@ -75,3 +75,11 @@ seventh at the next takeover.
 A correction of 15 ms or less is no longer made (17b8481), as a reading is not that exact anyway. This changes which
 windows are hits in that workload, and so makes it lighter. The next rehearsal still had 410 alerts a second; its storm began
 30 s after the start, when senders' estimates may not have settled.
+
+## Saves can change their order
+
+On two busy cores, sites' clocks differed by up to 135 ms. An event that was acknowledged first can then have the later
+`saved_at`, and fall after the `as_of` of an alert whose window holds it. The alert is exact as of its time, but lower than the
+reference's on all events, and no revision follows. `RuleReplacement` failed once that way, we infer; a loop of it showed the
+case once in 31,292 alerts. The test had taken the order of acknowledgements for that of `saved_at`. It now holds such an alert to
+its `as_of`, and a reviewer had three holes in that closed. To hold alerts back for the clocks' error would cost many of them a beat.

@@ -32,7 +32,7 @@ a datagram is kept until a confirmation every 30 s, and a hole is asked for and 
 can't tell that anything changed.
 
 A lost datagram shows only when something follows it, or after 1.5 s of silence
-([added in review](review-of-the-cores.md#a-second-review)). So only beats and pulses go this way. Requests, answers,
+([added in review](review-of-the-cores.md#a-second-review)). So at first only beats and pulses went this way. Requests, answers,
 snapshots and detours stay on TCP, and so does a link that has lost a datagram, for two minutes. A lossy path thus
 behaves much as before. A new connection first sends a *copy* as a datagram, so a firewall costs bytes and no time.
 
@@ -57,6 +57,25 @@ other changes between them; the beats account for 32 of the 35 by arithmetic.
 Under 1 to 2% of loss, duplication and reordering, the [independent check](independent-check.md) found none of 530 alerts late.
 UDP failing alone in mid-run is tested only on one link, in `DatagramsTest`. We had missed that case: see
 [the review](review-of-the-cores.md#a-second-review).
+
+## Pulls and their answers too
+
+In the full-size storm a site had up to 19 frames a second, and their wrapping was half of its bytes. In such a flow the
+next message shows a loss sooner than TCP's timer would. A lone request would cost more as a datagram, though, since the
+end of a flow is asked about. So since 7376167 requests and answers go as datagrams too, and any message does only as the
+fourth or later of a steady flow.
+
+One run of each at 50 sites, on the same calls, with another team judging. Bytes per 1,000 events on the sites' links:
+
+| seconds into the storm | 17b8481 | 7376167 |
+| --- | --- | --- |
+| 0 to 450 | 409 | 347 |
+| 450 to 570 | 626 | 518 |
+| 570 to 600 | 691 | 586 |
+
+That is 15 to 17%, where we had reckoned on 28%. The later run had 13 late alerts of 20,696, the slowest 2,351 ms, in the
+stretch that led up to the coordinator's kill. The earlier had none, with 1,999 ms there. We can't say that the change is
+innocent of that. It has not run at full size.
 
 ## What is left of a beat
 

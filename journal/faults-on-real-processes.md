@@ -25,7 +25,7 @@ The site leader's first two rows are from after the fix of bug 3. Before them th
 1,317 / 1,397 and 1,517 / **8,347**. A kill only 15 s after the start, with cold code, is the first
 trial of every run. It was not slow, so we built no warm-up for coordinators.
 
-The same on the final code (7376167, seed 8801), each cell on a machine of its own. All 240 trials were in time, but at
+The same at 7376167 (seed 8801), each cell on a machine of its own. All 240 trials were in time, but at
 150 ms with little to spare.
 
 | round trip, beat | site leader | active coordinator | alert log's leader | longest gap in acknowledgements |
@@ -48,6 +48,10 @@ checked by a program that shares no code with ours. No promise was broken in any
 | ordinary, 60 s | 41003 | no | 837 | 12 |
 | storm, 60 s | 41004 | no | 822 | 11 |
 | hot, 60 s | 41005 | no | 835 | 15 |
+
+At 7376167, seeds 8101, 8102 and 8103 (a storm) passed with faults, and their slowest alerts took 1,347, 1,420 and
+1,535 ms. Seed 8104 passed without faults on all three kinds of traffic and under `even`. Under `central` it had 14 late alerts,
+the slowest 13.9 s, on 8 cores, and none on 12. We did not find out why.
 
 The first tries of seeds 41001 to 41003 never started: see bug 1.
 

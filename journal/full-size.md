@@ -61,7 +61,7 @@ in which the heap grew. We had touched a third of it at the start, but the colle
 It also had 890 alerts a second that came from [clock noise](cluster-time.md#noise-is-left-alone).
 
 The second (17b8481, teams of two) broke no promise in 186 million events and 52,469 alerts, through a hot number and both
-kills. But its slowest alert took 1,999 ms, so it had no margin.
+kills. But its slowest alert took 1,999 ms, so it had no margin: a repeat at 7376167 had 13 late alerts, the slowest 2,351 ms.
 
 ## The third run
 

@@ -183,7 +183,7 @@ Two things were not tried. Datagrams alone were to be dropped at one site, but t
 `iptables` nor `nft`. And a power loss here kills the programs and drops unsynced writes, but the kernel
 and its steady clock run on. So the clock results say nothing of a machine that was really off.
 
-## Run 6, on the final code
+## Run 6
 
 Commit 7376167 got run 5's faults, packet loss, load and limits on fresh machines, with seed 6. The checker
 was unchanged. Of 39 checks, 36 held. `C4`, `M2` and `P7` were broken.
@@ -236,6 +236,8 @@ The excuse is also wider than that reading. Two histories made by hand fail the 
 the new one: in one nobody could know of the other site's event, and in the other no coordinator had
 failed, so the revision could have been given. A third passes both: any fault at the unheard site, if it
 comes over an hour later, excuses a missing revision.
+
+Both holes were closed afterward, in 331b278: see [the ordeal](the-ordeal.md#the-two-missing-revisions).
 
 ## The check's own faults
 

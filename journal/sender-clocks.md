@@ -51,6 +51,10 @@ more than 100 ms.
 
 ## Delays of our own making
 
+The guard below first lasted 250 ms after any pause. A member on two cores then needed a second to read what had waited
+for ten, and saved 43 batches up to 3.1 s off ([run 6](independent-check.md#run-6)). It now lasts half as long as
+the pause, up to 3 s (d55bc78). A sender whose offset is known is served meanwhile, so that costs little.
+
 A stopped or starved process leaves requests in the kernel, and they seem to arrive when it wakes.
 The clock is read when a request's head is decoded, before its body. The HTTP thread also ticks every
 50 ms. A gap of over 150 ms marks what arrives in the next 250 ms as possibly late, and such a

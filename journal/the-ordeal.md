@@ -88,7 +88,7 @@ late alert showed that half of them were bugs.
 | all mended, with the tighter ones | the same | 53 | 1 `unheard` |
 | **46eaa24: and only a gateway may give a site up** | 10,000, those included | **100** | none |
 | 46eaa24, `--apart` | 2,500 new | 1 | none |
-| **7376167, the final code** | 10,000 new, from 800,000 | **98** | none |
+| **7376167** | 10,000 new, from 800,000 | **98** | none |
 | 7376167, `--apart` | 2,500 new, from 900,000 | 1 | none |
 
 The variants were switches in a working tree, and have no commits of their own. The wrong `unheard` came from a

@@ -1,0 +1,22 @@
+package dev.insitu.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArrivalClockTest {
+  private long nowMs;
+  private final ArrivalClock clock = new ArrivalClock(() -> nowMs);
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "200, 250", "2000, 1000", "60000, 3000"})
+  void aLongerPauseLeavesArrivalsInDoubtForLonger(long pauseMs, long doubtMs) {
+    nowMs += pauseMs;
+    long resumedMs = nowMs;
+    for (clock.tick(); !clock.read().prompt(); clock.tick()) {
+      nowMs += ArrivalClock.TICK_MS;
+    }
+    assertThat(nowMs - resumedMs).isEqualTo(doubtMs);
+  }
+}
