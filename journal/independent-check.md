@@ -226,6 +226,21 @@ As in run 5, datagrams alone were not dropped, and no machine was really off. HT
 coordinator, so mirrors and the sharing of keys were not tried. Nor was anything that takes an hour. `PROMISES.md` was
 held against the documents again, and now names these and the other promises that the check leaves out.
 
+## Run 7
+
+Commit d55bc78 doubts arrival times for longer after a pause. It got run 6's seed and load, and its faults without the
+packet loss. They began 28 s later in the load, so this is no exact replay. Of 39 checks, 36 held. Of 4.06 million events and
+2,516 matches, nothing was lost, missed or doubled, and no probability was wrong. `C4` held: none of 49,642 batches was over
+182 ms off.
+
+The three broken checks all follow the power loss of everything, after which **one healthy site stayed unheard for 23 s**.
+Two alerts name it wrongly (`F4`), 106 were late (`M2`), one by at least 6.7 s, and 34 of 1,417 statuses were pending (`P7`).
+
+The site's members had links to all coordinators within 8 s of their start. The judge's log says that its core stalled 7 and
+10 s after it began to judge, and it then lost the role and took it again. Fetching snapshots with cold code on two cores
+would fit that, and so would the change of judge in run 6. But we have not found why the site then stayed unheard.
+**This is an open bug.**
+
 ## The project's own checker, changed in 96af406
 
 That commit added `checkWaited`, which is stricter, and `expiredWaiting`, which is a loosening. It excuses
