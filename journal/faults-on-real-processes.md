@@ -88,6 +88,13 @@ The first tries of seeds 41001 to 41003 never started: see bug 1.
 8. Found by reading: a site took negative values for summed columns until its first catalog; a hung
    core stayed ready and kept leading; replication never noticed a new address; and a coordinator
    counted silence up to now, though what came since its last poll might still be in its own queue.
+9. **The connectors' test once waited a minute for a broker that never answered.** The broker's ports were
+   chosen by the kernel, released, and bound seconds later, while the test's cluster opened 33 listeners on
+   ports that the kernel chose too. That sequence of binds alone, replayed 20,000 times, took one of the
+   broker's ports 200 times, and a broker whose port is taken exits. The failed run's own log is lost, so
+   this is the likely cause, not a proven one. A cluster id that begins with a dash was a wrong guess: Kafka
+   makes none. Every test that needs a port before it binds now gets it from `PortBlocks`, and a broker that
+   dies as it starts fails the test at once, with its last lines.
 
 ## Disks
 

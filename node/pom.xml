@@ -128,9 +128,6 @@
           <!-- These tests mostly wait, and end before an optimizing compiler would pay. -->
           <forkCount>2</forkCount>
           <argLine>-XX:TieredStopAtLevel=1</argLine>
-          <systemPropertyVariables>
-            <insitu.fork>${surefire.forkNumber}</insitu.fork>
-          </systemPropertyVariables>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
       </plugin>

@@ -1,7 +1,7 @@
 package dev.insitu.cli;
 
+import dev.insitu.node.config.PortBlocks;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** A real Kafka broker, in a process of its own. */
 final class Broker implements AutoCloseable {
   private static final int PARTITIONS = 3;
+  private static final int SHOWN_LINES = 40;
   private static final String SETTINGS =
       """
       process.roles=broker,controller
@@ -40,31 +43,45 @@ final class Broker implements AutoCloseable {
       """;
 
   final String address;
-  private final Path folder;
+  private final Path log;
   private final Path settings;
   private Process process;
 
   Broker(Path folder) throws IOException, InterruptedException {
-    this.folder = Files.createDirectories(folder);
+    this.log = Files.createDirectories(folder).resolve("broker.log");
     this.settings = folder.resolve("broker.properties");
-    try (ServerSocket clients = new ServerSocket(0);
-        ServerSocket quorum = new ServerSocket(0)) {
-      address = "127.0.0.1:" + clients.getLocalPort();
-      Files.writeString(
-          settings,
-          SETTINGS.formatted(
-              clients.getLocalPort(), quorum.getLocalPort(), folder.resolve("data")));
+    int port = PortBlocks.next().port();
+    address = "127.0.0.1:" + port;
+    Files.writeString(
+        settings, SETTINGS.formatted(port, PortBlocks.next().port(), folder.resolve("data")));
+    Process format =
+        java("kafka.tools.StorageTool", "format", "-t", Uuid.randomUuid(), "-c", settings);
+    if (format.waitFor() != 0) {
+      throw failure("could not format its storage");
     }
-    java("kafka.tools.StorageTool", "format", "-t", Uuid.randomUuid(), "-c", settings).waitFor();
     start();
   }
 
-  void start() throws IOException {
+  /** Returns once the broker answers, and fails as soon as it dies without having done so. */
+  void start() throws IOException, InterruptedException {
     process = java("kafka.Kafka", settings);
+    Admin admin = admin();
+    try {
+      var answer = admin.describeCluster().nodes().toCompletionStage().toCompletableFuture();
+      CompletableFuture.anyOf(answer, process.onExit()).get();
+      if (!process.isAlive()) {
+        throw failure("ended with code " + process.exitValue());
+      }
+    } catch (ExecutionException silent) {
+      close();
+      throw failure("did not answer: " + silent.getCause());
+    } finally {
+      admin.close(Duration.ZERO);
+    }
   }
 
   void create(String... topics) throws Exception {
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+    try (Admin admin = admin()) {
       admin
           .createTopics(
               Arrays.stream(topics).map(name -> new NewTopic(name, PARTITIONS, (short) 1)).toList())
@@ -104,6 +121,17 @@ final class Broker implements AutoCloseable {
     process.destroyForcibly().onExit().join();
   }
 
+  private Admin admin() {
+    return Admin.create(Map.of("bootstrap.servers", address));
+  }
+
+  private IOException failure(String what) throws IOException {
+    List<String> lines = Files.readAllLines(log);
+    List<String> last = lines.subList(Math.max(0, lines.size() - SHOWN_LINES), lines.size());
+    return new IOException(
+        "The broker %s. Its log ends:%n%s".formatted(what, String.join("\n", last)));
+  }
+
   private Process java(Object... arguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -112,7 +140,7 @@ final class Broker implements AutoCloseable {
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("broker.log").toFile()))
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
         .start();
   }
 }

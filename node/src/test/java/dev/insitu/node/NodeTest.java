@@ -4,23 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.insitu.node.config.Address;
 import dev.insitu.node.config.Deployment;
 import dev.insitu.node.config.DeploymentFolder;
 import dev.insitu.node.config.Endpoints;
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.config.PortBlocks;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,20 +136,10 @@ class NodeTest {
     }
   }
 
-  /** Ports from below the range of outgoing connections, which might take one in the meantime. */
-  private static Map<String, Endpoints> freeAddresses() {
-    List<Address> free = new ArrayList<>();
-    int port = 10_000 + (int) (ProcessHandle.current().pid() % 200) * 30;
-    for (; free.size() < 3 * NAMES.size(); port++) {
-      try (ServerSocket probe = new ServerSocket(port)) {
-        free.add(Address.loopback(probe.getLocalPort()));
-      } catch (IOException taken) {
-        // The next one may be free.
-      }
-    }
+  private static Map<String, Endpoints> freeAddresses() throws IOException {
     Map<String, Endpoints> addresses = new HashMap<>();
     for (String name : NAMES) {
-      addresses.put(name, new Endpoints(free.remove(0), free.remove(0), free.remove(0)));
+      addresses.put(name, PortBlocks.nextEndpoints());
     }
     return addresses;
   }

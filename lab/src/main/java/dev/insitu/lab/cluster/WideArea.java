@@ -6,6 +6,7 @@ import dev.insitu.lab.cluster.Traffic.Kind;
 import dev.insitu.lab.cluster.shaper.Shaper;
 import dev.insitu.node.config.Address;
 import dev.insitu.node.config.Endpoints;
+import dev.insitu.node.config.PortBlocks;
 import dev.insitu.node.config.Secrets;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
@@ -37,7 +38,6 @@ public final class WideArea {
       Map<String, Endpoints> addresses,
       Map<String, Map<String, Endpoints>> detours) {}
 
-  private final PortBlocks ports = new PortBlocks();
   private final Map<String, String> places = new LinkedHashMap<>();
   private final Map<String, Endpoints> addresses = new LinkedHashMap<>();
   private final Topology topology;
@@ -58,7 +58,7 @@ public final class WideArea {
         Stream.concat(topology.sites().stream(), topology.teams().stream()).toList()) {
       for (String node : group.members()) {
         places.put(node, group.name());
-        addresses.put(node, ports.next());
+        addresses.put(node, PortBlocks.nextEndpoints());
       }
     }
   }

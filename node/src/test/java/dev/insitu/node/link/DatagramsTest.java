@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
 import dev.insitu.node.config.Endpoints;
+import dev.insitu.node.config.PortBlocks;
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.node.link.TestLinks.End;
 import dev.insitu.protocol.Message;
@@ -35,8 +36,8 @@ class DatagramsTest {
     nodes = new TestLinks(folder);
     site = nodes.make("s0a", nodes.certificateOf("s0a"), Runnable::run);
     coordinator = nodes.open("c0");
-    middle = new DatagramSocket();
-    Address relay = Address.loopback(middle.getLocalPort());
+    Address relay = PortBlocks.next();
+    middle = new DatagramSocket(relay.resolve());
     real = nodes.addresses.put("c0", new Endpoints(relay, relay, relay)).link();
     relaying = new Thread(() -> relay(real));
     relaying.start();

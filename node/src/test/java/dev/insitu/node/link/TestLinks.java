@@ -7,6 +7,7 @@ import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.Connections;
 import dev.insitu.node.config.Endpoints;
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.node.config.PortBlocks;
 import dev.insitu.node.config.TlsFiles;
 import dev.insitu.node.config.Tokens;
 import dev.insitu.protocol.Message;
@@ -14,7 +15,6 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,10 +74,7 @@ final class TestLinks implements AutoCloseable {
 
   /** Makes a node's links, at a new address each time. */
   End make(String name, TlsFiles tls, Executor executor) throws IOException {
-    Address link;
-    try (ServerSocket probe = new ServerSocket(0)) {
-      link = Address.loopback(probe.getLocalPort());
-    }
+    Address link = PortBlocks.next();
     Endpoints own = new Endpoints(link, link, link);
     addresses.put(name, own);
     NodeConfig config =

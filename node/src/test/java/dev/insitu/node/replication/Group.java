@@ -3,12 +3,12 @@ package dev.insitu.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
+import dev.insitu.node.config.PortBlocks;
 import dev.insitu.node.replication.LogSettings.Profile;
 import dev.insitu.node.replication.disk.LogFiles;
 import dev.insitu.node.replication.election.VoteGate;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -37,11 +36,6 @@ import org.apache.ratis.util.FileUtils;
 /** Members m0, m1, … in this process, with real disks, and a {@link Relay} for each pair. */
 final class Group implements AutoCloseable {
   private static final long PATIENCE_S = 60;
-
-  /** Test classes run in two processes at once, and each draws its ports from its own range. */
-  private static final int PORTS = 4_000;
-
-  private static final int FIRST_PORT = 2_000 + PORTS * (Integer.getInteger("insitu.fork", 0) % 2);
 
   static {
     RatisOptions.prepareProcess();
@@ -76,27 +70,11 @@ final class Group implements AutoCloseable {
   }
 
   void giveNewAddress(String name) throws IOException {
-    addresses.put(name, unusedAddress());
+    addresses.put(name, PortBlocks.next().resolve());
     for (String caller : except(name)) {
       Relay old = relays.put(List.of(caller, name), new Relay(addresses.get(name), roundTripMs));
       if (old != null) {
         old.close();
-      }
-    }
-  }
-
-  /** Below the ports of outgoing connections, which could take one while its member is down. */
-  private InetSocketAddress unusedAddress() {
-    while (true) {
-      var address =
-          new InetSocketAddress(
-              "127.0.0.1", FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS));
-      try (ServerSocket probe = new ServerSocket(address.getPort(), 1, address.getAddress())) {
-        if (!addresses.containsValue(address)) {
-          return address;
-        }
-      } catch (IOException taken) {
-        // Try another.
       }
     }
   }

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -73,11 +74,17 @@ public final class Shaper implements AutoCloseable {
             .syncUninterruptibly()
             .channel();
     Address entrance = Address.loopback(((InetSocketAddress) listener.localAddress()).getPort());
-    // Should the same port be taken for UDP, the link does without datagrams.
-    Sockets.datagrams(loop)
-        .handler(new Chute(forth, target.resolve()))
-        .bind(entrance.resolve())
-        .awaitUninterruptibly();
+    ChannelFuture chute =
+        Sockets.datagrams(loop)
+            .handler(new Chute(forth, target.resolve()))
+            .bind(entrance.resolve())
+            .awaitUninterruptibly();
+    if (chute.cause() instanceof BindException) {
+      // The kernel chose a port that was free for TCP, but it is taken for UDP.
+      listener.close();
+      return route(from, to, kind, target);
+    }
+    chute.syncUninterruptibly();
     return entrance;
   }
 
