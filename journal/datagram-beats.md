@@ -77,6 +77,31 @@ That is 15 to 17%, where we had reckoned on 28%. The later run had 13 late alert
 stretch that led up to the coordinator's kill. The earlier had none, with 1,999 ms there. We can't say that the change is
 innocent of that. It has not run at full size.
 
+## Under a flood of forgeries
+
+A forged datagram with a guessed id costs the links' thread a decryption, and we feared that a flood would starve its
+connections. It does not, since Netty reads only a few datagrams before it turns to the other sockets. One link on loopback
+carried 60 beats, 200 ms apart, on 8 cores shared with a test run and without the optimizing compiler. One run of each:
+
+| forgeries a second | links' threads (cores) | median beat | slowest beat | losses noticed |
+| --- | --- | --- | --- | --- |
+| none | 0.01 | 3 ms | 13 ms | 0 |
+| 20,000 of 30 bytes | 0.51 | 2 ms | 8 ms | 0 |
+| 1,570,000 of 30 bytes | 1.00 | 2 ms | 1,301 ms | 1 |
+| 1,510,000 of 2,000 bytes | 1.00 | 97 ms | 178 ms | 0 |
+| 1,270,000 of 30 bytes, with no seal's id | 1.00 | 1 ms | 1,301 ms | 1 |
+
+The harm is a beat that is dropped, and is asked for after 1.5 s of silence. From then on the link uses TCP. The last
+row needs no decryption and does the same harm, so we built no limit on decryptions: it can't tell a real beat from a
+forged one either, and would let a far smaller flood drop it.
+
+## In the simulator
+
+Its `Tariff` used to restate the rules for leases, confirmations and silence. It now drives a link's own `Departures`,
+`Arrivals` and `Lookout`. On a storm at 40 sites (`insitu traffic --sites 40 --phones 20000 --minutes 15 STORM`) upkeep went
+from 8,949,729 to 8,947,772 bytes, and under `central` from 8,402,853 to 8,401,216: 0.02% less. Records and alerts were the
+same. It still loses no datagrams, and does not send by TCP what a real link would batch or find congested.
+
 ## What is left of a beat
 
 28 of its 48 bytes are IP and UDP. Among coordinators, most of what is left is Ratis's own heartbeats, 2.9 kB a second

@@ -123,9 +123,12 @@ configure them.
 - If UDP fails at once, the 1.5 s are long enough for other teams to take over needlessly, and alerts
   may be late. With a beat above 1.5 s, every beat is asked about, which costs what datagrams save.
 - A stranger can guess a seal's id, and each such packet costs the links' thread one failed
-  decryption. Nothing limits their rate. Replaying a captured datagram can renew a lease, but delivers
+  decryption. Nothing limits their rate ([measured since](datagram-beats.md#under-a-flood-of-forgeries)).
+  Replaying a captured datagram can renew a lease, but delivers
   nothing twice.
 - `SegmentCache` raises Ratis's limit just after the start. If the log were truncated into a closed
-  segment in between, the limit would be too high until the next segment is closed.
-- `Courier` holds two watches, the seals and the buffer, and `Roles.poll` both takes a role and builds
-  three kinds of pulse, in which `fit` and `contactMs` change their meaning. Both would read better split.
+  segment in between, the limit would be too high until the log has grown past it. By Ratis's
+  source that loses nothing and gives no wrong entry: a write holds its own copy, and a read from disk
+  must match in term and index. At worst a read finds its segment's file not yet there, and throws.
+- `Roles.poll` both takes a role and builds
+  three kinds of pulse, in which `fit` and `contactMs` change their meaning. It would read better split.

@@ -28,7 +28,7 @@ final class Fabric {
   final class Connection {
     private final LinkEncoder encoder = new LinkEncoder(beatMs);
     private final LinkDecoder decoder = new LinkDecoder(beatMs);
-    private final Tariff tariff = new Tariff();
+    private final Tariff tariff = new Tariff(timeline);
     private final int life;
     private final int delayMs;
     private long lastArrivalMs;
@@ -110,7 +110,7 @@ final class Fabric {
     byte[] bytes = connection.encoder.encode(message);
     long leavesMs = timeline.nowMs();
     if (far) {
-      int wireBytes = connection.tariff.wireBytes(message, bytes.length, leavesMs);
+      int wireBytes = connection.tariff.wireBytes(message, bytes);
       meter.count(
           1,
           wireBytes,

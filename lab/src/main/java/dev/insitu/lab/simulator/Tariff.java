@@ -1,47 +1,67 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.link.Cadence;
+import dev.insitu.node.link.Arrivals;
 import dev.insitu.node.link.Datagrams;
+import dev.insitu.node.link.Departures;
+import dev.insitu.node.link.Frames;
+import dev.insitu.node.link.Lookout;
+import dev.insitu.node.link.Signal;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Time;
-import java.util.OptionalInt;
 
 /**
- * What the messages of one connection cost on the wire. As on a real link that loses nothing, the
- * routine ones of a steady flow go as datagrams once the first has been confirmed.
+ * What the messages of one connection cost on the wire. It finds out by sending each from a real
+ * link's one end to its other, over a path that loses nothing and takes no time. What the other end
+ * says in return is charged with the message that prompts it, or else with the next.
  */
-final class Tariff {
-  /** A signal with a message's number, and its framing. */
-  private static final int SIGNAL_BYTES = 6;
+final class Tariff implements Departures.Ways {
+  private final Timeline timeline;
+  private final Departures departures = new Departures(this);
+  private final Arrivals arrivals = new Arrivals(payload -> {});
+  private final Lookout lookout;
+  private int unflushedBytes;
+  private int unchargedBytes;
 
-  private final Cadence cadence = new Cadence();
-  private long sentMs;
-  private boolean flowing;
-  private int unconfirmed;
-  private long confirmedMs = Time.DAWN;
-  private boolean afterDatagram;
+  Tariff(Timeline timeline) {
+    this.timeline = timeline;
+    this.lookout = new Lookout(arrivals, timeline::nowMs, timeline::after, this::reply);
+  }
 
-  int wireBytes(Message message, int payloadBytes, long nowMs) {
-    int inStream =
-        Meter.wireBytes(
-            payloadBytes + (payloadBytes < 128 ? 1 : 3) + (afterDatagram ? SIGNAL_BYTES : 0));
-    OptionalInt asDatagram = Datagrams.wireBytes(payloadBytes);
-    boolean asked = flowing && nowMs - sentMs > Datagrams.SILENCE_MS;
-    flowing &= !asked;
-    sentMs = nowMs;
-    if (!Datagrams.isRoutine(message) || !cadence.admits(nowMs) || asDatagram.isEmpty()) {
-      afterDatagram = false;
-      return inStream + (asked ? Meter.wireBytes(SIGNAL_BYTES) : 0);
-    }
-    flowing = true;
-    afterDatagram = nowMs - confirmedMs < Datagrams.LEASE_MS;
-    int bytes = asDatagram.getAsInt() + (afterDatagram ? 0 : inStream);
-    if (++unconfirmed == Datagrams.CONFIRM_EVERY
-        || nowMs - confirmedMs >= Datagrams.CONFIRM_EVERY_MS) {
-      unconfirmed = 0;
-      confirmedMs = nowMs;
-      bytes += Meter.wireBytes(SIGNAL_BYTES);
-    }
+  int wireBytes(Message message, byte[] payload) {
+    departures.send(payload, Datagrams.isRoutine(message), timeline.nowMs());
+    int bytes = unchargedBytes + (unflushedBytes == 0 ? 0 : Meter.wireBytes(unflushedBytes));
+    unflushedBytes = 0;
+    unchargedBytes = 0;
     return bytes;
+  }
+
+  @Override
+  public void stream(byte[] payload) {
+    unflushedBytes += Frames.bytesOf(payload);
+    arrivals.fromStream(payload);
+    lookout.onMessage();
+  }
+
+  @Override
+  public void signal(Signal signal) {
+    unflushedBytes += Frames.bytesOf(signal);
+    if (signal instanceof Signal.Jump jump) {
+      arrivals.jump(jump.number());
+    }
+  }
+
+  @Override
+  public void datagram(long number, byte[] payload) {
+    unchargedBytes += Datagrams.wireBytes(payload.length);
+    arrivals.fromDatagram(number, payload);
+    arrivals.confirmation(timeline.nowMs()).ifPresent(this::reply);
+    lookout.onDatagram();
+  }
+
+  /** As nothing is lost, asking for what is missing costs bytes but changes nothing. */
+  private void reply(Signal signal) {
+    unchargedBytes += Meter.wireBytes(Frames.bytesOf(signal));
+    if (signal instanceof Signal.Confirmation confirmation) {
+      departures.confirm(confirmation.number(), timeline.nowMs());
+    }
   }
 }

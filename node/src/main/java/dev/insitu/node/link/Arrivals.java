@@ -8,7 +8,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Puts the messages of one connection back in order, once each, whichever way they came. */
-final class Arrivals {
+public final class Arrivals {
+  /** The receiver confirms after so many datagrams, or with the first after so long. */
+  static final int CONFIRM_EVERY = 128;
+
+  static final long CONFIRM_EVERY_MS = 30_000;
 
   /** A round trip's worth of any line, many times over. */
   private static final int MOST_HELD_BYTES = 2 * Frames.LIMIT_BYTES;
@@ -24,7 +28,7 @@ final class Arrivals {
   private int unconfirmed;
   private long confirmedMs = Time.DAWN;
 
-  Arrivals(Consumer<byte[]> receiver) {
+  public Arrivals(Consumer<byte[]> receiver) {
     this.receiver = receiver;
   }
 
@@ -33,22 +37,22 @@ final class Arrivals {
     return next;
   }
 
-  void jump(long number) {
+  public void jump(long number) {
     nextInStream = number;
   }
 
-  void fromStream(byte[] payload) {
+  public void fromStream(byte[] payload) {
     take(nextInStream++, payload);
   }
 
-  void fromDatagram(long number, byte[] payload) {
+  public void fromDatagram(long number, byte[] payload) {
     unconfirmed++;
     take(number, payload);
   }
 
   /** What to tell the other end after a datagram, if that is due. */
-  Optional<Signal> confirmation(long nowMs) {
-    if (unconfirmed < Datagrams.CONFIRM_EVERY && nowMs - confirmedMs < Datagrams.CONFIRM_EVERY_MS) {
+  public Optional<Signal> confirmation(long nowMs) {
+    if (unconfirmed < CONFIRM_EVERY && nowMs - confirmedMs < CONFIRM_EVERY_MS) {
       return Optional.empty();
     }
     unconfirmed = 0;

@@ -6,7 +6,7 @@ import dev.insitu.protocol.Time;
  * Tells whether a connection's routine messages come in a steady flow. Only then does the next one
  * soon show that a datagram was lost, and the flow save more than asking about its end costs.
  */
-public final class Cadence {
+final class Cadence {
   /** A little longer than the slowest pulse. */
   private static final long LONGEST_GAP_MS = 1_200;
 
@@ -16,7 +16,7 @@ public final class Cadence {
   private int streak;
 
   /** Notes a routine message, and returns whether it is part of such a flow. */
-  public boolean admits(long nowMs) {
+  boolean admits(long nowMs) {
     streak = nowMs - lastMs > LONGEST_GAP_MS ? 0 : Math.min(STEADY_AFTER, streak + 1);
     lastMs = nowMs;
     return streak == STEADY_AFTER;

@@ -4,54 +4,41 @@ import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.net.InetSocketAddress;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the encoded messages of one connection, in order and once each: most in its TLS stream,
- * and the routine ones between distant peers as datagrams.
+ * and the routine ones between distant peers as datagrams. {@link Departures} chooses the way,
+ * {@link Arrivals} restores the order, and the {@link Lookout} asks for what was lost.
  */
 final class Courier implements Departures.Ways {
-  /** A datagram and the stream may pass each other by this much before one counts as lost. */
-  private static final long REORDERING_MS = 25;
-
   private final Channel channel;
   private final Peer peer;
-  private final Datagrams datagrams;
+  private final SealedPath path;
   private final Departures departures = new Departures(this);
   private final Arrivals arrivals;
+  private final Lookout lookout;
   private @Nullable ByteBuf unflushed;
-  private @Nullable Seal ownSeal;
-  private @Nullable Seal theirSeal;
-  private @Nullable InetSocketAddress address;
-  private boolean watchingHole;
-  private boolean watchingSilence;
-  private long heardMs;
 
   Courier(Channel channel, Peer peer, Datagrams datagrams, Consumer<byte[]> receiver) {
     this.channel = channel;
     this.peer = peer;
-    this.datagrams = datagrams;
+    this.path = new SealedPath(channel, peer, datagrams);
     this.arrivals = new Arrivals(receiver);
+    this.lookout = new Lookout(arrivals, Peer::nowMs, this::after, this::ask);
   }
 
   void greet() {
     buffer().writeByte(LinkEncoder.VERSION);
-    if (peer.distant && datagrams.isOpen()) {
-      ownSeal = datagrams.admit(channel, this::receiveDatagram);
-      signal(new Signal.Offer(ownSeal));
-    }
+    path.listen(arrivals::next, this::receiveDatagram).ifPresent(this::signal);
     flush();
   }
 
   /** The message leaves at once as a datagram, or else with the next {@link #flush}. */
   void send(byte[] payload, boolean routine) {
-    departures.send(
-        payload, routine && address != null && !peer.outbox.isCongested(), Peer.nowMs());
+    departures.send(payload, routine && path.canSend() && !peer.outbox.isCongested(), Peer.nowMs());
   }
 
   /** Says farewell, behind all that may not have arrived yet. */
@@ -75,9 +62,8 @@ final class Courier implements Departures.Ways {
   /** Takes a message or a signal from the stream. */
   void receive(Object frame) {
     if (frame instanceof byte[] payload) {
-      heardMs = Peer.nowMs();
       arrivals.fromStream(payload);
-      watchForHole();
+      lookout.onMessage();
     } else if (frame instanceof Signal.Jump jump) {
       arrivals.jump(jump.number());
     } else if (frame instanceof Signal.Confirmation confirmation) {
@@ -86,12 +72,8 @@ final class Courier implements Departures.Ways {
         && departures.repeatFrom(missing.number(), Peer.nowMs())) {
       peer.counters.add(Count.DATAGRAM_LOSSES, 1);
       flush();
-    } else if (frame instanceof Signal.Offer offer && theirSeal == null) {
-      theirSeal = offer.seal();
-      datagrams
-          .addressOf(peer.name)
-          .thenAcceptAsync(
-              found -> address = found.isUnresolved() ? null : found, channel.eventLoop());
+    } else if (frame instanceof Signal.Offer offer) {
+      path.accept(offer);
     }
   }
 
@@ -107,20 +89,12 @@ final class Courier implements Departures.Ways {
 
   @Override
   public void datagram(long number, byte[] payload) {
-    byte[] datagram = Objects.requireNonNull(theirSeal).close(number, payload);
-    peer.counters.add(Count.SENT_DATAGRAMS, 1);
-    peer.counters.add(Count.SENT_DATAGRAM_BYTES, Datagrams.HEADER_BYTES + datagram.length);
-    datagrams.send(datagram, Objects.requireNonNull(address));
+    path.send(number, payload);
   }
 
-  private void receiveDatagram(byte[] datagram) {
-    Optional<Seal.Opened> opened = Objects.requireNonNull(ownSeal).open(datagram, arrivals.next());
-    if (opened.isEmpty()) {
-      return;
-    }
-    peer.counters.add(Count.RECEIVED_DATAGRAM_BYTES, Datagrams.HEADER_BYTES + datagram.length);
+  private void receiveDatagram(Seal.Opened datagram) {
     try {
-      arrivals.fromDatagram(opened.get().number(), opened.get().payload());
+      arrivals.fromDatagram(datagram.number(), datagram.payload());
     } catch (RuntimeException unfit) {
       channel.pipeline().fireExceptionCaught(unfit);
       return;
@@ -130,44 +104,18 @@ final class Courier implements Departures.Ways {
       arrivals.confirmation(Peer.nowMs()).ifPresent(this::signal);
       flush();
     }
-    watchForHole();
-    heardMs = Peer.nowMs();
-    if (!watchingSilence) {
-      watchForSilence();
-    }
+    lookout.onDatagram();
   }
 
-  /**
-   * If datagrams stop getting through, no later one shows the hole. So their end is asked about.
-   */
-  private void watchForSilence() {
-    long leftMs = heardMs + Datagrams.SILENCE_MS - Peer.nowMs();
-    watchingSilence = leftMs > 0;
-    if (watchingSilence) {
-      channel.eventLoop().schedule(this::watchForSilence, leftMs, TimeUnit.MILLISECONDS);
-    } else if (channel.isOpen()) {
-      signal(new Signal.Missing(arrivals.next()));
+  private void ask(Signal question) {
+    if (channel.isOpen()) {
+      signal(question);
       flush();
     }
   }
 
-  private void watchForHole() {
-    if (arrivals.hasNewHole() && !watchingHole) {
-      watchingHole = true;
-      long hole = arrivals.next();
-      channel
-          .eventLoop()
-          .schedule(() -> askIfStillMissing(hole), REORDERING_MS, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  private void askIfStillMissing(long hole) {
-    watchingHole = false;
-    if (arrivals.next() == hole) {
-      signal(arrivals.askForHole());
-      flush();
-    }
-    watchForHole();
+  private void after(long delayMs, Runnable task) {
+    channel.eventLoop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
   }
 
   private ByteBuf buffer() {

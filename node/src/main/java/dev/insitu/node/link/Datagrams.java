@@ -13,7 +13,6 @@ import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,17 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   /** IPv4 and UDP. */
   public static final int HEADER_BYTES = 28;
-
-  /** The receiver confirms after so many datagrams, or with the first after so long. */
-  public static final int CONFIRM_EVERY = 128;
-
-  public static final long CONFIRM_EVERY_MS = 30_000;
-
-  /** For so long after a confirmation, the sender relies on datagrams. */
-  public static final long LEASE_MS = 3 * CONFIRM_EVERY_MS / 2;
-
-  /** A receiver asks about a flow that stops for this long: too short for a lead to stand down. */
-  public static final long SILENCE_MS = 1_500;
 
   private static final Logger LOG = LoggerFactory.getLogger(Datagrams.class);
 
@@ -63,11 +51,9 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
             && reports.next() == reports.first() + 1;
   }
 
-  /** The bytes on the wire of a message that goes as a datagram; empty if it is too long. */
-  public static OptionalInt wireBytes(int payloadBytes) {
-    return payloadBytes > Departures.LONGEST_DATAGRAM_PAYLOAD
-        ? OptionalInt.empty()
-        : OptionalInt.of(HEADER_BYTES + Seal.OVERHEAD_BYTES + payloadBytes);
+  /** The bytes on the wire of a message that goes as a datagram. */
+  public static int wireBytes(int payloadBytes) {
+    return HEADER_BYTES + Seal.OVERHEAD_BYTES + payloadBytes;
   }
 
   /** May be called from any other thread, and returns when the socket is open or has failed. */

@@ -11,16 +11,19 @@ import java.util.TreeMap;
  * used only while the other end keeps confirming that they get through, and is kept until then, to
  * be sent again in the stream. After a loss the stream carries everything for a while.
  */
-final class Departures {
+public final class Departures {
   /** With its headers this fits any path's packets. */
-  static final int LONGEST_DATAGRAM_PAYLOAD = 1_184;
+  private static final int LONGEST_DATAGRAM_PAYLOAD = 1_184;
 
-  private static final int MOST_UNCONFIRMED = 2 * Datagrams.CONFIRM_EVERY;
+  /** For so long after a confirmation, the sender relies on datagrams. */
+  private static final long LEASE_MS = 3 * Arrivals.CONFIRM_EVERY_MS / 2;
+
+  private static final int MOST_UNCONFIRMED = 2 * Arrivals.CONFIRM_EVERY;
   private static final long TRIAL_EVERY_MS = 60_000;
   private static final long PAUSE_AFTER_LOSS_MS = 120_000;
 
   /** The two ways to the other end. */
-  interface Ways {
+  public interface Ways {
     void stream(byte[] payload);
 
     void signal(Signal signal);
@@ -40,11 +43,11 @@ final class Departures {
   private long pausedUntilMs = Time.DAWN;
   private long nextTrialMs = Time.DAWN;
 
-  Departures(Ways ways) {
+  public Departures(Ways ways) {
     this.ways = ways;
   }
 
-  void send(byte[] payload, boolean mayBeDatagram, long nowMs) {
+  public void send(byte[] payload, boolean mayBeDatagram, long nowMs) {
     long number = next++;
     boolean fits =
         mayBeDatagram && cadence.admits(nowMs) && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
@@ -61,9 +64,9 @@ final class Departures {
     stream(number, payload);
   }
 
-  void confirm(long number, long nowMs) {
+  public void confirm(long number, long nowMs) {
     unconfirmed.headMap(number).clear();
-    leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + Datagrams.LEASE_MS;
+    leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + LEASE_MS;
   }
 
   /** Returns whether the missing message was a datagram. If not, it is in the stream or unsent. */

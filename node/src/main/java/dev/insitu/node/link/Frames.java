@@ -12,13 +12,26 @@ import java.util.List;
  * What lies inside TLS: a version byte, and then frames, each a varint length and one encoded
  * message. An empty frame says that the next one is a {@link Signal} instead.
  */
-final class Frames extends ByteToMessageDecoder {
+public final class Frames extends ByteToMessageDecoder {
   static final int LIMIT_BYTES = 8 * 1024 * 1024;
   private static final int LENGTH_LIMIT_BITS = 28;
 
   private boolean greeted;
   private boolean signalFollows;
   private boolean corrupt;
+
+  /** How many bytes this takes in the stream. */
+  public static int bytesOf(Signal signal) {
+    return 1 + bytesOf(Signal.encode(signal));
+  }
+
+  public static int bytesOf(byte[] payload) {
+    int lengthBytes = 1;
+    for (int length = payload.length; length > 0x7f; length >>>= 7) {
+      lengthBytes++;
+    }
+    return lengthBytes + payload.length;
+  }
 
   static void write(Signal signal, ByteBuf out) {
     write(Signal.encode(signal), out.writeByte(0));

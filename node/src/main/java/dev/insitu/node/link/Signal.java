@@ -5,7 +5,7 @@ import dev.insitu.protocol.wire.ByteWriter;
 import io.netty.handler.codec.CorruptedFrameException;
 
 /** What the two ends of a connection tell each other about the connection itself. */
-sealed interface Signal {
+public sealed interface Signal {
   /** The first byte has come, and names this version of the protocol. */
   record Greeting() implements Signal {}
 

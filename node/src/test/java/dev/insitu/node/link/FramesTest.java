@@ -24,6 +24,8 @@ class FramesTest {
       @ForAll @IntRange(min = 1, max = 40) int pieceBytes) {
     ByteBuf stream = greeting();
     payloads.forEach(payload -> Frames.write(payload, stream));
+    assertThat(stream.readableBytes())
+        .isEqualTo(1 + payloads.stream().mapToInt(Frames::bytesOf).sum());
     EmbeddedChannel channel = new EmbeddedChannel(new Frames());
     while (stream.isReadable()) {
       channel.writeInbound(stream.readRetainedSlice(Math.min(pieceBytes, stream.readableBytes())));

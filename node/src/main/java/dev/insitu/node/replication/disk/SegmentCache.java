@@ -12,7 +12,11 @@ import org.apache.ratis.server.raftlog.RaftLogIndex;
 public final class SegmentCache {
   private SegmentCache() {}
 
-  /** The index must be of a segment that was closed on the disk before the log was opened. */
+  /**
+   * The index must be of a segment that was closed on the disk before the log was opened. Should
+   * the log have been truncated below it since, a segment may be evicted before it is written. That
+   * can fail a read, but loses nothing: writes don't use the cache, and reads check term and index.
+   */
   public static void allowEviction(RaftLog log, long closedIndex) {
     RaftLogIndex limit = (RaftLogIndex) field(field(log, "fileLogWorker"), "safeCacheEvictIndex");
     limit.updateToMax(closedIndex, change -> {});

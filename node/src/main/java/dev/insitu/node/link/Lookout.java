@@ -1,0 +1,76 @@
+package dev.insitu.node.link;
+
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Asks for a connection's lost datagrams. A loss shows as a hole before later messages, or, if
+ * datagrams stop getting through altogether, only as silence.
+ */
+public final class Lookout {
+  /** A datagram and the stream may pass each other by this much before one counts as lost. */
+  private static final long REORDERING_MS = 25;
+
+  /** Too short for a lead to stand down. */
+  private static final long SILENCE_MS = 1_500;
+
+  /** Runs a task later, on the thread that makes all other calls. */
+  public interface Timer {
+    void after(long delayMs, Runnable task);
+  }
+
+  private final Arrivals arrivals;
+  private final LongSupplier clockMs;
+  private final Timer timer;
+  private final Consumer<Signal> otherEnd;
+  private boolean watchingHole;
+  private boolean watchingSilence;
+  private long heardMs;
+
+  public Lookout(Arrivals arrivals, LongSupplier clockMs, Timer timer, Consumer<Signal> otherEnd) {
+    this.arrivals = arrivals;
+    this.clockMs = clockMs;
+    this.timer = timer;
+    this.otherEnd = otherEnd;
+  }
+
+  /** A message has arrived, by either way. */
+  public void onMessage() {
+    heardMs = clockMs.getAsLong();
+    watchForHole();
+  }
+
+  /** A message has arrived as a datagram, so more of them are expected. */
+  public void onDatagram() {
+    onMessage();
+    if (!watchingSilence) {
+      watchForSilence();
+    }
+  }
+
+  private void watchForSilence() {
+    long leftMs = heardMs + SILENCE_MS - clockMs.getAsLong();
+    watchingSilence = leftMs > 0;
+    if (watchingSilence) {
+      timer.after(leftMs, this::watchForSilence);
+    } else {
+      otherEnd.accept(new Signal.Missing(arrivals.next()));
+    }
+  }
+
+  private void watchForHole() {
+    if (arrivals.hasNewHole() && !watchingHole) {
+      watchingHole = true;
+      long hole = arrivals.next();
+      timer.after(REORDERING_MS, () -> askIfStillMissing(hole));
+    }
+  }
+
+  private void askIfStillMissing(long hole) {
+    watchingHole = false;
+    if (arrivals.next() == hole) {
+      otherEnd.accept(arrivals.askForHole());
+    }
+    watchForHole();
+  }
+}

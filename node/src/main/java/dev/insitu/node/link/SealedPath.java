@@ -1,0 +1,72 @@
+package dev.insitu.node.link;
+
+import dev.insitu.node.link.LinkCounters.Count;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's use of the node's UDP socket: a seal for each direction, and where to send. */
+final class SealedPath {
+  private final Channel connection;
+  private final Peer peer;
+  private final Datagrams datagrams;
+  private @Nullable Seal ownSeal;
+  private @Nullable Seal theirSeal;
+  private @Nullable InetSocketAddress address;
+
+  SealedPath(Channel connection, Peer peer, Datagrams datagrams) {
+    this.connection = connection;
+    this.peer = peer;
+    this.datagrams = datagrams;
+  }
+
+  /**
+   * Begins to hand on authentic datagrams, if this link is one to have any.
+   *
+   * @param expected gives the number of the first message that has not arrived
+   * @return what the other end must be told
+   */
+  Optional<Signal> listen(LongSupplier expected, Consumer<Seal.Opened> receiver) {
+    if (!peer.distant || !datagrams.isOpen()) {
+      return Optional.empty();
+    }
+    ownSeal =
+        datagrams.admit(
+            connection, datagram -> open(datagram, expected.getAsLong()).ifPresent(receiver));
+    return Optional.of(new Signal.Offer(ownSeal));
+  }
+
+  /** Only the first offer counts. */
+  void accept(Signal.Offer offer) {
+    if (theirSeal == null) {
+      theirSeal = offer.seal();
+      datagrams
+          .addressOf(peer.name)
+          .thenAcceptAsync(
+              found -> address = found.isUnresolved() ? null : found, connection.eventLoop());
+    }
+  }
+
+  boolean canSend() {
+    return address != null;
+  }
+
+  void send(long number, byte[] payload) {
+    byte[] datagram = Objects.requireNonNull(theirSeal).close(number, payload);
+    peer.counters.add(Count.SENT_DATAGRAMS, 1);
+    peer.counters.add(Count.SENT_DATAGRAM_BYTES, Datagrams.wireBytes(payload.length));
+    datagrams.send(datagram, Objects.requireNonNull(address));
+  }
+
+  private Optional<Seal.Opened> open(byte[] datagram, long expected) {
+    Optional<Seal.Opened> opened = Objects.requireNonNull(ownSeal).open(datagram, expected);
+    if (opened.isPresent()) {
+      peer.counters.add(Count.RECEIVED_DATAGRAM_BYTES, Datagrams.HEADER_BYTES + datagram.length);
+    }
+    return opened;
+  }
+}
