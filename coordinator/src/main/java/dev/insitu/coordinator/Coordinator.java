@@ -66,6 +66,7 @@ public final class Coordinator {
   private final Attendance attendance;
   private final Revisions revisions;
   private final Queries queries;
+  private final Answers answers;
   private final Budget budget;
   private final Router router;
   private final Passes passes;
@@ -119,9 +120,10 @@ public final class Coordinator {
     attendance = new Attendance(topology, sites, roles, docket);
     revisions = new Revisions(topology, ledger, docket, uplinks, proposals, gaps);
     queries = new Queries(topology, this::send);
+    answers = new Answers(docket, ledger, uplinks, this::send);
     budget = new Budget(budgetBytes, sites, docket, uplinks);
     router = new Router(node, topology, network, sites, reception, uplinks);
-    passes = new Passes(topology, sites, docket, reception, revisions, queries, uplinks);
+    passes = new Passes(topology, sites, docket, reception, revisions, answers);
   }
 
   // Clients.
@@ -138,8 +140,7 @@ public final class Coordinator {
   public boolean isReady() {
     return ledger.isFounded()
         && roles.knowsActive(polledMs)
-        && (!isActive()
-            || sites.stream().allMatch(site -> !site.reachable || docket.isOpenAt(site)));
+        && (!isActive() || docket.isOpenAtReachable(sites));
   }
 
   /** Empty while it is not known which sites can be heard, as for a moment during a takeover. */
@@ -220,14 +221,9 @@ public final class Coordinator {
     } else if (message instanceof Message.PendingAnswer answer) {
       queries.receive(from, answer);
     } else if (isActive() && message instanceof Message.KeyQuery query) {
-      docket
-          .inspect(query.rule(), query.key(), nowMs)
-          .ifPresent(inspection -> queries.begin(from, query.id(), inspection, nowMs));
-    } else if (isActive()
-        && isReady()
-        && !passes.isBehind()
-        && message instanceof Message.PendingQuery query) {
-      send(from, new Message.PendingAnswer(query.id(), docket.pending(query, ledger, nowMs)));
+      answers.receive(from, query, nowMs);
+    } else if (isActive() && message instanceof Message.PendingQuery query) {
+      answers.receive(from, query, nowMs);
     }
   }
 
@@ -295,6 +291,7 @@ public final class Coordinator {
         attendance.takeOver(nowMs);
       }
       revisions.forget();
+      answers.forget();
       uplinks.setPace(isActive() ? Pace.LIVE : role == Role.STANDBY ? Pace.LAZY : Pace.OFF, nowMs);
       reconsiderAll();
     } else if (role == Role.SPARE && nowMs - roleSinceMs > FORGET_AS_SPARE_MS) {

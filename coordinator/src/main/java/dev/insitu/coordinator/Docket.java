@@ -4,18 +4,12 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Schema;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -109,6 +103,10 @@ final class Docket {
         .allMatch(board -> board.isOpenAt(site) || !board.lane().covers(site.name));
   }
 
+  boolean isOpenAtReachable(List<SiteView> sites) {
+    return sites.stream().allMatch(site -> !site.reachable || isOpenAt(site));
+  }
+
   /** An inspection of the window that ends at this instant, in the lane that answers for it. */
   Optional<Inspection> inspect(String rule, String key, long endMs) {
     for (Judge judge : judges()) {
@@ -123,81 +121,5 @@ final class Docket {
       }
     }
     return Optional.empty();
-  }
-
-  /**
-   * The first windows after a cursor that wait for unreachable sites; of one key, if one is given.
-   */
-  List<PendingWindow> pending(Message.PendingQuery query, Ledger ledger, long nowMs) {
-    record Place(String rule, String key, Board board, int position, Case open) {}
-    List<Place> places = new ArrayList<>();
-    for (Judge judge : judges()) {
-      for (Case open : judge.board().cases()) {
-        List<Lane.Member> members = judge.board().lane().members();
-        for (int position = 0;
-            open.parked != null
-                && (query.key().isEmpty() || query.key().equals(open.dossier.key))
-                && position < members.size();
-            position++) {
-          places.add(
-              new Place(
-                  members.get(position).rule().name(),
-                  open.dossier.key,
-                  judge.board(),
-                  position,
-                  open));
-        }
-      }
-    }
-    places.removeIf(
-        place ->
-            new PendingWindow.Cursor(place.rule(), place.key(), Time.FOREVER)
-                    .compareTo(query.after())
-                < 0);
-    places.sort(Comparator.comparing(Place::rule).thenComparing(Place::key));
-    List<PendingWindow> found = new ArrayList<>();
-    for (Iterator<Place> next = places.iterator();
-        next.hasNext() && found.size() < query.limit(); ) {
-      Place place = next.next();
-      Lane.Member member = place.board().lane().members().get(place.position());
-      boolean resumed =
-          place.rule().equals(query.after().rule()) && place.key().equals(query.after().key());
-      Span ends =
-          Objects.requireNonNull(place.open().parked)
-              .within(resumed ? query.after().endMs() + 1 : Time.DAWN, member.untilMs() - 1);
-      Standpoint standpoint = Standpoint.of(place.board(), topology, nowMs);
-      Windows windows =
-          Windows.of(
-              place.board(), place.position(), place.open().dossier, ends, new Windows.Effort());
-      for (long endMs :
-          new Hearing(place.board().lane(), member, place.open(), windows, standpoint, ledger, null)
-              .openEnds(ends, query.limit() - found.size())) {
-        List<Sighting> window = windows.window(endMs);
-        List<String> holders =
-            window.stream()
-                .map(Sighting::site)
-                .filter(site -> !site.reachable)
-                .map(site -> site.name)
-                .distinct()
-                .toList();
-        boolean waitsForAll = member.rule().waitsForAllSites();
-        List<String> awaited = holders.isEmpty() || waitsForAll ? standpoint.unheard() : holders;
-        // What the reachable sites may yet prove by themselves is waiting for nobody.
-        boolean inHand =
-            holders.isEmpty()
-                && !waitsForAll
-                && windows.amongReachable().firstOpen(new Span(endMs, endMs)) != null;
-        if (!awaited.isEmpty() && !inHand) {
-          found.add(
-              new PendingWindow(
-                  place.rule(),
-                  place.key(),
-                  endMs,
-                  member.evaluator().probability(Standpoint.events(window)),
-                  awaited));
-        }
-      }
-    }
-    return found;
   }
 }

@@ -61,8 +61,10 @@ final class Inspection {
    * The finding, or null while events are still being pulled. A part of the window is enough if it
    * makes the hit certain and has an event that is sought.
    */
-  @Nullable Finding advance(Standpoint standpoint, Uplinks uplinks, Predicate<Sighting> sought) {
+  @Nullable Finding advance(
+      Standpoint standpoint, Uplinks uplinks, Predicate<Sighting> sought, Windows.Effort effort) {
     Windows windows = windows();
+    effort.spent += 1 + windows.known().size();
     List<Sighting> counted = standpoint.counted(windows.known());
     boolean complete = windows.amongReachable().isComplete(endMs);
     if (!complete && inquiry != null && inquiry.isUnderWay(standpoint.nowMs())) {

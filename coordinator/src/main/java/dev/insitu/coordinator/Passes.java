@@ -30,11 +30,12 @@ final class Passes {
   private final Docket docket;
   private final Reception reception;
   private final Revisions revisions;
-  private final Queries queries;
-  private final Uplinks uplinks;
+  private final Answers answers;
   private long passedMs = Time.DAWN;
   private long wokenBeat;
   private long judgedBeat;
+
+  /** Whether the last pass left cases due. */
   private boolean behind;
 
   Passes(
@@ -43,20 +44,13 @@ final class Passes {
       Docket docket,
       Reception reception,
       Revisions revisions,
-      Queries queries,
-      Uplinks uplinks) {
+      Answers answers) {
     this.topology = topology;
     this.sites = sites;
     this.docket = docket;
     this.reception = reception;
     this.revisions = revisions;
-    this.queries = queries;
-    this.uplinks = uplinks;
-  }
-
-  /** Whether the last pass left cases due. */
-  boolean isBehind() {
-    return behind;
+    this.answers = answers;
   }
 
   void restartTimer() {
@@ -104,7 +98,7 @@ final class Passes {
       if (news) {
         revisions.poll(standpointOf);
       }
-      queries.answer(standpointOf, uplinks);
+      answers.poll(standpointOf, !behind && docket.isOpenAtReachable(sites), nowMs);
     }
   }
 

@@ -5,7 +5,6 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
-import dev.insitu.rules.Rule;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,16 +13,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /**
- * Answers clients' questions about keys. Any coordinator takes a question and puts it to every
- * team; only the active one answers.
+ * Clients' questions about keys. Any coordinator takes a question and puts it to every team; the
+ * active one {@link Answers}.
  */
 final class Queries {
   private static final long ASK_EVERY_MS = 600;
   private static final long GIVE_UP_MS = 3_000;
-  private static final int MOST_OPEN = 4096;
+  static final int MOST_OPEN = 4096;
 
   private static final class Asked<T> {
     final CompletableFuture<T> answer = new CompletableFuture<>();
@@ -40,15 +38,11 @@ final class Queries {
     }
   }
 
-  private record Asker(String node, long id) {}
-
-  private record Answering(Inspection inspection, long sinceMs) {}
-
   private final Topology topology;
   private final BiConsumer<String, Message> send;
   private final Map<Long, Asked<KeyStatus>> keys = new LinkedHashMap<>();
   private final Map<Long, Asked<List<PendingWindow>>> lists = new LinkedHashMap<>();
-  private final Map<Asker, Answering> answering = new LinkedHashMap<>();
+
   private long nextId;
 
   /** The way to send must also deliver what this coordinator sends to itself. */
@@ -99,47 +93,13 @@ final class Queries {
     }
   }
 
-  /** Starts on the answer to a question. It will count all that was saved before now. */
-  void begin(String from, long id, Inspection inspection, long nowMs) {
-    if (answering.size() < MOST_OPEN) {
-      answering.putIfAbsent(new Asker(from, id), new Answering(inspection, nowMs));
-    }
-  }
-
-  void answer(Function<Board, Standpoint> standpoints, Uplinks uplinks) {
-    answering
-        .entrySet()
-        .removeIf(
-            entry -> {
-              Inspection inspection = entry.getValue().inspection();
-              Standpoint standpoint = standpoints.apply(inspection.board);
-              Inspection.Finding finding = inspection.advance(standpoint, uplinks, any -> true);
-              if (finding == null || standpoint.asOfMs() < entry.getValue().sinceMs()) {
-                return Math.abs(standpoint.nowMs() - entry.getValue().sinceMs()) > GIVE_UP_MS;
-              }
-              send.accept(
-                  entry.getKey().node(),
-                  new Message.KeyAnswer(
-                      entry.getKey().id(), status(inspection.member.rule(), finding, standpoint)));
-              return true;
-            });
-  }
-
   void poll(long nowMs) {
     keys.values().removeIf(asked -> repeat(asked, nowMs));
     lists.values().removeIf(asked -> repeat(asked, nowMs));
   }
 
-  private static KeyStatus status(Rule rule, Inspection.Finding finding, Standpoint standpoint) {
-    boolean allHeard = standpoint.unreachable().isEmpty();
-    boolean hit = finding.probability() >= rule.threshold() - Rule.TOLERANCE;
-    boolean match = hit && !finding.missesKnownEvent() && (allHeard || !rule.waitsForAllSites());
-    return new KeyStatus(
-        match
-            ? KeyStatus.Verdict.MATCH
-            : allHeard ? KeyStatus.Verdict.CLEAR : KeyStatus.Verdict.PENDING,
-        finding.probability(),
-        standpoint.unheard());
+  static boolean isGivenUp(long sinceMs, long nowMs) {
+    return Math.abs(nowMs - sinceMs) > GIVE_UP_MS;
   }
 
   /**
@@ -161,7 +121,7 @@ final class Queries {
 
   /** Returns whether the question is given up. */
   private boolean repeat(Asked<?> asked, long nowMs) {
-    if (Math.abs(nowMs - asked.sinceMs) > GIVE_UP_MS) {
+    if (isGivenUp(asked.sinceMs, nowMs)) {
       asked.answer.completeExceptionally(
           new IllegalStateException("no active coordinator answered"));
       return true;

@@ -117,7 +117,10 @@ final class Revisions {
   private void revise(Command.Alert alert, Task task, Set<String> back, Standpoint standpoint) {
     Inspection.Finding finding =
         task.inspection.advance(
-            standpoint, uplinks, sighting -> back.contains(sighting.site().name));
+            standpoint,
+            uplinks,
+            sighting -> back.contains(sighting.site().name),
+            new Windows.Effort());
     if (finding == null || finding.missesKnownEvent() || !task.inspection.isHit(finding)) {
       return;
     }

@@ -8,6 +8,8 @@
  *       Hearsay} adds what only the log tells.
  *   <li>Judging: the {@link Judge} holds a {@link Hearing} on each open {@link Case}, over its
  *       {@link Windows}. Its {@link Doubts} become an {@link Inquiry}, which pulls what is missing.
+ *   <li>Clients' questions: {@link Queries} puts them to all teams, and the active one gives its
+ *       {@link Answers} in the time that judging leaves.
  *   <li>What is durable: {@link Proposals} go through the log into the {@link Ledger}.
  * </ul>
  */

@@ -9,6 +9,8 @@ import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What waits for a site that is cut off must go on waiting, whoever judges, and then be told. */
@@ -66,11 +68,7 @@ class PendingTest {
     stage.cut("s0");
     stage.pass(3_000);
     stage.call("s1", 2, 0.9);
-    CoordinatorMachine judge =
-        stage.world.coordinators.stream()
-            .filter(machine -> machine.coordinator().isActive())
-            .findFirst()
-            .orElseThrow();
+    CoordinatorMachine judge = stage.judge();
     List<PendingWindow> listed = new ArrayList<>();
     for (int step = 0; step < 100; step++) {
       judge
@@ -81,6 +79,34 @@ class PendingTest {
     }
     assertThat(stage.alerts()).hasSize(1);
     assertThat(listed).isEmpty();
+  }
+
+  @Test
+  void aLongListIsWorkedOutInStepsAndOnceForAllItsReaders() {
+    List<String> callers = IntStream.range(0, 2_000).mapToObj(number -> "+" + number).toList();
+    CoordinatorMachine judge = stage.judge();
+    stage.save("s0", callers, 0.9, judge.nowMs());
+    stage.save("s1", callers, 0.65, judge.nowMs());
+    stage.pass(5_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.save("s1", callers, 0.9, judge.nowMs());
+    stage.pass(5_000);
+
+    List<CompletableFuture<List<PendingWindow>>> readers =
+        Stream.generate(
+                () ->
+                    judge
+                        .coordinator()
+                        .pending("", PendingWindow.Cursor.START, 5_000, judge.nowMs()))
+            .limit(200)
+            .toList();
+    stage.pass(40);
+    assertThat(readers).noneMatch(CompletableFuture::isDone);
+
+    stage.pass(2_000);
+    assertThat(readers)
+        .allSatisfy(reader -> assertThat(reader.getNow(List.of())).hasSize(callers.size()));
   }
 
   @Test

@@ -40,9 +40,25 @@ final class Stage {
   }
 
   void call(String site, int count, double premium, long timeMs) {
-    SiteMachine member = world.sites.get(site).get(0);
-    Event event = new Event(timeMs, site, List.of(new Value.Text("+1"), new Value.Chance(premium)));
-    member.save(Saves.encode(new Batch("calls", null, 0, Collections.nCopies(count, event))));
+    save(site, Collections.nCopies(count, "+1"), premium, timeMs);
+  }
+
+  void save(String site, List<String> callers, double premium, long timeMs) {
+    List<Event> events =
+        callers.stream()
+            .map(
+                caller ->
+                    new Event(
+                        timeMs, site, List.of(new Value.Text(caller), new Value.Chance(premium))))
+            .toList();
+    world.sites.get(site).get(0).save(Saves.encode(new Batch("calls", null, 0, events)));
+  }
+
+  CoordinatorMachine judge() {
+    return world.coordinators.stream()
+        .filter(machine -> machine.coordinator().isActive())
+        .findFirst()
+        .orElseThrow();
   }
 
   void pass(long spanMs) {
