@@ -83,3 +83,9 @@ On two busy cores, sites' clocks differed by up to 135 ms. An event that was ack
 reference's on all events, and no revision follows. `RuleReplacement` failed once that way, we infer; a loop of it showed the
 case once in 31,292 alerts. The test had taken the order of acknowledgements for that of `saved_at`. It now holds such an alert to
 its `as_of`, and a reviewer had three holes in that closed. To hold alerts back for the clocks' error would cost many of them a beat.
+
+A second review found that the test still looked only at each match's last record, and only after the cut. With a bug planted
+that made every rule wait for all sites, it passed. It now wants an alert of the new version during the cut, holds every
+record to its own `as_of` and `unheard`, and wants revisions of the one rule and none of the other. That bug now fails it, as do
+ignoring `WAIT FOR ALL SITES` and never revising. It still lets an alert name a healthy site as unheard, if a revision makes up for it,
+since a slow machine does that without any bug.

@@ -19,7 +19,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,8 +42,14 @@ final class RuleReplacement {
   private static final int BATCH = 100;
   private static final String CUT_SITE = "s2";
   private static final long MOST_CLOCK_ERROR_MS = 250;
+  private static final double TOLERANCE = 1e-9;
 
-  private record Id(int version, String key, long endMs) {}
+  private record Id(int version, String key, long endMs) {
+    static Id of(JsonNode record) {
+      return new Id(
+          record.get("version").asInt(), record.get("key").asText(), record.get("end").asLong());
+    }
+  }
 
   private final TestCluster cluster;
   private final List<Schema> streams;
@@ -70,22 +79,30 @@ final class RuleReplacement {
     playPast(createdMs);
     Map<String, Long> replacedMs = put(2);
     playPast(replacedMs);
+    TestCluster.await(this::alertsWithoutTheCutSite);
+    assertThat(alertsWithoutTheCutSite()).as("the new version alerts during the cut").isTrue();
     cluster.processes().heal(CUT_SITE);
     playPast(replacedMs);
 
     for (String name : ENDINGS.keySet()) {
-      Map<Id, Double> due = due(name, createdMs.get(name), replacedMs.get(name));
-      TestCluster.await(() -> agree(name, raised(name), due));
-      Map<Id, JsonNode> raised = raised(name);
-      assertThat(due.keySet()).extracting(Id::version).contains(1, 2);
-      assertThat(raised.keySet()).as(name).containsExactlyInAnyOrderElementsOf(due.keySet());
-      raised.forEach(
-          (id, record) ->
-              assertThat(record.get("probability").asDouble())
-                  .as(record.toString())
-                  .isCloseTo(exact(name, id, record, due.get(id)), within(1e-9)));
+      Set<Id> due = due(name, createdMs.get(name), replacedMs.get(name));
+      TestCluster.await(() -> unsettled(name, raised(name), due).isEmpty());
+      Map<Id, List<JsonNode>> raised = raised(name);
+      assertThat(due).extracting(Id::version).contains(1, 2);
+      assertThat(raised.keySet()).as(name).containsExactlyInAnyOrderElementsOf(due);
+      raised.forEach((id, records) -> check(name, id, records));
+      assertThat(unsettled(name, raised, due)).as("%s lacks revisions", name).isEmpty();
+      assertThat(raised.values().stream().anyMatch(records -> records.size() > 1))
+          .as("%s has revisions", name)
+          .isEqualTo(name.equals("eager"));
       cluster.run("rules", "delete", name);
     }
+  }
+
+  private boolean alertsWithoutTheCutSite() throws IOException {
+    return cluster.alerts("eager").stream()
+        .anyMatch(
+            record -> record.get("version").asInt() == 2 && unheard(record).contains(CUT_SITE));
   }
 
   /** Returns when each rule's new version takes effect. */
@@ -143,18 +160,16 @@ final class RuleReplacement {
   }
 
   /** Each version's hits in its own span. A quiet hour outlasts the test: one alert a key. */
-  private Map<Id, Double> due(String name, long createdMs, long replacedMs) {
+  private Set<Id> due(String name, long createdMs, long replacedMs) {
     Map<Object, Match> alerts = new HashMap<>();
     Stream.concat(
             hits(name, 1, events)
                 .filter(hit -> hit.endMs() >= createdMs && hit.endMs() < replacedMs),
             hits(name, 2, events).filter(hit -> hit.endMs() >= replacedMs))
         .forEach(hit -> alerts.putIfAbsent(ENDINGS.get(name).isEmpty() ? hit : hit.key(), hit));
-    Map<Id, Double> due = new HashMap<>();
-    for (Match hit : alerts.values()) {
-      due.put(new Id(hit.endMs() < replacedMs ? 1 : 2, hit.key(), hit.endMs()), hit.probability());
-    }
-    return due;
+    return alerts.values().stream()
+        .map(hit -> new Id(hit.endMs() < replacedMs ? 1 : 2, hit.key(), hit.endMs()))
+        .collect(Collectors.toSet());
   }
 
   private Stream<Match> hits(String name, int version, List<Event> calls) {
@@ -162,63 +177,74 @@ final class RuleReplacement {
     return new Reference(Script.parseRule(text, streams)).alerts(calls).stream();
   }
 
-  private boolean agree(String name, Map<Id, JsonNode> raised, Map<Id, Double> due) {
-    return due.keySet().stream()
-        .allMatch(
-            id ->
-                raised.containsKey(id)
-                    && Math.abs(
-                            raised.get(id).get("probability").asDouble()
-                                - exact(name, id, raised.get(id), due.get(id)))
-                        <= 1e-9);
-  }
-
   /**
-   * The probability on all of the window's events, but for one case. Sites' clocks differ a little,
-   * so an event that was sent first may be saved just after the as_of of a later one's alert, which
-   * then must not count it. An unheard site's events are owed a revision whenever they were saved.
+   * Every record, even one that was revised, must be exact as of its time. That may leave out an
+   * event that was sent before the window's last, but only by as much as sites' clocks differ.
    */
-  private double exact(String name, Id id, JsonNode record, double full) {
-    long asOfMs = record.get("as_of").asLong();
-    Value key = new Value.Text(id.key());
-    List<Event> sent =
-        events.stream()
-            .filter(event -> event.values().get(0).equals(key) && event.time() <= id.endMs())
-            .toList();
-    List<Event> counted =
-        sent.stream()
-            .filter(event -> savedAtMs.get(event) <= asOfMs || owed(record, event))
-            .toList();
-    assertThat(sent)
-        .as("a fresh as_of")
-        .allMatch(event -> savedAtMs.get(event) <= asOfMs + MOST_CLOCK_ERROR_MS);
-    return counted.size() == sent.size()
-        ? full
-        : hits(name, id.version(), counted)
-            .filter(hit -> hit.endMs() == id.endMs())
-            .mapToDouble(Match::probability)
-            .findFirst()
-            .orElse(Double.NaN);
-  }
-
-  private static boolean owed(JsonNode record, Event event) {
-    return record.get("type").asText().equals("revision")
-        ? event.site().equals(CUT_SITE)
-        : record.get("unheard").valueStream().anyMatch(site -> site.asText().equals(event.site()));
-  }
-
-  /** The last word on each match: its revision, if it has one. */
-  private Map<Id, JsonNode> raised(String name) throws IOException {
-    Map<Id, JsonNode> raised = new HashMap<>();
-    for (JsonNode record : cluster.alerts(name)) {
-      Id id =
-          new Id(
-              record.get("version").asInt(),
-              record.get("key").asText(),
-              record.get("end").asLong());
-      JsonNode earlier = raised.put(id, record);
-      assertThat(record.get("type").asText()).isEqualTo(earlier == null ? "alert" : "revision");
+  private void check(String name, Id id, List<JsonNode> records) {
+    for (int i = 0; i < records.size(); i++) {
+      JsonNode record = records.get(i);
+      String about = record.toString();
+      List<String> unheard = unheard(record);
+      assertThat(record.get("type").asText()).as(about).isEqualTo(i == 0 ? "alert" : "revision");
+      assertThat(record.get("id")).as(about).isEqualTo(records.get(0).get("id"));
+      assertThat(i > 0 && unheard.containsAll(unheard(records.get(i - 1))))
+          .as("a revision that has heard no more: %s", about)
+          .isFalse();
+      assertThat(name.equals("eager") || unheard.isEmpty()).as("no wait for %s", about).isTrue();
+      assertThat(sent(id))
+          .as("a fresh as_of: %s", about)
+          .allMatch(event -> savedAtMs.get(event) <= asOfMs(record) + MOST_CLOCK_ERROR_MS);
+      Predicate<Event> counted =
+          event -> savedAtMs.get(event) <= asOfMs(record) && !unheard.contains(event.site());
+      assertThat(record.get("probability").asDouble())
+          .as(about)
+          .isCloseTo(probability(name, id, counted), within(TOLERANCE));
     }
-    return raised;
+  }
+
+  /** Those with no alert, or whose last word leaves out events of a site that was ever unheard. */
+  private List<Id> unsettled(String name, Map<Id, List<JsonNode>> raised, Set<Id> due) {
+    return due.stream()
+        .filter(id -> !raised.containsKey(id) || !isSettled(name, id, raised.get(id)))
+        .toList();
+  }
+
+  private boolean isSettled(String name, Id id, List<JsonNode> records) {
+    JsonNode last = records.get(records.size() - 1);
+    List<String> owed = records.stream().flatMap(record -> unheard(record).stream()).toList();
+    Predicate<Event> counted =
+        event -> savedAtMs.get(event) <= asOfMs(last) || owed.contains(event.site());
+    return Math.abs(last.get("probability").asDouble() - probability(name, id, counted))
+        <= TOLERANCE;
+  }
+
+  /** The reference's, on some of the window's events; not a number if they make no hit. */
+  private double probability(String name, Id id, Predicate<Event> counted) {
+    return hits(name, id.version(), sent(id).stream().filter(counted).toList())
+        .filter(hit -> hit.endMs() == id.endMs())
+        .mapToDouble(Match::probability)
+        .findFirst()
+        .orElse(Double.NaN);
+  }
+
+  private List<Event> sent(Id id) {
+    Value key = new Value.Text(id.key());
+    return events.stream()
+        .filter(event -> event.values().get(0).equals(key) && event.time() <= id.endMs())
+        .toList();
+  }
+
+  private static long asOfMs(JsonNode record) {
+    return record.get("as_of").asLong();
+  }
+
+  private static List<String> unheard(JsonNode record) {
+    return record.get("unheard").valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** The records of each match, in the log's order. */
+  private Map<Id, List<JsonNode>> raised(String name) throws IOException {
+    return cluster.alerts(name).stream().collect(Collectors.groupingBy(Id::of));
   }
 }
