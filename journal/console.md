@@ -31,6 +31,45 @@ So a distant viewer costs about 145 bytes a second, or 2% of that small cluster,
 frauds that happen to be played. An answer for 400 made-up sites encodes to 3.7 kB, which is 1.2 kB a second, against
 an upkeep budget of 180 kB. Each viewer pays this anew; answers are not shared.
 
+## The 5% budget, with the tools in use
+
+At 3c45913, on 8 cores of a busy machine: four sites at 5,000 events a second under the main rule, a fresh cluster for each run,
+and `insitu bench --dir DIR --warm-up 45 --seconds 60 --frauds 60 --seed S` with seeds 9601 to 9604. Each seed ran once bare, and once
+with a webhook, every node's `/metrics` read every 15 s, and a script that asks as a console's tab does, at a coordinator that
+is not active. No promise was broken. The median of four, and the range:
+
+| | bare | in use | |
+| --- | --- | --- | --- |
+| bytes per 1,000 events | 291 (282 to 333) | 307 (296 to 323) | +5.5% |
+| on sites' links | 79 (73 to 109) | 77 (74 to 82) | -3% |
+| among coordinators | 212 (209 to 224) | 228 (222 to 246) | +8% |
+| the median alert (ms) | 527 (468 to 543) | 529 (510 to 539) | +0.4% |
+| the slowest alert (ms) | 740 (730 to 783) | 757 (752 to 791) | +2% |
+| acknowledgements at p99 (ms) | 14 (8 to 19) | 18 (17 to 19) | +25% |
+
+Alerts' latency and the sites' links are within the budget. All bytes together are not shown to be: the medians differ by
+5.5% and the means by 3%, and runs differ by more than either. The extra is among coordinators, about 320 bytes a second, which
+matters only because four sites send so little. Acknowledgements were a few milliseconds slower, within the range of the bare runs.
+Left out are Kafka, HTTPS, the bytes to the viewer, the scraper and the webhook themselves, and what can't be
+switched off: tokens, and the sites' figures.
+
+## The first five minutes
+
+A script followed the README and then [the guide](../docs/first-rule.md) word for word, once, in a fresh clone of 3c45913 on 2 cores,
+with an empty Maven cache and a fast way to its 158 MB.
+
+| seconds from the clone | |
+| --- | --- |
+| 17 | `./insitu demo --seconds 40` has built the program |
+| 74 | its 12 nodes are ready |
+| 94 | the first alert |
+| 134 | the demo has ended |
+| 137 | a new rule is checked, and has given its alert on a new CSV |
+| 168 | the same alert from a live cluster |
+| 172 | the rule is replaced, and the cluster is down |
+
+That leaves a person two minutes to read and type, or less with slower downloads. No person has been timed.
+
 ## Bytes against centralizing
 
 The first chart counted what the nodes hand to TCP. It said 2% of centralizing, while the demo's terminal, beside it,
