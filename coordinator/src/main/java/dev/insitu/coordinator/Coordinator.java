@@ -45,7 +45,7 @@ public final class Coordinator {
   public record Contact(String site, boolean reachable, OptionalLong closedMs) {}
 
   /** Sizes, for monitoring. */
-  public record Stats(long keys, long openKeys, long heldBytes, int unreachableSites) {}
+  public record Stats(long keys, long openKeys, long heldBytes) {}
 
   private final String node;
   private final Topology topology;
@@ -143,6 +143,11 @@ public final class Coordinator {
         && (!isActive() || docket.isOpenAtReachable(sites));
   }
 
+  /** The sites that the active team can't hear, as far as this coordinator knows. */
+  public List<String> unreachable() {
+    return roles.unreachable();
+  }
+
   /** Empty while it is not known which sites can be heard, as for a moment during a takeover. */
   public Optional<List<RuleStatus>> ruleStatuses(long nowMs) {
     if (nowMs - roles.heardMs() > STATUS_STALE_MS) {
@@ -188,8 +193,7 @@ public final class Coordinator {
     return new Stats(
         docket.judges().stream().mapToLong(judge -> judge.board().keys()).sum(),
         docket.judges().stream().mapToLong(judge -> judge.board().cases().size()).sum(),
-        budget.heldBytes(),
-        roles.unreachable().size());
+        budget.heldBytes());
   }
 
   // The log.

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.Ledger;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.CoordinatorApi;
+import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.chassis.NodeMetrics;
 import dev.insitu.node.chassis.Role;
@@ -18,6 +19,7 @@ import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.Observatory;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
+import dev.insitu.node.replication.election.Standing;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
@@ -51,6 +53,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
   private final Observatory observatory;
   private Coordinator coordinator;
   private boolean active;
+  private List<String> unreachable = List.of();
 
   /** Whether it has ever been ready, and so knows the cluster's rules and time. */
   private boolean begun;
@@ -81,10 +84,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
         "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> BUDGET_BYTES);
     metrics.coreGauge(
         "insitu_coordinator_open_keys", "Keys being judged", () -> coordinator.stats().openKeys());
-    metrics.coreGauge(
-        "insitu_unreachable_sites",
-        "Sites not heard",
-        () -> coordinator.stats().unreachableSites());
+    metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
   }
 
   private Coordinator newCoordinator() {
@@ -171,15 +171,23 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
     } else {
       chassis.pacemaker().forget();
     }
-    if (active != (caughtUp && coordinator.isActive())) {
-      active = !active;
-      LOG.info(active ? "This coordinator now judges" : "This coordinator no longer judges");
-    }
+    noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
     chassis.clock().lead(active, steadyMs());
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
     observatory.poll(chassis.nowMs());
     longPolls.wake(coordinator.ledger().size(), steadyMs());
+  }
+
+  private void noteChanges(boolean activeNow, List<String> unreachableNow) {
+    if (active != activeNow) {
+      active = activeNow;
+      LOG.info(active ? "This coordinator now judges" : "This coordinator no longer judges");
+    }
+    if (!unreachable.equals(unreachableNow)) {
+      unreachable = unreachableNow;
+      LOG.info("The sites that can't be heard are now {}", unreachable);
+    }
   }
 
   @Override

@@ -32,10 +32,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins a {@link Site} to its log, its links and its clients. */
 @SuppressWarnings("NullAway.Init") // No client is served before the first poll.
 public final class SiteNode implements Role, SiteApi {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
+
   /** Leaves room in an entry for its header. */
   private static final int MAX_BATCH_BYTES = RatisLog.MAX_ENTRY_BYTES - 1024;
 
@@ -121,6 +125,9 @@ public final class SiteNode implements Role, SiteApi {
 
   @Override
   public void onLeadership(boolean leading) {
+    if (leading != this.leading) {
+      LOG.info(leading ? "This member now leads its site" : "This member no longer leads its site");
+    }
     this.leading = leading;
     site.onLeadership(leading);
   }
