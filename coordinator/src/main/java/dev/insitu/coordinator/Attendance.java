@@ -111,7 +111,7 @@ final class Attendance {
       site.askedMs = Time.FOREVER;
       return true;
     }
-    return listenedMs - owingSinceMs <= graceMs(site, nowMs);
+    return listenedMs - owingSinceMs <= graceMs(site, nowMs) + roles.slackMs();
   }
 
   private long graceMs(SiteView site, long nowMs) {

@@ -102,7 +102,7 @@ public final class Coordinator {
     }
     ledger = new Ledger(topology, script.streams());
     proposals = new Proposals(log);
-    roles = new Roles(node, topology, network);
+    roles = new Roles(node, topology, network, sites);
     uplinks = new Uplinks(node, topology, network, ledger, sites);
     gaps = new Gaps(topology, ledger, proposals, sites);
     hearsay = new Hearsay(ledger, proposals, sites);
@@ -256,12 +256,13 @@ public final class Coordinator {
     }
     idleMs = 0;
     busyMs = nowMs;
-    takeRole(listenedMs, nowMs);
+    roles.poll(elapsedMs, listenedMs, nowMs);
+    takeRole(nowMs);
     reception.drain(nowMs);
     if (attendance.poll(isActive(), listenedMs, nowMs)) {
       reconsiderAll();
     }
-    uplinks.probe(nowMs);
+    uplinks.probe(roles.slackMs(), nowMs);
     queries.poll(nowMs);
     while (!toSelf.isEmpty()) {
       receive(node, toSelf.remove(), nowMs);
@@ -283,8 +284,7 @@ public final class Coordinator {
         .forEach(judge -> judge.board().sweep(Math.max(0, Math.min(elapsedMs, PAUSE_MS)), nowMs));
   }
 
-  private void takeRole(long listenedMs, long nowMs) {
-    roles.poll(listenedMs, nowMs, sites);
+  private void takeRole(long nowMs) {
     if (roles.role() != role) {
       role = roles.role();
       roleSinceMs = nowMs;

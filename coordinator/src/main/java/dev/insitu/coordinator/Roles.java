@@ -1,16 +1,15 @@
 package dev.insitu.coordinator;
 
+import static dev.insitu.coordinator.Colleagues.FAST_SILENCE_MS;
+import static dev.insitu.coordinator.Colleagues.SLOW_SILENCE_MS;
+
 import dev.insitu.protocol.Message.Pulse;
 import dev.insitu.protocol.Message.Pulse.Role;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,59 +18,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which team judges and which stands by. This is a failure detector, not consensus: if two
  * teams are active for a while, that costs bytes, and the {@link Ledger} refuses their duplicates.
- *
- * <p>The first member of a team is its lead. Leads pulse to each other, and teammates follow
- * theirs.
+ * Leads decide, and teammates follow theirs.
  */
 final class Roles {
   private static final long FAST_PULSE_MS = 150;
   private static final long SLOW_PULSE_MS = 1_000;
 
-  /**
-   * Silence that ends trust in someone who pulses fast. A cold standby waits longer, and a spare
-   * twice as long.
-   */
-  private static final long FAST_SILENCE_MS = 450;
-
+  /** A cold standby waits longer for the active team than a warm one, and a spare longer still. */
   private static final long COLD_SILENCE_MS = 3 * FAST_SILENCE_MS / 2;
-  private static final long SLOW_SILENCE_MS = 2_500;
+
+  private static final long SPARE_SILENCE_MS = 2 * FAST_SILENCE_MS;
 
   /** If more sites than this are late at once, the fault is likely not theirs. */
   private static final int MOST_OVERDUE = 8;
 
-  private record Heard(Pulse pulse, long atMs) {}
-
-  private final String node;
-
   private final Network network;
+  private final List<SiteView> sites;
   private final int beatMs;
   private final boolean hasGateways;
-  private final List<String> teammates;
-  private final List<String> leads;
-  private final String lead;
-  private final Map<String, Heard> heard = new HashMap<>();
+  private final Colleagues colleagues;
+  private final Strain strain = new Strain();
   private Role role = Role.SPARE;
   private long epoch;
-
   private long activeSeenMs = Time.DAWN;
+  private long activeSlackMs;
   private long watchingSinceMs;
   private long contactMs = Time.DAWN;
   private long pulsedLeadsMs = Time.DAWN;
   private long pulsedTeamMs = Time.DAWN;
-  private Pulse toldTeam = new Pulse(Role.SPARE, 0, false, false, 0, 0, List.of(), List.of());
+  private Pulse toldTeam = Pulse.BLANK;
+
+  // What the active team knows of the sites.
   private long heardMs = Time.DAWN;
   private List<String> overdue = List.of();
   private List<String> unreachable = List.of();
 
-  Roles(String node, Topology topology, Network network) {
-    this.node = node;
+  Roles(String node, Topology topology, Network network, List<SiteView> sites) {
     this.network = network;
+    this.sites = sites;
     this.beatMs = topology.beatMs();
     this.hasGateways = topology.coordinators().size() > topology.teams().size();
-    List<String> team = topology.teamOf(node).members();
-    this.lead = team.get(0);
-    this.teammates = isLead() ? team.subList(1, team.size()) : List.of(lead);
-    this.leads = topology.teams().stream().map(other -> other.members().get(0)).toList();
+    this.colleagues = new Colleagues(node, topology);
   }
 
   Role role() {
@@ -79,7 +66,12 @@ final class Roles {
   }
 
   boolean isLead() {
-    return node.equals(lead);
+    return colleagues.isLead();
+  }
+
+  /** What this team adds to its timeouts, because of its {@link Strain}. */
+  long slackMs() {
+    return colleagues.slackMs();
   }
 
   /** When this team last heard from another: silence from a site before then was the site's own. */
@@ -100,15 +92,8 @@ final class Roles {
   /** The sites that others can't hear: an active lead's teammates, or else the active team. */
   Set<String> blamedByOthers() {
     return role == Role.ACTIVE && isLead()
-        ? fromTeammates(Pulse::unreachable).collect(Collectors.toSet())
+        ? colleagues.fromTeammates(Pulse::unreachable).collect(Collectors.toSet())
         : Set.copyOf(unreachable);
-  }
-
-  private Stream<String> fromTeammates(Function<Pulse, List<String>> sites) {
-    return teammates.stream()
-        .map(heard::get)
-        .filter(Objects::nonNull)
-        .flatMap(last -> sites.apply(last.pulse()).stream());
   }
 
   /** The sites that the active team is waiting for. */
@@ -126,139 +111,150 @@ final class Roles {
    * pause, another team has surely taken over.
    */
   void restartTimers(long pausedMs, long nowMs) {
-    role =
-        role == Role.ACTIVE && leads.size() > 1 && pausedMs > 2 * FAST_SILENCE_MS
-            ? Role.STANDBY
-            : role;
-    if (pausedMs > 2 * FAST_SILENCE_MS) {
-      forgetLead();
+    if (pausedMs > SPARE_SILENCE_MS + slackMs()) {
+      role = role == Role.ACTIVE && colleagues.teams() > 1 ? Role.STANDBY : role;
+      colleagues.forgetLead();
     }
     watchingSinceMs = nowMs;
     activeSeenMs = Math.min(activeSeenMs, nowMs);
     contactMs = Time.DAWN;
     pulsedLeadsMs = Time.DAWN;
     pulsedTeamMs = Time.DAWN;
-    heard.replaceAll((from, last) -> new Heard(last.pulse(), nowMs));
-  }
-
-  /**
-   * A teammate that has lost its lead waits for a new pulse: the last one's role and sites are
-   * stale.
-   */
-  private void forgetLead() {
-    heard.remove(lead);
+    colleagues.restartTimers(nowMs);
   }
 
   /**
    * Any message shows that its sender lives: under load, its pulses wait in line behind reports.
    */
   void hear(String from, long nowMs) {
-    Heard last = heard.computeIfPresent(from, (sender, before) -> new Heard(before.pulse(), nowMs));
-    if (last != null
-        && isLead()
-        && role != Role.ACTIVE
-        && leads.contains(from)
-        && last.pulse().role() == Role.ACTIVE) {
+    Pulse last = colleagues.hear(from, nowMs);
+    if (role != Role.ACTIVE && isActive(last) && colleagues.otherLeads().contains(from)) {
       activeSeenMs = nowMs;
     }
   }
 
   void receive(String from, Pulse pulse, long nowMs) {
-    Heard last = heard.put(from, new Heard(pulse, nowMs));
-    if (isLead()
-        && leads.contains(from)
-        && last != null
-        && last.pulse().role() == Role.ACTIVE
-        && pulse.role() != Role.ACTIVE) {
-      // It has given up or been restarted, so there is no need to wait for its silence.
-      activeSeenMs = Math.min(activeSeenMs, nowMs - COLD_SILENCE_MS);
-    }
-    if (isLead()
-        && leads.contains(from)
-        && role != Role.ACTIVE
-        && pulse.role() == Role.ACTIVE
-        && (hasGateways || !pulse.overdue().isEmpty())) {
-      // The active team is missing a site, or a gateway may be without its lead knowing yet. It
-      // needs to hear at once that it is not cut off itself.
-      pulsedLeadsMs = Time.DAWN;
-    }
+    Pulse last = colleagues.hear(from, pulse, nowMs);
     epoch = role == Role.ACTIVE ? epoch : Math.max(epoch, pulse.epoch());
     if (!isLead()) {
       contactMs = pulse.contactMs();
-    } else if (leads.contains(from)) {
-      contactMs = nowMs;
-      pulsedTeamMs = Time.DAWN;
-    }
-    if (isLead()
-        ? leads.contains(from) && pulse.role() == Role.ACTIVE && role != Role.ACTIVE
-        : pulse.fit()) {
-      activeSeenMs = nowMs;
-      unreachable = pulse.unreachable();
-      heardMs = pulse.heardMs();
-      overdue = pulse.overdue();
+      if (pulse.fit()) {
+        follow(pulse, nowMs);
+      }
+    } else if (colleagues.otherLeads().contains(from)) {
+      receiveFromLead(pulse, last, nowMs);
     }
   }
 
+  private void receiveFromLead(Pulse pulse, @Nullable Pulse last, long nowMs) {
+    contactMs = nowMs;
+    pulsedTeamMs = Time.DAWN;
+    if (isActive(last) && !isActive(pulse)) {
+      // It has given up or been restarted, so there is no need to wait for its silence.
+      activeSeenMs = Math.min(activeSeenMs, nowMs - COLD_SILENCE_MS);
+      activeSlackMs = 0;
+    }
+    if (role != Role.ACTIVE && isActive(pulse)) {
+      follow(pulse, nowMs);
+      if (hasGateways || !pulse.overdue().isEmpty()) {
+        // The active team is missing a site, or a gateway may be without its lead knowing yet. It
+        // needs to hear at once that it is not cut off itself.
+        pulsedLeadsMs = Time.DAWN;
+      }
+    }
+  }
+
+  private void follow(Pulse pulse, long nowMs) {
+    activeSeenMs = nowMs;
+    activeSlackMs = pulse.slackMs();
+    unreachable = pulse.unreachable();
+    heardMs = pulse.heardMs();
+    overdue = pulse.overdue();
+  }
+
+  private static boolean isActive(@Nullable Pulse pulse) {
+    return pulse != null && pulse.role() == Role.ACTIVE;
+  }
+
   /** Takes the role that is due, and pulses what this coordinator knows of the sites. */
-  void poll(long listenedMs, long nowMs, List<SiteView> sites) {
+  void poll(long elapsedMs, long listenedMs, long nowMs) {
+    strain.note(elapsedMs);
+    colleagues.shareSlack(strain.slackMs(), listenedMs);
     Role before = role;
     boolean warm = sites.stream().allMatch(site -> !site.reachable || site.hasCursor());
-    boolean fit =
-        teammates.stream()
-            .allMatch(teammate -> recent(teammate, FAST_SILENCE_MS, listenedMs) != null);
-    if (!fit) {
-      role = Role.SPARE;
-      forgetLead();
+    boolean fit = colleagues.isTeamWhole(listenedMs);
+    if (fit) {
+      role = isLead() ? choose(listenedMs, warm) : colleagues.leadsRole();
     } else {
-      role =
-          isLead()
-              ? choose(listenedMs, warm)
-              : Objects.requireNonNull(heard.get(lead)).pulse().role();
+      role = Role.SPARE;
+      colleagues.forgetLead();
     }
+    if (isLead()) {
+      pulseAsLead(before, fit, warm, nowMs);
+    } else {
+      List<String> late = before == Role.ACTIVE ? late(nowMs) : List.of();
+      List<String> silent = namesOf(site -> site.isOwn && !site.reachable);
+      pulseTeam(
+          new Pulse(role, epoch, fit, warm, strain.slackMs(), contactMs, 0, late, silent), nowMs);
+    }
+  }
+
+  private void pulseAsLead(Role before, boolean fit, boolean warm, long nowMs) {
     boolean news = role != before;
-    List<String> late =
-        before == Role.ACTIVE
-            ? namesOf(sites, site -> site.isOwn && site.reachable && site.isOverdue(beatMs, nowMs))
-            : List.of();
-    List<String> silent = namesOf(sites, site -> !site.reachable && (isLead() || site.isOwn));
-    if (!isLead()) {
-      pulseTeam(new Pulse(role, epoch, fit, warm, contactMs, 0, late, silent), nowMs);
-      return;
-    }
     if (role == Role.ACTIVE) {
-      epoch += before == Role.ACTIVE ? 0 : 1;
+      epoch += news ? 1 : 0;
       activeSeenMs = nowMs;
-      contactMs = leads.size() == 1 ? nowMs : contactMs;
-      heardMs =
-          sites.stream()
-              .filter(site -> site.reachable)
-              .mapToLong(site -> site.heardMs)
-              .reduce(nowMs, Math::min);
-      // A team that takes over first passes on whom the last one was waiting for.
-      List<String> awaited =
-          news
-              ? overdue
-              : Stream.concat(late.stream(), fromTeammates(Pulse::overdue))
-                  .limit(MOST_OVERDUE)
-                  .toList();
-      news |= !unreachable.equals(silent) || (overdue.isEmpty() && !awaited.isEmpty());
-      unreachable = silent;
-      overdue = awaited;
+      contactMs = colleagues.teams() == 1 ? nowMs : contactMs;
+      news |= takeStock(news, nowMs);
     }
     if (news || nowMs - pulsedLeadsMs >= (role == Role.ACTIVE ? FAST_PULSE_MS : SLOW_PULSE_MS)) {
       pulsedLeadsMs = nowMs;
       Pulse pulse =
           role == Role.ACTIVE
-              ? new Pulse(role, epoch, fit, warm, 0, heardMs, overdue, unreachable)
-              : new Pulse(role, epoch, fit, warm, 0, 0, List.of(), List.of());
-      otherLeads().forEach(other -> network.send(other, pulse));
+              ? new Pulse(role, epoch, fit, warm, slackMs(), 0, heardMs, overdue, unreachable)
+              : new Pulse(role, epoch, fit, warm, slackMs(), 0, 0, List.of(), List.of());
+      colleagues.otherLeads().forEach(other -> network.send(other, pulse));
     }
     pulseTeam(
-        new Pulse(role, epoch, knowsActive(nowMs), warm, contactMs, heardMs, overdue, unreachable),
+        new Pulse(
+            role,
+            epoch,
+            knowsActive(nowMs),
+            warm,
+            slackMs(),
+            contactMs,
+            heardMs,
+            overdue,
+            unreachable),
         nowMs);
   }
 
-  private static List<String> namesOf(List<SiteView> sites, Predicate<SiteView> chosen) {
+  /** Sums up what the active team knows of the sites. Returns whether others must hear at once. */
+  private boolean takeStock(boolean takingOver, long nowMs) {
+    heardMs =
+        sites.stream()
+            .filter(site -> site.reachable)
+            .mapToLong(site -> site.heardMs)
+            .reduce(nowMs, Math::min);
+    // A team that takes over first passes on whom the last one was waiting for.
+    List<String> awaited =
+        takingOver
+            ? overdue
+            : Stream.concat(late(nowMs).stream(), colleagues.fromTeammates(Pulse::overdue))
+                .limit(MOST_OVERDUE)
+                .toList();
+    List<String> silent = namesOf(site -> !site.reachable);
+    boolean news = !unreachable.equals(silent) || (overdue.isEmpty() && !awaited.isEmpty());
+    unreachable = silent;
+    overdue = awaited;
+    return news;
+  }
+
+  private List<String> late(long nowMs) {
+    return namesOf(site -> site.isOwn && site.reachable && site.isOverdue(beatMs, nowMs));
+  }
+
+  private List<String> namesOf(Predicate<SiteView> chosen) {
     return sites.stream().filter(chosen).map(site -> site.name).toList();
   }
 
@@ -270,7 +266,7 @@ final class Roles {
     if (news || nowMs - pulsedTeamMs >= FAST_PULSE_MS) {
       pulsedTeamMs = nowMs;
       toldTeam = pulse;
-      teammates.forEach(teammate -> network.send(teammate, pulse));
+      colleagues.teammates().forEach(teammate -> network.send(teammate, pulse));
     }
   }
 
@@ -278,14 +274,14 @@ final class Roles {
     int inContact = 1;
     boolean outranked = false;
     boolean betterStandby = false;
-    for (String other : otherLeads()) {
-      Pulse pulse = recent(other, SLOW_SILENCE_MS, listenedMs);
+    for (String other : colleagues.otherLeads()) {
+      Pulse pulse = colleagues.recent(other, SLOW_SILENCE_MS, listenedMs);
       if (pulse == null) {
         continue;
       }
       inContact++;
-      boolean first = leads.indexOf(other) < leads.indexOf(node);
-      if (pulse.role() == Role.ACTIVE && recent(other, FAST_SILENCE_MS, listenedMs) != null) {
+      boolean first = colleagues.comesFirst(other);
+      if (isActive(colleagues.recent(other, FAST_SILENCE_MS, listenedMs))) {
         // Of two active teams, one that is still fetching the sites' claims gives way.
         boolean later = pulse.epoch() > epoch || (pulse.epoch() == epoch && first);
         outranked |= role != Role.ACTIVE || (pulse.warm() == warm ? later : pulse.warm());
@@ -295,27 +291,19 @@ final class Roles {
         betterStandby |= role == Role.SPARE && pulse.fit() && first;
       }
     }
-    if (2 * inContact <= leads.size()) {
+    if (2 * inContact <= colleagues.teams()) {
       watchingSinceMs = listenedMs;
       return role == Role.ACTIVE ? Role.STANDBY : role;
     }
-    long silenceMs = listenedMs - Math.max(activeSeenMs, watchingSinceMs);
+    long silenceMs =
+        listenedMs - Math.max(activeSeenMs, watchingSinceMs) - Math.max(slackMs(), activeSlackMs);
     long standbysPatienceMs = warm ? FAST_SILENCE_MS : COLD_SILENCE_MS;
-    boolean due = silenceMs > (role == Role.STANDBY ? standbysPatienceMs : 2 * FAST_SILENCE_MS);
+    boolean due = silenceMs > (role == Role.STANDBY ? standbysPatienceMs : SPARE_SILENCE_MS);
     if (!outranked && (role == Role.ACTIVE || due)) {
       return Role.ACTIVE;
     }
     // A standby that may be about to take over does not make way for one that starts waiting anew.
     boolean poised = role == Role.STANDBY && silenceMs > 2 * FAST_PULSE_MS;
     return betterStandby && !poised ? Role.SPARE : Role.STANDBY;
-  }
-
-  private List<String> otherLeads() {
-    return leads.stream().filter(other -> !other.equals(node)).toList();
-  }
-
-  private @Nullable Pulse recent(String from, long withinMs, long listenedMs) {
-    Heard last = heard.get(from);
-    return last != null && listenedMs - last.atMs() <= withinMs ? last.pulse() : null;
   }
 }

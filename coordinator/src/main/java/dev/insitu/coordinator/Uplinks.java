@@ -203,8 +203,11 @@ final class Uplinks {
     urgent.clear();
   }
 
-  /** Looks for sites that have fallen silent, and tries to reach them again. */
-  void probe(long nowMs) {
+  /**
+   * Looks for sites that have fallen silent, and tries to reach them again. That has them repeat
+   * what is on its way, so a strained team lets half of its slack pass first.
+   */
+  void probe(long slackMs, long nowMs) {
     for (Uplink uplink : uplinks) {
       if (!uplink.site.isOwn || pace == Subscribe.Pace.OFF) {
         continue;
@@ -215,8 +218,8 @@ final class Uplinks {
         if (Math.min(sinceMs, nowMs - site.progressMs) > LAZY_RESUBSCRIBE_MS) {
           uplink.subscribe(node, uplink.members, nowMs);
         }
-      } else if (site.isOverdue(topology.beatMs(), nowMs)) {
-        if (sinceMs >= (uplink.probes == 0 ? SiteView.OVERDUE_MS : PROBE_EVERY_MS)) {
+      } else if (site.isOverdue(topology.beatMs(), nowMs - slackMs / 2)) {
+        if (sinceMs - slackMs / 2 >= (uplink.probes == 0 ? SiteView.OVERDUE_MS : PROBE_EVERY_MS)) {
           uplink.probe(nowMs);
         }
       }

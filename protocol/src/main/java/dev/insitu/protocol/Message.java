@@ -82,6 +82,8 @@ public sealed interface Message {
    * @param fit to another lead, whether the whole team can serve; to a teammate, whether some team
    *     is known to judge
    * @param warm whether it has every reachable site's claims
+   * @param slackMs how much longer than usual the sender may be silent, being short of processor
+   *     time
    * @param contactMs when the sender's team last heard from another, in cluster time
    * @param heardMs since when the active team has heard every site that it does not list
    * @param overdue sites that are late: other leads reply at once, and whoever takes over waits
@@ -94,11 +96,15 @@ public sealed interface Message {
       long epoch,
       boolean fit,
       boolean warm,
+      long slackMs,
       long contactMs,
       long heardMs,
       List<String> overdue,
       List<String> unreachable)
       implements Message {
+    public static final Pulse BLANK =
+        new Pulse(Role.SPARE, 0, false, false, 0, 0, 0, List.of(), List.of());
+
     public enum Role {
       ACTIVE,
       STANDBY,

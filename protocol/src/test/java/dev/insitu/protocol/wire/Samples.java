@@ -78,6 +78,7 @@ final class Samples {
               number(),
               flag(),
               flag(),
+              number(),
               time(),
               time(),
               texts(),

@@ -21,7 +21,7 @@ final class MessageModel {
           new Message.Requests(false, List.of()),
           new Message.Ping(0),
           new Message.Pong(0, 0, 0),
-          new Message.Pulse(Message.Pulse.Role.SPARE, 0, false, false, 0, 0, List.of(), List.of()),
+          Message.Pulse.BLANK,
           new Message.Subscribe(Message.Subscribe.Pace.OFF, 0, 0),
           new Message.Catalog(0, List.of()),
           BLANK,
