@@ -33,6 +33,14 @@ final class Attendance {
   private static final int MANY = 4;
   private static final long STEADY_MS = 1_200;
 
+  /**
+   * A site that was away for less than a minute has this long to catch up once it answers. After
+   * that it is no longer true that it can't be heard, and alerts wait for it.
+   */
+  private static final long CATCH_UP_MS = 3_000;
+
+  private static final long LONG_ABSENCE_MS = 60_000;
+
   private final Topology topology;
   private final List<SiteView> sites;
   private final Roles roles;
@@ -56,6 +64,7 @@ final class Attendance {
       site.askedMs = Time.FOREVER;
       site.heardMs = Math.min(site.heardMs, nowMs);
       site.reconnectedMs = nowMs;
+      site.silentMs = nowMs;
     }
   }
 
@@ -82,13 +91,17 @@ final class Attendance {
       if (!active || !site.isOwn) {
         reachable = blamed.isEmpty() || !blamed.contains(site.name);
       } else {
-        reachable = site.reachable ? isStillThere(site, listenedMs, nowMs) : isBack(site, nowMs);
+        reachable =
+            site.reachable
+                ? isStillThere(site, listenedMs, nowMs)
+                : isOutOfTime(site, nowMs) || isBack(site, nowMs);
       }
       if (reachable != site.reachable) {
         changed = true;
         site.flaps = reachable ? site.flaps : nowMs - site.returnedMs < 4 * STEADY_MS;
         site.reachable = reachable;
         site.returnedMs = nowMs;
+        site.silentMs = nowMs;
       }
     }
     return changed;
@@ -119,6 +132,17 @@ final class Attendance {
       return GRACE_ON_PROBATION_MS;
     }
     return GRACE_MS + (Math.abs(nowMs - suspectedMs) < RECONNECT_MS ? RECONNECT_MS : 0);
+  }
+
+  /**
+   * The backlog of a long absence is let drain, however long it takes, without holding up alerts.
+   */
+  private boolean isOutOfTime(SiteView site, long nowMs) {
+    if (site.isOverdue(topology.beatMs(), nowMs - roles.slackMs())) {
+      site.silentMs = nowMs;
+    }
+    return nowMs - site.silentMs >= CATCH_UP_MS
+        && site.silentMs - site.returnedMs < LONG_ABSENCE_MS;
   }
 
   /** Each loss of a site holds up all alerts, so one whose link flaps must first prove steady. */

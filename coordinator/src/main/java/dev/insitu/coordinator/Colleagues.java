@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * of a team is its lead. Leads pulse to each other, and teammates to their lead and back.
  */
 final class Colleagues {
+  static final long FAST_PULSE_MS = 150;
+  static final long SLOW_PULSE_MS = 1_000;
+
   /** Silence that ends trust in someone who pulses fast, and in someone who pulses slowly. */
   static final long FAST_SILENCE_MS = 450;
 
@@ -28,6 +31,8 @@ final class Colleagues {
   private final List<String> leads;
   private final List<String> otherLeads;
   private final Map<String, Heard> heard = new HashMap<>();
+  private final Strain strain = new Strain();
+  private long longestSilenceMs;
   private long slackMs;
 
   Colleagues(String node, Topology topology) {
@@ -65,8 +70,16 @@ final class Colleagues {
 
   /** Notes a sign of life, and returns the sender's last pulse. */
   @Nullable Pulse hear(String from, long nowMs) {
-    Heard last = heard.computeIfPresent(from, (sender, before) -> new Heard(before.pulse(), nowMs));
-    return last == null ? null : last.pulse();
+    Heard last = heard.get(from);
+    if (last == null) {
+      return null;
+    }
+    // Teammates share a location, so it is not a distant network that holds up their pulses.
+    if (teammates.contains(from)) {
+      longestSilenceMs = Math.max(longestSilenceMs, nowMs - last.atMs());
+    }
+    heard.put(from, new Heard(last.pulse(), nowMs));
+    return last.pulse();
   }
 
   /** Notes a pulse, and returns the sender's one before. */
@@ -85,12 +98,18 @@ final class Colleagues {
   }
 
   /** Works out the team's slack: that of its most strained member. */
-  void shareSlack(long ownSlackMs, long listenedMs) {
-    slackMs = ownSlackMs;
+  void poll(long elapsedMs, long listenedMs) {
+    strain.note(elapsedMs, longestSilenceMs - FAST_PULSE_MS);
+    longestSilenceMs = 0;
+    slackMs = strain.slackMs();
     for (String teammate : teammates) {
       Pulse pulse = recent(teammate, FAST_SILENCE_MS, listenedMs);
       slackMs = pulse == null ? slackMs : Math.max(slackMs, pulse.slackMs());
     }
+  }
+
+  long ownSlackMs() {
+    return strain.slackMs();
   }
 
   long slackMs() {

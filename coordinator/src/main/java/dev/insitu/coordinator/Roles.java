@@ -1,6 +1,8 @@
 package dev.insitu.coordinator;
 
+import static dev.insitu.coordinator.Colleagues.FAST_PULSE_MS;
 import static dev.insitu.coordinator.Colleagues.FAST_SILENCE_MS;
+import static dev.insitu.coordinator.Colleagues.SLOW_PULSE_MS;
 import static dev.insitu.coordinator.Colleagues.SLOW_SILENCE_MS;
 
 import dev.insitu.protocol.Message.Pulse;
@@ -21,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Leads decide, and teammates follow theirs.
  */
 final class Roles {
-  private static final long FAST_PULSE_MS = 150;
-  private static final long SLOW_PULSE_MS = 1_000;
 
   /** A cold standby waits longer for the active team than a warm one, and a spare longer still. */
   private static final long COLD_SILENCE_MS = 3 * FAST_SILENCE_MS / 2;
@@ -37,7 +37,7 @@ final class Roles {
   private final int beatMs;
   private final boolean hasGateways;
   private final Colleagues colleagues;
-  private final Strain strain = new Strain();
+
   private Role role = Role.SPARE;
   private long epoch;
   private long activeSeenMs = Time.DAWN;
@@ -178,8 +178,7 @@ final class Roles {
 
   /** Takes the role that is due, and pulses what this coordinator knows of the sites. */
   void poll(long elapsedMs, long listenedMs, long nowMs) {
-    strain.note(elapsedMs);
-    colleagues.shareSlack(strain.slackMs(), listenedMs);
+    colleagues.poll(elapsedMs, listenedMs);
     Role before = role;
     boolean warm = sites.stream().allMatch(site -> !site.reachable || site.hasCursor());
     boolean fit = colleagues.isTeamWhole(listenedMs);
@@ -195,7 +194,8 @@ final class Roles {
       List<String> late = before == Role.ACTIVE ? late(nowMs) : List.of();
       List<String> silent = namesOf(site -> site.isOwn && !site.reachable);
       pulseTeam(
-          new Pulse(role, epoch, fit, warm, strain.slackMs(), contactMs, 0, late, silent), nowMs);
+          new Pulse(role, epoch, fit, warm, colleagues.ownSlackMs(), contactMs, 0, late, silent),
+          nowMs);
     }
   }
 

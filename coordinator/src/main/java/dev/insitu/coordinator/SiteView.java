@@ -58,6 +58,9 @@ final class SiteView {
 
   long shakyMs;
 
+  /** While it is unreachable, when it was last silent. */
+  long silentMs;
+
   /** When it last became reachable or unreachable. */
   long returnedMs = Time.DAWN;
 

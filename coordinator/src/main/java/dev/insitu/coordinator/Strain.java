@@ -1,12 +1,12 @@
 package dev.insitu.coordinator;
 
 /**
- * Tells from this coordinator's own late polls whether it is short of processor time, and turns
- * that into slack for the timeouts. Without it, an overloaded cluster takes its own slowness for
- * deaths, and each needless takeover adds to the load.
+ * Tells from this coordinator's late polls, and its teammates' late pulses, whether it is short of
+ * processor time. It turns that into slack for the timeouts. Without it, an overloaded cluster
+ * takes its own slowness for deaths, and each needless takeover adds to the load.
  */
 final class Strain {
-  /** A poll that comes this long after the last is a stall. */
+  /** A poll or pulse that is this late is a stall. */
   private static final long STALL_MS = 200;
 
   /** One stall counts for this much at most, so that a single long pause earns no slack. */
@@ -19,11 +19,15 @@ final class Strain {
 
   private double stalledMs;
 
-  /** Takes the time since the last poll, which may be anything after a step of the clock. */
-  void note(long elapsedMs) {
+  /**
+   * @param elapsedMs the time since the last poll, which may be anything after a step of the clock
+   * @param lateMs how late the latest of the teammates' pulses in that time was
+   */
+  void note(long elapsedMs, long lateMs) {
     stalledMs = Math.max(0, stalledMs - (double) Math.max(0, elapsedMs) / TOLERATED);
-    if (elapsedMs > STALL_MS) {
-      stalledMs = Math.min(FREE_MS + MOST_SLACK_MS, stalledMs + Math.min(elapsedMs, FREE_MS));
+    long stallMs = Math.max(elapsedMs, lateMs);
+    if (stallMs > STALL_MS) {
+      stalledMs = Math.min(FREE_MS + MOST_SLACK_MS, stalledMs + Math.min(stallMs, FREE_MS));
     }
   }
 
