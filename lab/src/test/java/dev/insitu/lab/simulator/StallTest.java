@@ -1,0 +1,79 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Coordinators that are short of processor time must not take each other for dead. */
+class StallTest {
+  private static final String RULES =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
+      WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
+      """;
+
+  private static final long STALL_MS = 500;
+  private static final long BETWEEN_STALLS_MS = 400;
+  private static final long STEP_MS = 20;
+
+  private final Stage stage = new Stage(RULES);
+  private final Set<String> judges = new HashSet<>();
+
+  @Test
+  void aJudgeThatStallsAgainAndAgainKeepsItsRole() {
+    stallWhoeverJudges(12);
+    judges.clear();
+    stallWhoeverJudges(30);
+    assertThat(judges).hasSize(1);
+
+    stage.call("s0", 2, 0.9);
+    stallWhoeverJudges(2);
+    assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
+  }
+
+  @Test
+  void onePauseDoesNotDelayALaterTakeover() {
+    stage.pass(10_000);
+    stage.world.coordinators.forEach(Machine::pause);
+    stage.pass(5_000);
+    stage.world.coordinators.forEach(Machine::resume);
+    stage.pass(3_000);
+    assertTakeoverIsPrompt();
+  }
+
+  @Test
+  void takeoversArePromptAgainAMinuteAfterTheStalls() {
+    stallWhoeverJudges(40);
+    stage.pass(60_000);
+    assertTakeoverIsPrompt();
+  }
+
+  private void assertTakeoverIsPrompt() {
+    stage.judge().kill();
+    stage.call("s0", 2, 0.9);
+    stage.pass(2_000);
+    assertThat(stage.alerts()).hasSize(1);
+  }
+
+  private void stallWhoeverJudges(int times) {
+    for (int stall = 0; stall < times; stall++) {
+      CoordinatorMachine judge = stage.judge();
+      judge.pause();
+      watch(STALL_MS);
+      judge.resume();
+      watch(BETWEEN_STALLS_MS);
+    }
+  }
+
+  private void watch(long spanMs) {
+    for (long passedMs = 0; passedMs < spanMs; passedMs += STEP_MS) {
+      stage.pass(STEP_MS);
+      stage.world.coordinators.stream()
+          .filter(machine -> machine.coordinator().isActive())
+          .forEach(machine -> judges.add(machine.name));
+    }
+  }
+}
