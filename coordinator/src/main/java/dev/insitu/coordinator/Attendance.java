@@ -30,6 +30,8 @@ final class Attendance {
    */
   private static final long RECONNECT_MS = 450;
 
+  private static final long SHORT_PAUSE_MS = 900;
+
   private static final int MANY = 4;
   private static final long STEADY_MS = 1_200;
 
@@ -56,7 +58,28 @@ final class Attendance {
     this.docket = docket;
   }
 
-  /** Gives every site a fresh start, as when the role changes or this process was paused. */
+  /**
+   * Silence does not count across a pause of this process. After one short pause, which leaves the
+   * links as they were, the silence from before it still does.
+   */
+  void resume(long pausedMs, long nowMs) {
+    if (pausedMs < 0 || pausedMs > SHORT_PAUSE_MS || roles.slackMs() > 0) {
+      restartTimers(nowMs);
+      return;
+    }
+    for (SiteView site : sites) {
+      if (site.reachable) {
+        long owingSinceMs =
+            Math.max(
+                site.owingSinceMs(topology.beatMs()) + pausedMs, nowMs + LAST_CHANCE_MS - GRACE_MS);
+        site.progressMs = Math.min(nowMs, owingSinceMs - topology.beatMs());
+      }
+      site.askedMs = Time.FOREVER;
+      site.reconnectedMs = nowMs;
+    }
+  }
+
+  /** Gives every site a fresh start, as when the role changes. */
   void restartTimers(long nowMs) {
     for (SiteView site : sites) {
       site.progressMs =

@@ -251,7 +251,7 @@ public final class Coordinator {
       listenedMs = nowMs;
       roles.restartTimers(Math.max(idleMs, nowMs - busyMs), nowMs);
       resumedMs = nowMs;
-      attendance.restartTimers(nowMs);
+      attendance.resume(elapsedMs, nowMs);
       passes.restartTimer();
     }
     idleMs = 0;
