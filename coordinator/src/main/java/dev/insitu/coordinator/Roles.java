@@ -24,9 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Roles {
 
-  /** A cold standby waits longer for the active team than a warm one, and a spare longer still. */
-  private static final long COLD_SILENCE_MS = 3 * FAST_SILENCE_MS / 2;
-
+  /** A spare gives the standby time to take over first. */
   private static final long SPARE_SILENCE_MS = 2 * FAST_SILENCE_MS;
 
   /** If more sites than this are late at once, the fault is likely not theirs. */
@@ -151,7 +149,7 @@ final class Roles {
     pulsedTeamMs = Time.DAWN;
     if (isActive(last) && !isActive(pulse)) {
       // It has given up or been restarted, so there is no need to wait for its silence.
-      activeSeenMs = Math.min(activeSeenMs, nowMs - COLD_SILENCE_MS);
+      activeSeenMs = Math.min(activeSeenMs, nowMs - 3 * FAST_SILENCE_MS / 2);
       activeSlackMs = 0;
     }
     if (role != Role.ACTIVE && isActive(pulse)) {
@@ -297,8 +295,8 @@ final class Roles {
     }
     long silenceMs =
         listenedMs - Math.max(activeSeenMs, watchingSinceMs) - Math.max(slackMs(), activeSlackMs);
-    long standbysPatienceMs = warm ? FAST_SILENCE_MS : COLD_SILENCE_MS;
-    boolean due = silenceMs > (role == Role.STANDBY ? standbysPatienceMs : SPARE_SILENCE_MS);
+
+    boolean due = silenceMs > (role == Role.STANDBY ? FAST_SILENCE_MS : SPARE_SILENCE_MS);
     if (!outranked && (role == Role.ACTIVE || due)) {
       return Role.ACTIVE;
     }
