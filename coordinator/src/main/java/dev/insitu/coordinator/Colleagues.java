@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * of a team is its lead. Leads pulse to each other, and teammates to their lead and back.
  */
 final class Colleagues {
-  static final long FAST_PULSE_MS = 100;
+  static final long FAST_PULSE_MS = 150;
   static final long SLOW_PULSE_MS = 1_000;
 
   /** Silence that ends trust in someone who pulses fast, and in someone who pulses slowly. */
-  static final long FAST_SILENCE_MS = 350;
+  static final long FAST_SILENCE_MS = 450;
 
   static final long SLOW_SILENCE_MS = 2_500;
 
