@@ -20,6 +20,9 @@ final class Answers {
   /** The events that one pass may look at for each of the two kinds of question. */
   private static final long EFFORT = 15_000;
 
+  /** To look through so many waiting questions is about the work of looking at one event. */
+  private static final int QUESTIONS_PER_EVENT = 32;
+
   private record Asker(String node, long id) {}
 
   private record KeyQuestion(Asker asker, Inspection inspection, long sinceMs, boolean begun) {}
@@ -127,18 +130,22 @@ final class Answers {
     if (readers.stream().noneMatch(pages::containsKey)) {
       listing = null;
     }
-    if (listing == null && settled && !pages.isEmpty()) {
-      Listing.Page page = pages.values().iterator().next().page();
-      listing = new Listing(page, docket, ledger);
-      readers =
-          pages.entrySet().stream()
-              .filter(question -> question.getValue().page().equals(page))
-              .map(Map.Entry::getKey)
-              .toList();
+    Windows.Effort effort = new Windows.Effort();
+    while (effort.spent < EFFORT && (listing != null || (settled && !pages.isEmpty()))) {
+      listing = listing == null ? beginListing(effort) : listing;
+      listing.advance(standpoints, effort, EFFORT).ifPresent(this::deliver);
     }
-    if (listing != null) {
-      listing.advance(standpoints, new Windows.Effort(), EFFORT).ifPresent(this::deliver);
-    }
+  }
+
+  private Listing beginListing(Windows.Effort effort) {
+    Listing.Page page = pages.values().iterator().next().page();
+    readers =
+        pages.entrySet().stream()
+            .filter(question -> question.getValue().page().equals(page))
+            .map(Map.Entry::getKey)
+            .toList();
+    effort.spent += 1 + pages.size() / QUESTIONS_PER_EVENT;
+    return new Listing(page, docket, ledger, effort);
   }
 
   private void deliver(List<PendingWindow> windows) {

@@ -35,13 +35,8 @@ final class Attendance {
   private static final int MANY = 4;
   private static final long STEADY_MS = 1_200;
 
-  /**
-   * A site that was away for less than a minute has this long to catch up once it answers. After
-   * that it is no longer true that it can't be heard, and alerts wait for it.
-   */
-  private static final long CATCH_UP_MS = 3_000;
-
-  private static final long LONG_ABSENCE_MS = 60_000;
+  /** A site that answers again this soon was likely only slow, and has as long to catch up. */
+  private static final long BRIEF_MS = 3_000;
 
   private final Topology topology;
   private final List<SiteView> sites;
@@ -158,14 +153,14 @@ final class Attendance {
   }
 
   /**
-   * The backlog of a long absence is let drain, however long it takes, without holding up alerts.
+   * Whether alerts must wait for the site again, as for any that is slow. After a real outage they
+   * don't until it has caught up, or its backlog would hold them all up.
    */
   private boolean isOutOfTime(SiteView site, long nowMs) {
     if (site.isOverdue(topology.beatMs(), nowMs - roles.slackMs())) {
       site.silentMs = nowMs;
     }
-    return nowMs - site.silentMs >= CATCH_UP_MS
-        && site.silentMs - site.returnedMs < LONG_ABSENCE_MS;
+    return nowMs - site.silentMs >= BRIEF_MS && site.silentMs - site.returnedMs < BRIEF_MS;
   }
 
   /** Each loss of a site holds up all alerts, so one whose link flaps must first prove steady. */

@@ -6,10 +6,12 @@ import dev.insitu.protocol.PendingWindow.Cursor;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Works out one page of the windows that wait for unreachable sites, a few keys at a time. */
 final class Listing {
@@ -19,9 +21,14 @@ final class Listing {
   /** One rule's windows of one key. */
   private record Place(Cursor last, Board board, int position, Case open)
       implements Comparable<Place> {
+    /** A rule that has changed lanes has its earlier windows in the earlier lane. */
+    private static final Comparator<Place> ORDER =
+        Comparator.comparing(Place::last)
+            .thenComparingLong(place -> place.board().lane().spec().fromMs());
+
     @Override
     public int compareTo(Place other) {
-      return last.compareTo(other.last);
+      return ORDER.compare(this, other);
     }
   }
 
@@ -30,14 +37,19 @@ final class Listing {
   private final PriorityQueue<Place> places;
   private final List<PendingWindow> found = new ArrayList<>();
 
-  Listing(Page page, Docket docket, Ledger ledger) {
+  Listing(Page page, Docket docket, Ledger ledger, Windows.Effort effort) {
     this.page = page;
     this.ledger = ledger;
     List<Place> parked = new ArrayList<>();
     for (Judge judge : docket.judges()) {
-      for (Case open : judge.board().cases()) {
-        if (open.parked != null && (page.key().isEmpty() || page.key().equals(open.dossier.key))) {
-          addPlaces(judge.board(), open, parked);
+      Board board = judge.board();
+      for (Case open :
+          page.key().isEmpty()
+              ? board.cases()
+              : Stream.ofNullable(board.caseOf(page.key())).toList()) {
+        effort.spent++;
+        if (open.parked != null) {
+          addPlaces(board, open, parked);
         }
       }
     }

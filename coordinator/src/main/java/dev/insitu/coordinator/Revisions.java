@@ -81,7 +81,7 @@ final class Revisions {
     Set<String> back = new HashSet<>(task.unheard);
     standpoint.unreachable().forEach(site -> back.remove(site.name));
     if (back.isEmpty()
-        || standpoint.asOfMs() < alert.asOfMs()
+        || standpoint.asOfMs() < Math.max(alert.asOfMs(), returnedMs(task, back))
         || alert.endMs() < standpoint.horizonMs()
         || (task.ticket != null && !task.ticket.isSpent(standpoint.nowMs()))) {
       return;
@@ -96,6 +96,15 @@ final class Revisions {
     } else {
       revise(alert, task, back, standpoint);
     }
+  }
+
+  /** Only once they have reported up to this time is all known that they saved while away. */
+  private static long returnedMs(Task task, Set<String> back) {
+    return task.inspection.board.covered().stream()
+        .filter(site -> back.contains(site.name))
+        .mapToLong(site -> site.returnedMs)
+        .max()
+        .orElse(Time.DAWN);
   }
 
   /**

@@ -202,6 +202,7 @@ final class Roles {
     if (role == Role.ACTIVE) {
       epoch += news ? 1 : 0;
       activeSeenMs = nowMs;
+      activeSlackMs = 0;
       contactMs = colleagues.teams() == 1 ? nowMs : contactMs;
       news |= takeStock(news, nowMs);
     }

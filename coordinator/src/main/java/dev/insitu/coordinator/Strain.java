@@ -19,15 +19,20 @@ final class Strain {
 
   private double stalledMs;
 
+  /** The time since the last stall. One that several teammates share must not count for each. */
+  private long uncountedMs;
+
   /**
    * @param elapsedMs the time since the last poll, which may be anything after a step of the clock
    * @param lateMs how late the latest of the teammates' pulses in that time was
    */
   void note(long elapsedMs, long lateMs) {
     stalledMs = Math.max(0, stalledMs - (double) Math.max(0, elapsedMs) / TOLERATED);
+    uncountedMs = Math.min(FREE_MS, uncountedMs + Math.max(0, elapsedMs));
     long stallMs = Math.max(elapsedMs, lateMs);
     if (stallMs > STALL_MS) {
-      stalledMs = Math.min(FREE_MS + MOST_SLACK_MS, stalledMs + Math.min(stallMs, FREE_MS));
+      stalledMs = Math.min(FREE_MS + MOST_SLACK_MS, stalledMs + Math.min(stallMs, uncountedMs));
+      uncountedMs = 0;
     }
   }
 
