@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +111,45 @@ class PendingTest {
   }
 
   @Test
+  void pagesMissNoWindowOfARuleThatWasReplaced() {
+    List<String> callers = IntStream.range(0, 20).mapToObj(number -> "+" + number).toList();
+    CoordinatorMachine judge = stage.judge();
+    long earlyMs = judge.nowMs();
+    stage.save("s0", callers, 0.9, earlyMs);
+    stage.save("s1", callers, 0.65, earlyMs);
+    stage.pass(3_000);
+    String stricter = RULES.substring(RULES.indexOf("CREATE RULE")).replace("0.6;", "0.61");
+    stage.world.alertLog.append(
+        judge, CommandCodec.encode(List.of(new Command.PutRule(stricter, judge.nowMs() + 2_000))));
+    stage.pass(6_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.save("s1", callers, 0.9, earlyMs + 100);
+    stage.save("s1", callers, 0.9, judge.nowMs());
+    stage.pass(4_000);
+
+    List<PendingWindow> all = stage.pending(judge, 1_000);
+    assertThat(all).hasSize(2 * callers.size());
+    assertThat(stage.pending(judge, 1)).isEqualTo(all);
+    assertThat(stage.pending(judge, 3)).isEqualTo(all);
+  }
+
+  @Test
+  void manyCheapPagesAreAllAnswered() {
+    CoordinatorMachine judge = stage.judge();
+    List<CompletableFuture<List<PendingWindow>>> readers =
+        IntStream.range(0, 400)
+            .mapToObj(
+                number ->
+                    judge
+                        .coordinator()
+                        .pending("+" + number, PendingWindow.Cursor.START, 10, judge.nowMs()))
+            .toList();
+    stage.pass(1_000);
+    assertThat(readers).allSatisfy(reader -> assertThat(reader).isCompletedWithValue(List.of()));
+  }
+
+  @Test
   void anEventThatAnAlertShowedOutlivesAllCoordinators() {
     stage.call("s0", 2, 0.9);
     stage.pass(2_000);
@@ -144,10 +184,6 @@ class PendingTest {
   }
 
   private List<PendingWindow> pending() {
-    CoordinatorMachine machine = stage.world.coordinators.get(0);
-    CompletableFuture<List<PendingWindow>> answer =
-        machine.coordinator().pending("", PendingWindow.Cursor.START, 10, machine.nowMs());
-    stage.pass(1_000);
-    return answer.getNow(List.of());
+    return stage.pending(stage.world.coordinators.get(0), 10);
   }
 }

@@ -1,6 +1,9 @@
 package dev.insitu.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;
@@ -8,20 +11,27 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
 import dev.insitu.site.Saves;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** Three sites and three coordinators, for tests that play out one phone's story step by step. */
+/** Three sites and three teams, for tests that play out one phone's story step by step. */
 final class Stage {
   final World world;
   private final Map<Long, Command.Published> records = new TreeMap<>();
 
   /** The stream must be {@code calls (caller TEXT, premium UNCERTAIN BOOLEAN)}. */
   Stage(String rules) {
-    Topology topology = World.topology(List.of("s0", "s1", "s2"), 3, Topology.DEFAULT_BEAT_MS);
+    this(rules, 1);
+  }
+
+  Stage(String rules, int teamSize) {
+    Topology topology =
+        World.topology(List.of("s0", "s1", "s2"), 3 * teamSize, Topology.DEFAULT_BEAT_MS);
     world = new World(topology, Script.parse(rules), Plan.ADAPTIVE, true, 1);
     world.reader = (coordinator, offset, record) -> records.put(offset, record);
     world.start();
@@ -59,6 +69,22 @@ final class Stage {
         .filter(machine -> machine.coordinator().isActive())
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Reads the pending windows page by page, and fails if a page is not answered in a second. */
+  List<PendingWindow> pending(CoordinatorMachine reader, int pageSize) {
+    List<PendingWindow> windows = new ArrayList<>();
+    PendingWindow.Cursor after = PendingWindow.Cursor.START;
+    while (true) {
+      CompletableFuture<List<PendingWindow>> page =
+          reader.coordinator().pending("", after, pageSize, reader.nowMs());
+      pass(1_000);
+      assertThat(page).isCompleted();
+      if (!windows.addAll(page.join())) {
+        return windows;
+      }
+      after = windows.get(windows.size() - 1).cursor();
+    }
   }
 
   void pass(long spanMs) {

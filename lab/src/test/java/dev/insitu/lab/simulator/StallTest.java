@@ -2,7 +2,9 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.Message;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,32 @@ class StallTest {
     stallWhoeverJudges(40);
     stage.pass(60_000);
     assertTakeoverIsPrompt();
+  }
+
+  @Test
+  void onePauseThatManyTeammatesShareCountsOnce() {
+    Stage teams = new Stage(RULES, 10);
+    teams.pass(10_000);
+    List<CoordinatorMachine> teammates =
+        teams.world.coordinators.stream()
+            .filter(machine -> machine.coordinator().isActive())
+            .skip(1)
+            .toList();
+    Set<Long> slacksMs = new HashSet<>();
+    teams.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (message instanceof Message.Pulse pulse) {
+            slacksMs.add(pulse.slackMs());
+          }
+        });
+    teammates.forEach(Machine::pause);
+    teams.pass(1_000);
+    for (CoordinatorMachine teammate : teammates) {
+      teammate.resume();
+      teams.pass(30);
+    }
+    teams.pass(3_000);
+    assertThat(slacksMs).isNotEmpty().allMatch(slackMs -> slackMs <= 9 * 30);
   }
 
   private void assertTakeoverIsPrompt() {
