@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from evaluator import RULES
+from faults import ALERT_MS
 
 EXACTNESS = 1e-9
 
@@ -67,11 +68,15 @@ def check_truth(history, faults, report):
                                             "site", "seq")) for e in record["events"]]
         report.hold("F3 the evidence is saved events of the window",
                     shown and set(shown) <= real and len(set(shown)) == len(shown),
-                    seen, lambda: f"{describe(record)} shows {set(shown) - real}")
+                    seen, lambda: f"{describe(record)} shows {len(shown) - len(set(shown))} repeats, "
+                                  f"and {len(set(shown) - real)} that are not its own: {shown}")
         since = min(seen, record["as_of"] - history.lead_ms(seen))
         for site in record["unheard"]:
             report.hold("F4 unheard names only sites that are cut off or without a leader",
                         faults.may_be_unheard(site, since, seen), seen, lambda: describe(record))
+            report.hold("F5 unheard names no site that has been saving for 2 s, and is not cut off",
+                        faults.may_be_cut(site, since, seen)
+                        or not history.kept_saving(site, since - ALERT_MS, seen), seen, lambda: describe(record))
         if rule.waits_for_all_sites:
             last_sent = max((event.sent for event in events), default=seen)
             report.hold("P4 WAIT FOR ALL SITES alerts only with all sites heard",
@@ -89,6 +94,10 @@ def check_revisions(history, faults, report):
                         (alert["type"], revision["type"]) == ("alert", "revision")
                         and all(alert[name] == revision[name] for name in ("rule", "key", "end")),
                         revision["seen"], lambda: describe(revision))
+        for before, revision in zip([alert, *revisions], revisions):
+            report.hold("R3 a revision hears a site that the record before it did not",
+                        set(before["unheard"]) - set(revision["unheard"]), revision["seen"],
+                        lambda: describe(revision))
         back_at = {outage.place: outage.may_end for outage in faults.surely_out(alert["seen"], alert["seen"])}
         left_out = [e for e in window_of(history, alert) if e.site in alert["unheard"]
                     and (e.saved_at <= alert["as_of"] or e.acknowledged < back_at.get(e.site, 0))]

@@ -16,6 +16,9 @@ def check_rules(history, faults, report):
     for note in history.answers("rules"):
         rules, missing = note["body"]["rules"], must_be_missing(note, faults)
         said = f"{note['node']} says {[(rule['status'], rule['unreachable']) for rule in rules]}"
+        for site in {site for rule in rules for site in rule["unreachable"]}:
+            report.hold("P11 no rule names a site that is well, whatever befalls coordinators",
+                        faults.may_be_unheard(site, note["asked"], note["answered"]), note["asked"], lambda: said)
         if missing:
             report.hold("P1 rules are pending within 2 s, and name the site",
                         len(rules) == len(RULES) and all(

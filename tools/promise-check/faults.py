@@ -84,6 +84,17 @@ class Faults:
             self.harms(fault, members) and fault["begins"][0] <= until
             and since <= fault["begins"][1] + ELECTION_MS for fault in self.listed)
 
+    def may_be_cut(self, site, since, until):
+        """Whether a member was cut off in the span, or too shortly before it."""
+        members = set(self.run["members"][site])
+        return any(self.parts(fault, members) and fault["begins"][0] <= until
+                   and since <= Outage(site, *fault["begins"], *fault["ends"]).excused_until
+                   for fault in self.listed)
+
+    def parts(self, fault, members):
+        """Whether a cut parts some of these from every coordinator."""
+        return any(self.is_cut(fault, [member], self.run["coordinators"]) for member in members)
+
     def harms(self, fault, members):
         """Whether a fault hits machines of a group, and not just its clocks or its link to others."""
         inside = members & set(fault["nodes"])
@@ -93,5 +104,5 @@ class Faults:
 
     def near(self, moment_ms):
         """The faults in force at a moment or shortly before it, in words."""
-        return [fault["label"] for fault in self.listed
-                if fault["begins"][0] - ALERT_MS <= moment_ms <= fault["ends"][1] + 12_000]
+        return list(dict.fromkeys(fault["label"] for fault in self.listed
+                                  if fault["begins"][0] - ALERT_MS <= moment_ms <= fault["ends"][1] + 12_000))

@@ -10,6 +10,7 @@ from functools import cached_property
 from evaluator import RULES, Event
 
 QUICK_ANSWER_MS = 80
+SAVING_SLICE_MS = 250
 
 
 def acknowledged_at(batch):
@@ -76,6 +77,17 @@ class History:
             if record["type"] == "alert":
                 alerts[record["rule"], record["key"]].append(record)
         return dict(alerts)
+
+    @cached_property
+    def saving_slices(self):
+        """Pairs of a site and a slice of time in which it was sent a new batch, and acknowledged it."""
+        return {(batch["site"], acknowledged_at(batch) // SAVING_SLICE_MS) for batch in self.batches
+                if batch["attempts"][0][1] // SAVING_SLICE_MS == acknowledged_at(batch) // SAVING_SLICE_MS}
+
+    def kept_saving(self, site, since, until):
+        """Whether the site showed all through the span that it had a leader."""
+        return all((site, number) in self.saving_slices
+                   for number in range(int(since // SAVING_SLICE_MS), int(until // SAVING_SLICE_MS) + 1))
 
     @cached_property
     def leads(self):

@@ -83,6 +83,11 @@ class Record:
         window = {**verdict, "at_least": verdict["probability"], "waiting_for": ["s3"]}
         self.answer("pending", {"windows": [window]}, asked=asked, answered=asked + 10)
 
+    def name_while_saving(self, site):
+        self.first.update(unheard=[site])
+        for time in range(10_000, 13_000, 250):
+            self.call(site, time, "+8", 30, 0.0, 0.0)
+
     def call(self, site, time, caller, duration, premium, abroad):
         row, seq = [time, caller, "+9", duration, premium, abroad], len(self.saved[site])
         self.saved[site].append([seq, time + 5, *row])
@@ -139,7 +144,9 @@ DOCTORINGS = [
     ("F1", lambda r: r.first.update(as_of=12_004)),
     ("F2", lambda r: r.first.update(end=12_001)),
     ("F3", lambda r: r.first["events"][0].update(seq=9)),
+    ("F3", lambda r: r.first["events"].append(r.first["events"][0])),
     ("F4", lambda r: r.first.update(unheard=["s2"])),
+    ("F5", lambda r: r.name_while_saving("s2")),
     ("E1", lambda r: r.notes.append(
         {"note": "record", "node": "c1", "seen": 80_000, "record": {**r.held, "offset": 0}})),
     ("E2", lambda r: r.notes.append({"note": "log_end", "node": "c1", "next": 1})),
@@ -147,6 +154,7 @@ DOCTORINGS = [
     ("E3", lambda r: r.revision.update(type="alert", id="other", end=55_001)),
     ("R1", lambda r: r.revision.update(id="other")),
     ("R2", lambda r: r.log.remove(r.revision)),
+    ("R3", lambda r: r.log.append(r.revision)),
     ("P1", lambda r: r.rules["rules"][0].update(status="live")),
     ("P2", lambda r: r.key.update(status="clear")),
     ("P3", lambda r: r.held.update(unheard=["s3"])),
@@ -156,6 +164,7 @@ DOCTORINGS = [
     ("P8", lambda r: r.key.update(probability=0.5)),
     ("P9", lambda r: r.list_as_pending(r.partial, 55_100)),
     ("P10", lambda r: r.list_as_pending(r.held, 58_000)),
+    ("P11", lambda r: r.rules["rules"][0].update(unreachable=["s2", "s3"])),
 ]
 
 
