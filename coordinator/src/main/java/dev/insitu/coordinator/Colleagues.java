@@ -92,6 +92,19 @@ final class Colleagues {
     heard.replaceAll((from, last) -> new Heard(last.pulse(), nowMs));
   }
 
+  /**
+   * Forgets the judge that this team replaces. Else its last pulse would look recent again after
+   * any stall here, and win the role back for a dead team.
+   */
+  void forgetActiveLeads() {
+    heard
+        .entrySet()
+        .removeIf(
+            last ->
+                otherLeads.contains(last.getKey())
+                    && last.getValue().pulse().role() == Pulse.Role.ACTIVE);
+  }
+
   /** A teammate that has lost its lead waits for a new pulse: the last one's news is stale. */
   void forgetLead() {
     heard.remove(lead);

@@ -4,7 +4,6 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,6 +55,10 @@ final class Reception {
 
   /** Takes a message from the site's leader, which came by way of the given coordinator. */
   void receive(SiteView site, String leader, String path, Message message, long nowMs) {
+    if (message instanceof Message.Busy) {
+      site.excuse(nowMs);
+      return;
+    }
     if (message instanceof Message.Hello || uplinks.heard(site, leader, path)) {
       site.reconnectedMs = nowMs;
       reconnected = true;
@@ -86,9 +89,8 @@ final class Reception {
     while (!site.early.isEmpty()) {
       if (((Reports) site.early.peek().message()).catalog() > ledger.catalog().version()
           || (site.isOwn && isTeamCongested())) {
-        // The delay is this team's own, so the site is not late.
-        site.progressMs = nowMs;
-        site.askedMs = site.askedMs == Time.FOREVER ? Time.FOREVER : nowMs;
+        // The delay is this team's own.
+        site.excuse(nowMs);
         queued.add(site);
         return;
       }
@@ -167,6 +169,7 @@ final class Reception {
                     reports.kind(),
                     reports.first(),
                     reports.next(),
+                    reports.edition(),
                     reports.closedBeat(),
                     reports.lateMinutes(),
                     reports.catalog(),

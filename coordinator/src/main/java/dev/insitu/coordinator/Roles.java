@@ -200,9 +200,12 @@ final class Roles {
   private void pulseAsLead(Role before, boolean fit, boolean warm, long nowMs) {
     boolean news = role != before;
     if (role == Role.ACTIVE) {
-      epoch += news ? 1 : 0;
+      if (news) {
+        epoch++;
+        activeSlackMs = 0;
+        colleagues.forgetActiveLeads();
+      }
       activeSeenMs = nowMs;
-      activeSlackMs = 0;
       contactMs = colleagues.teams() == 1 ? nowMs : contactMs;
       news |= takeStock(news, nowMs);
     }

@@ -71,6 +71,7 @@ final class SiteView {
   long reconnectedMs = Time.DAWN;
 
   private long snapshotNext = NO_CURSOR;
+  private int snapshotEdition;
   private long snapshotPart;
 
   SiteView(int index, String name, boolean isOwn) {
@@ -101,6 +102,12 @@ final class SiteView {
     return nowMs - owingSinceMs(beatMs) > OVERDUE_MS;
   }
 
+  /** What the site owes is held up for a known reason, so it is not late yet. */
+  void excuse(long nowMs) {
+    progressMs = nowMs;
+    askedMs = askedMs == Time.FOREVER ? Time.FOREVER : nowMs;
+  }
+
   /** A gateway weeds out repeats, so its teammates start afresh whenever it does. */
   Fit fit(Reports reports, boolean gateway) {
     boolean had = hasCursor() && reports.next() <= cursor;
@@ -113,8 +120,9 @@ final class SiteView {
     if (reports.first() == 0) {
       return Fit.FRESH_START;
     }
-    if (reports.next() != snapshotNext) {
-      snapshotNext = reports.next() > snapshotNext ? NO_CURSOR : snapshotNext;
+    if (reports.next() != snapshotNext || reports.edition() != snapshotEdition) {
+      // Unless this part is of an older snapshot, its sender can't finish the one that was begun.
+      snapshotNext = reports.next() >= snapshotNext ? NO_CURSOR : snapshotNext;
       return Fit.OUT_OF_ORDER;
     }
     return reports.first() == snapshotPart
@@ -145,6 +153,7 @@ final class SiteView {
     if (reports.kind() == Reports.Kind.SNAPSHOT_PART) {
       forget();
       snapshotNext = reports.next();
+      snapshotEdition = reports.edition();
       snapshotPart = reports.first() + 1;
     } else {
       cursor = reports.next();

@@ -11,11 +11,16 @@ public sealed interface Message {
   /** The sender leads its site, and would like to be subscribed to by the direct path. */
   record Hello() implements Message {}
 
+  /** The sender leads its site, and is at work on something that holds up its next report. */
+  record Busy() implements Message {}
+
   /**
    * A stretch of the site's numbered reports, to be taken in whole.
    *
    * @param first the number of the first report in it; in a snapshot, the number of this part
    * @param next the number of the report that follows it, or that follows the whole snapshot
+   * @param edition tells snapshots apart, and is 0 in the stream. Two leaders may each take one
+   *     before the same report, in different orders, and their parts must not be mixed.
    * @param closedBeat every event saved up to this beat is accounted for, and no more will be
    * @param lateMinutes how long before that beat, in whole minutes, the oldest event lies of those
    *     that are newly accounted for
@@ -26,6 +31,7 @@ public sealed interface Message {
       Kind kind,
       long first,
       long next,
+      int edition,
       long closedBeat,
       int lateMinutes,
       int catalog,

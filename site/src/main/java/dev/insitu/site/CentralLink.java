@@ -56,6 +56,7 @@ public final class CentralLink {
             Message.Reports.Kind.STREAM,
             reports,
             ++reports,
+            0,
             beat,
             0,
             1,

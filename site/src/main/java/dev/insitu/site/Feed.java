@@ -75,6 +75,7 @@ final class Feed {
     long next;
     long closedBeat;
     long oldestMs;
+    int edition;
     int part;
   }
 
@@ -193,6 +194,7 @@ final class Feed {
         Reports.Kind.STREAM,
         first,
         next,
+        0,
         closedBeat,
         lateMinutes(closedBeat, oldestMs),
         state.catalogVersion(),
@@ -217,6 +219,7 @@ final class Feed {
       }
     }
     state.allowances().forEach(allowance -> taken.notes.add(new Note.Said(allowance)));
+    taken.edition = taken.notes.hashCode();
     taken.closedBeat = state.reportedBeat();
     taken.oldestMs =
         state
@@ -243,6 +246,7 @@ final class Feed {
         last ? Reports.Kind.SNAPSHOT_END : Reports.Kind.SNAPSHOT_PART,
         taken.part++,
         next,
+        taken.edition,
         taken.closedBeat,
         lateMinutes(taken.closedBeat, taken.oldestMs),
         state.catalogVersion(),

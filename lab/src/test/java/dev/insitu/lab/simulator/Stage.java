@@ -65,10 +65,11 @@ final class Stage {
   }
 
   CoordinatorMachine judge() {
-    return world.coordinators.stream()
-        .filter(machine -> machine.coordinator().isActive())
-        .findFirst()
-        .orElseThrow();
+    return world.coordinators.stream().filter(Stage::judges).findFirst().orElseThrow();
+  }
+
+  static boolean judges(CoordinatorMachine machine) {
+    return machine.isRunning() && machine.coordinator().isActive();
   }
 
   /** Reads the pending windows page by page, and fails if a page is not answered in a second. */

@@ -65,8 +65,8 @@ public final class Chassis implements AutoCloseable {
     this.script = Script.parse(Files.readString(config.rules()));
     this.machine = new MachineClocks(wall);
     this.links = new Links(config, core, this::receive);
-    this.pacemaker = new Pacemaker(links);
-    this.vigil = new Vigil(core, pacemaker::repeat);
+    this.pacemaker = new Pacemaker(config.name(), links);
+    this.vigil = new Vigil(core, pacemaker::cover);
     ClockFile file = new ClockFile(config.data().resolve("clock"));
     this.clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());

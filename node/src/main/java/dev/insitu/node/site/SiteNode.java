@@ -72,7 +72,7 @@ public final class SiteNode implements Role, SiteApi {
   public SiteNode(Chassis chassis) {
     this.chassis = chassis;
     NodeConfig config = chassis.config();
-    stethoscope = new Stethoscope(chassis.links(), chassis.links().distant());
+    stethoscope = new Stethoscope(chassis.pacemaker(), chassis.links().distant());
     pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
     site =
         new Site(
@@ -129,6 +129,7 @@ public final class SiteNode implements Role, SiteApi {
       LOG.info(leading ? "This member now leads its site" : "This member no longer leads its site");
     }
     this.leading = leading;
+    chassis.pacemaker().forget();
     site.onLeadership(leading);
   }
 

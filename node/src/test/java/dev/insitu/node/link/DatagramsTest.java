@@ -130,7 +130,7 @@ class DatagramsTest {
   private Message nextBeat() {
     beats++;
     return new Message.Reports(
-        Message.Reports.Kind.STREAM, beats, beats + 1, beats, 0, 1, false, List.of());
+        Message.Reports.Kind.STREAM, beats, beats + 1, 0, beats, 0, 1, false, List.of());
   }
 
   private long count(Count count) {

@@ -86,7 +86,7 @@ class LinkCodecTest {
   }
 
   private static Message reports(List<Statement> statements) {
-    return new Message.Reports(Message.Reports.Kind.STREAM, 7, 8, 9, 0, 1, false, statements);
+    return new Message.Reports(Message.Reports.Kind.STREAM, 7, 8, 0, 9, 0, 1, false, statements);
   }
 
   /** Sorts stably, so that only a change of order within a key makes a difference. */
@@ -104,6 +104,7 @@ class LinkCodecTest {
           reports.kind(),
           reports.first(),
           reports.next(),
+          reports.edition(),
           reports.closedBeat(),
           reports.lateMinutes(),
           reports.catalog(),

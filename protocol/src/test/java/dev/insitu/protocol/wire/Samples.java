@@ -69,7 +69,7 @@ final class Samples {
     return switch (random.nextInt(18)) {
       case 17 -> ofLog();
       case 16 -> forPeople();
-      case 0 -> flag() ? new Message.Hello() : new Message.Throttle();
+      case 0 -> flag() ? new Message.Hello() : flag() ? new Message.Throttle() : new Message.Busy();
       case 1 -> new Message.Subscribe(oneOf(Message.Subscribe.Pace.values()), number(), number());
       case 2 -> catalog();
       case 3 ->
@@ -93,16 +93,21 @@ final class Samples {
       case 9 -> new Message.Pong(time(), time(), integer());
       case 10, 11 -> new Message.Requests(flag(), batch(this::request));
       default ->
-          new Message.Reports(
-              flag() ? Message.Reports.Kind.STREAM : oneOf(Message.Reports.Kind.values()),
-              number(),
-              number(),
-              number(),
-              integer(),
-              integer(),
-              flag(),
-              batch(this::statement));
+          reports(flag() ? Message.Reports.Kind.STREAM : oneOf(Message.Reports.Kind.values()));
     };
+  }
+
+  private Message reports(Message.Reports.Kind kind) {
+    return new Message.Reports(
+        kind,
+        number(),
+        number(),
+        kind == Message.Reports.Kind.STREAM ? 0 : integer(),
+        number(),
+        integer(),
+        integer(),
+        flag(),
+        batch(this::statement));
   }
 
   Message.Catalog catalog() {

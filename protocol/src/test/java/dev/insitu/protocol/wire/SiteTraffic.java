@@ -92,6 +92,6 @@ final class SiteTraffic {
   private Message report(List<Statement> statements) {
     long first = report++;
     return new Message.Reports(
-        Message.Reports.Kind.STREAM, first, first + 1, beat++, 0, 1, false, statements);
+        Message.Reports.Kind.STREAM, first, first + 1, 0, beat++, 0, 1, false, statements);
   }
 }

@@ -17,7 +17,7 @@ final class MessageModel {
 
   private static final List<Message> BLANKS =
       List.of(
-          new Message.Reports(Message.Reports.Kind.STREAM, 0, 0, 0, 0, 0, false, List.of()),
+          new Message.Reports(Message.Reports.Kind.STREAM, 0, 0, 0, 0, 0, 0, false, List.of()),
           new Message.Requests(false, List.of()),
           new Message.Ping(0),
           new Message.Pong(0, 0, 0),
@@ -37,7 +37,8 @@ final class MessageModel {
           new Message.Entries(0, List.of(), 0, false),
           new Message.Append(0, MirrorModel.BLANK_ENTRY),
           new Message.Outcome(0, false, 0),
-          new Message.Throttle());
+          new Message.Throttle(),
+          new Message.Busy());
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -94,7 +95,9 @@ final class MessageModel {
       return overviews.get().code(shown);
     } else if (given instanceof Message.OfLog ofLog) {
       return mirroring.get().code(ofLog);
-    } else if (given instanceof Message.Hello || given instanceof Message.Throttle) {
+    } else if (given instanceof Message.Hello
+        || given instanceof Message.Throttle
+        || given instanceof Message.Busy) {
       return given;
     }
     return queries.get().code(given);

@@ -18,6 +18,7 @@ final class ReportsModel {
   private final FlagModel answers;
   private final NumberModel firsts;
   private final SteadyModel lengths;
+  private final SteadyModel editions;
   private final SteadyModel beats;
   private final SteadyModel lateMinutes;
   private final SteadyModel catalogs;
@@ -33,6 +34,7 @@ final class ReportsModel {
     this.answers = new FlagModel(coder, 1);
     this.firsts = new NumberModel(coder, 1);
     this.lengths = new SteadyModel(coder, 1);
+    this.editions = new SteadyModel(coder, 1);
     this.beats = new SteadyModel(coder, 2);
     this.lateMinutes = new SteadyModel(coder, 1);
     this.catalogs = new SteadyModel(coder, 1);
@@ -44,6 +46,7 @@ final class ReportsModel {
     boolean answering = answers.code(0, given.answers());
     long first = firsts.near(0, next, given.first());
     next = lengths.near(0, first, given.next());
+    int edition = kind == Reports.Kind.STREAM ? 0 : (int) editions.code(0, given.edition());
     closedBeat = beats.near(answering ? 1 : 0, closedBeat, given.closedBeat());
     // A snapshot's thousands of old statements would teach the stream's model the wrong odds.
     StatementModel statements =
@@ -52,6 +55,7 @@ final class ReportsModel {
         kind,
         first,
         next,
+        edition,
         closedBeat,
         (int) lateMinutes.code(0, given.lateMinutes()),
         (int) catalogs.code(0, given.catalog()),
