@@ -65,11 +65,10 @@ final class Stage {
   }
 
   CoordinatorMachine judge() {
-    return world.coordinators.stream().filter(Stage::judges).findFirst().orElseThrow();
-  }
-
-  static boolean judges(CoordinatorMachine machine) {
-    return machine.isRunning() && machine.coordinator().isActive();
+    return world.coordinators.stream()
+        .filter(machine -> machine.isRunning() && machine.coordinator().isActive())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Reads the pending windows page by page, and fails if a page is not answered in a second. */

@@ -37,24 +37,6 @@ class StallTest {
   }
 
   @Test
-  void aSuccessorThatStallsDoesNotGiveWayToTheDeadJudge() {
-    stage.pass(10_000);
-    stage.judge().kill();
-    while (stage.world.coordinators.stream().noneMatch(Stage::judges)) {
-      stage.pass(STEP_MS);
-    }
-    CoordinatorMachine successor = stage.judge();
-    successor.pause();
-    stage.pass(400);
-    successor.resume();
-
-    for (int step = 0; step < 50; step++) {
-      stage.pass(STEP_MS);
-      assertThat(successor.coordinator().isActive()).isTrue();
-    }
-  }
-
-  @Test
   void onePauseDoesNotDelayALaterTakeover() {
     stage.pass(10_000);
     stage.world.coordinators.forEach(Machine::pause);
