@@ -50,10 +50,11 @@ with one call each. All upkeep beyond that of 400 idle sites is charged to the f
 | storm, thin, its second window | 273 | 22 | 295 | 13.4 |
 | storm, thin, its second hour | 246 | 23 | 269 | 14.7 |
 | storm, dense, its second window | 289 | 242 | 531 | 7.5 |
+| the same at 10efa7a, with pulls and answers as datagrams | 295 | 161 | 456 | 8.7 |
 
 The aim of 170 is met either way, even by the thin records with the dense upkeep (139). **The aim of eight
-times in a storm is not shown.** The dense figure misses it, and is the nearer to the 630 that
-[the full size](full-size.md) measured under three rules. Of its upkeep, 78 bytes are among coordinators.
+times in a storm is met only in the simulator, and narrowly.** The last row is one seed, whose two halves gave 10.3 and 7.5, and its
+alerts were not held against a central evaluation. [The full size](full-size.md) measured 630 under three rules, in the first window.
 The 3,956 is from the table above, on ordinary traffic.
 
 Datagrams cut the thin upkeep from 276 to 111 bytes a second a site (4002e72 and e9b657d), with the same

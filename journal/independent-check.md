@@ -238,8 +238,38 @@ Two alerts name it wrongly (`F4`), 106 were late (`M2`), one by at least 6.7 s, 
 
 The site's members had links to all coordinators within 8 s of their start. The judge's log says that its core stalled 7 and
 10 s after it began to judge, and it then lost the role and took it again. Fetching snapshots with cold code on two cores
-would fit that, and so would the change of judge in run 6. But we have not found why the site then stayed unheard.
-**This is an open bug.**
+would fit that, and so would the change of judge in run 6. That guess was wrong: [readers had crowded out the sites' reports](overload.md).
+
+## Runs 8 and 9, on one machine
+
+Each node had a network namespace of its own, so UDP alone could be dropped: for sites and coordinators, one way and both, from a
+node's start and later. That broke nothing. Everything was also killed six times, with one site returning late, and judges were paused
+again and again. There was no added delay, no real power loss and no clock step. The checker gained three checks (13b776a).
+
+| | run 8, 84d62ba | run 9, 9c3f614 |
+| --- | --- | --- |
+| cores for the twelve site members | 10, saturated by restarts | 12 |
+| events; matches | 4.27 million; 2,754 | 3.72 million; 2,322 |
+| lost, missed or doubled | 0 | 0 |
+| **false alerts** | **2** | 0 |
+| late alerts | 634 | 159 |
+| records that named a healthy site | 88 | 4 |
+
+**Two false alerts.** They gave 0.98 where the truth was 0 and 0.01, and their evidence listed one event twice. A cold judge was fetching a
+snapshot while the site's leaders deposed each other. A snapshot was known only by the report that follows it, and no leader had managed to
+commit one. So two leaders' snapshots had the same name but a different order, and the judge took parts of both. That repeats some
+events and leaves out others, so it could have lost an alert too. Parts now carry a hash of their snapshot (1203061). The ordeal's
+snapshots seldom need a second part, and its deposed leaders don't stall, which is probably why tens of thousands of seeds missed this.
+
+**Two judges gave the role back and forth for 13 s.** After any stall, a coordinator gave all its peers a fresh start, the dead judge
+included. Its last pulse, active and warm, then outranked the cold successor, which had stalled because it was fetching snapshots.
+A team now forgets the judge that it replaces (1203061).
+
+**New site leaders stalled and were deposed in turn,** in run 8, with cold code on saturated cores. They were named meanwhile.
+See [a site that is slow](overload.md#a-site-that-is-slow), and there also why takeovers after pauses were slow.
+
+In each run one batch, retried after everything had been killed, had its times corrected wrongly by 330 to 350 ms. A member that
+has just started has only that request to go by. We left that alone.
 
 ## The project's own checker, changed in 96af406
 
