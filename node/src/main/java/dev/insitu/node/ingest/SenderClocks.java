@@ -69,7 +69,7 @@ public final class SenderClocks {
   }
 
   /** A higher shift that the samples since the last confirmation suggest. */
-  private record Rival(long shiftMs, long sentAtMs, long sinceMs, boolean seconded) {}
+  private record Rival(long shiftMs, long sentAtMs, long sinceMs, long lastMs, boolean seconded) {}
 
   private static final class Estimate {
     private long shiftMs;
@@ -108,14 +108,17 @@ public final class SenderClocks {
       // requests can bear the same time.
       boolean retried = rival != null && rival.sentAtMs == sentAtMs;
       if (rival != null && Math.abs(sampleMs - rival.shiftMs) <= AGREEMENT_MS) {
-        rival = new Rival(Math.min(rival.shiftMs, sampleMs), rival.sentAtMs, rival.sinceMs, true);
+        rival =
+            new Rival(
+                Math.min(rival.shiftMs, sampleMs), rival.sentAtMs, rival.sinceMs, nowMs, true);
       } else if (rival == null || (!rival.seconded && !retried) || sampleMs < rival.shiftMs) {
-        rival = new Rival(sampleMs, sentAtMs, nowMs, false);
+        rival = new Rival(sampleMs, sentAtMs, nowMs, nowMs, false);
       }
       if (!isTrusted(nowMs)
           && (rival.seconded || retried)
           && nowMs - rival.sinceMs >= PROBATION_MS) {
-        confirm(rival.shiftMs, nowMs);
+        // The clock may have been set back since, so trust runs from the last sample that agreed.
+        confirm(rival.shiftMs, retried ? nowMs : rival.lastMs);
       }
     }
 

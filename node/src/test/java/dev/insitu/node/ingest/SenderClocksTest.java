@@ -18,6 +18,21 @@ class SenderClocksTest {
   }
 
   @Test
+  void delaysFromBeforeAStepDoNotKeepTheOldShiftAlive() {
+    SenderClocks stepped = new SenderClocks(1);
+    stepped.shiftMs("switch", 0, 0, true);
+    stepped.shiftMs("switch", 10, 160, true);
+    stepped.shiftMs("switch", 20, 170, true);
+
+    for (long nowMs = 200; nowMs < 10_000; nowMs += 100) {
+      OptionalLong shiftMs = stepped.shiftMs("switch", nowMs - 3_000, nowMs, true);
+      if (nowMs >= 5_200) {
+        assertThat(shiftMs).hasValue(3_000);
+      }
+    }
+  }
+
+  @Test
   void oneDelayedRequestSpoilsNothing() {
     assertThat(send(0, 4000, 2)).hasValue(4002);
     assertThat(send(100, 4000, 3000)).hasValue(4002);
