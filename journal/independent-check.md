@@ -271,6 +271,20 @@ See [a site that is slow](overload.md#a-site-that-is-slow), and there also why t
 In each run one batch, retried after everything had been killed, had its times corrected wrongly by 330 to 350 ms. A member that
 has just started has only that request to go by. We left that alone.
 
+## Run 10: run 8 again
+
+At 1203061, with run 8's plan, seed and cores. Of 4.27 million events and 2,753 matches, nothing was lost, missed, false or doubled, and
+judges no longer alternated. A probe showed two different snapshots before the same report meeting once, so that does happen. The exact
+mixing of run 8 is inferred from its logs, and is held only by a unit test.
+
+Late alerts fell from 634 to 84, the worst 5.1 s overdue. Records that named a healthy site fell from 88 to 13. All 13 followed the return of
+everything, when a cold leader on saturated cores spent over 2 s in one task and was deposed. That is not mended. The stack traces point to the
+first report after the outage, which must fetch every touched key's window at once. We would next do that in steps.
+
+**A new bug: 29 batches were saved with times 3.2 s off,** up to 8 s after their sender's clock had been set back. Two delayed requests from
+just before the step had become the rival estimate. It won 4 s later, on a request that disagreed with it, and was then trusted for 4 s
+more. Trust now runs from the last sample that agreed (7f94db6).
+
 ## The project's own checker, changed in 96af406
 
 That commit added `checkWaited`, which is stricter, and `expiredWaiting`, which is a loosening. It excuses
