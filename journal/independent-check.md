@@ -285,6 +285,17 @@ first report after the outage, which must fetch every touched key's window at on
 just before the step had become the rival estimate. It won 4 s later, on a request that disagreed with it, and was then trusted for 4 s
 more. Trust now runs from the last sample that agreed (7f94db6).
 
+## Run 11: the final code, on machines
+
+Commit 7f94db6 got run 7's faults on 16 machines, with real power loss, cuts, slow disks and clock steps, and a new seed. **Of 42 checks, 41
+held.** Of 4.06 million events and 2,536 matches, nothing was lost, missed, false or doubled, and no healthy site was named. After all machines
+had lost power, alerts resumed 9 s after the coordinators were started.
+
+Two alerts were late (`M2`). One took 2,319 ms while a site's three disks were held to 20 operations a second. The other took 2,130 ms, when
+the judge was killed within 0.1 s of its last event. The successor took over in 0.5 s, and the logs don't say why it then needed 1.5 s.
+
+This is one run, and its sites had two cores a member. It does not repeat what run 10 showed on saturated cores.
+
 ## The project's own checker, changed in 96af406
 
 That commit added `checkWaited`, which is stricter, and `expiredWaiting`, which is a loosening. It excuses

@@ -112,6 +112,21 @@ list of lost sites that was 7 s old. It now forgets that pulse (f72b5cc).
 One of the 100 is not late. In seed 400330 a window's probability is 1 − 1.000205 × 10⁻¹², under a threshold of 1.
 Exact fractions say that it is no hit, as the system did; the reference's doubles round it up. We left the checker alone.
 
+## A third look
+
+At 84d62ba, 54 of 6,000 new seeds were late, most of them by under 0.25 s. We ran those 54 again after each change. That flatters a change,
+since it can't show new failures.
+
+| change | still late |
+| --- | --- |
+| a judge's pause of 0.4 s no longer gives every site a whole new grace (f0c8a2e) | 52 |
+| and a cold standby waits 450 ms like a warm one, not 675 (7c450af) | 24 |
+| and pulses every 100 ms, with a takeover after 350 (4f03fbb); not kept | 19 |
+
+The last gained little, and leaves less room for a collector's pause. With the others, at 1203061, **68 of 10,000 new seeds are late, and none is
+wrong** (`./insitu ordeal --seed 1100000 --seeds 10000`). Half of them are within 0.14 s of the limit. The slowest took 3.0 s, or 5.4 s just after a site
+and all coordinators had lost power (1103099). We would next have a standby test the overdue sites while it waits to take over, which should save 0.3 s.
+
 ## The two missing revisions
 
 Both followed cuts of 65 minutes. When the unheard site returned, a second site with events in the window was away,
