@@ -87,3 +87,11 @@ alerts wait only for a site that answered again within 3 s, and so was probably 
 A leader that spends over a second on one report, as it may with cold code after a restart, used to look cut off. It now says
 from another thread that it is busy (1203061), for up to 2 s a task. A single report that needs over a second of the line still
 gets its site named: that took 2,500 keys of 96 characters in one beat.
+
+## What all this cost in bytes
+
+Nothing that we could measure. At four sites on a quiet machine, three runs of each in turn gave 251, 260 and 264 bytes per 1,000 events
+at fa945af, and 254, 261 and 261 at 7f94db6. The slowest alerts took 758 and 752 ms.
+
+    ./insitu cluster up --dir run --rules examples/main-rule.sql --sites 4 --bandwidth 1
+    ./insitu bench --dir run --warm-up 15 --seconds 30 --frauds 30 --seed 9600
