@@ -17,14 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A site returns from a cut with more to tell than its line can carry in a few seconds. */
 class CatchUpTest {
-  private static final String RULES =
-      """
-      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
-      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
-      WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
-      """;
-
-  private final Stage stage = new Stage(RULES);
+  private final Stage stage = new Stage(Stage.RULES);
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test

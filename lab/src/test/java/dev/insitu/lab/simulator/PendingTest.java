@@ -16,14 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** What waits for a site that is cut off must go on waiting, whoever judges, and then be told. */
 class PendingTest {
-  private static final String RULES =
-      """
-      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
-      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
-      WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
-      """;
-
-  private final Stage stage = new Stage(RULES);
+  private final Stage stage = new Stage(Stage.RULES);
 
   @Test
   void aPendingWindowOutlivesAllCoordinators() {
@@ -118,7 +111,8 @@ class PendingTest {
     stage.save("s0", callers, 0.9, earlyMs);
     stage.save("s1", callers, 0.65, earlyMs);
     stage.pass(3_000);
-    String stricter = RULES.substring(RULES.indexOf("CREATE RULE")).replace("0.6;", "0.61");
+    String stricter =
+        Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE")).replace("0.6;", "0.61");
     stage.world.alertLog.append(
         judge, CommandCodec.encode(List.of(new Command.PutRule(stricter, judge.nowMs() + 2_000))));
     stage.pass(6_000);

@@ -21,6 +21,14 @@ import java.util.function.BiConsumer;
 
 /** Three sites and three teams, for tests that play out one phone's story step by step. */
 final class Stage {
+  /** Two likely premium calls make a match. */
+  static final String RULES =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
+      WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
+      """;
+
   final World world;
   private final Map<Long, Command.Published> records = new TreeMap<>();
 

@@ -10,18 +10,11 @@ import org.junit.jupiter.api.Test;
 
 /** Coordinators that are short of processor time must not take each other for dead. */
 class StallTest {
-  private static final String RULES =
-      """
-      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
-      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
-      WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
-      """;
-
   private static final long STALL_MS = 500;
   private static final long BETWEEN_STALLS_MS = 400;
   private static final long STEP_MS = 20;
 
-  private final Stage stage = new Stage(RULES);
+  private final Stage stage = new Stage(Stage.RULES);
   private final Set<String> judges = new HashSet<>();
 
   @Test
@@ -55,7 +48,7 @@ class StallTest {
 
   @Test
   void onePauseThatManyTeammatesShareCountsOnce() {
-    Stage teams = new Stage(RULES, 10);
+    Stage teams = new Stage(Stage.RULES, 10);
     teams.pass(10_000);
     List<CoordinatorMachine> teammates =
         teams.world.coordinators.stream()
