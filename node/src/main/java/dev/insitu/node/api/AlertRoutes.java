@@ -36,7 +36,9 @@ final class AlertRoutes {
   }
 
   List<Route> routes() {
-    return List.of(new Route("GET", "/v1/alerts", Route.Access.READ, this::read));
+    return List.of(
+        new Route("GET", "/v1/alerts", Route.Access.READ, this::read)
+            .withQuery("from", "limit", "wait", "rule"));
   }
 
   private CompletableFuture<Reply> read(Request request) {

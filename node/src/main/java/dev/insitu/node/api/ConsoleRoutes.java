@@ -51,7 +51,7 @@ final class ConsoleRoutes {
     return List.of(
         new Route("GET", "/", Route.Access.ANYONE, request -> file(Asset.PAGE)),
         new Route("GET", "/console/{file}", Route.Access.ANYONE, it -> file(it.arguments().get(0))),
-        new Route("GET", "/v1/overview", Route.Access.READ, this::overview),
+        new Route("GET", "/v1/overview", Route.Access.READ, this::overview).withQuery("since"),
         new Route("GET", "/v1/alerts/{offset}/rise", Route.Access.READ, this::rise));
   }
 

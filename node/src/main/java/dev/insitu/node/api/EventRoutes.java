@@ -45,7 +45,7 @@ final class EventRoutes {
   List<Route> routes() {
     return List.of(
         new Route("POST", PATH, Route.Access.INGEST, this::save),
-        new Route("GET", PATH, Route.Access.READ, this::read));
+        new Route("GET", PATH, Route.Access.READ, this::read).withQuery("from", "limit"));
   }
 
   private CompletableFuture<Reply> save(Request request) {

@@ -24,7 +24,9 @@ final class PendingRoutes {
   }
 
   List<Route> routes() {
-    return List.of(new Route("GET", "/v1/pending", Route.Access.READ, this::list));
+    return List.of(
+        new Route("GET", "/v1/pending", Route.Access.READ, this::list)
+            .withQuery("key", "after", "limit"));
   }
 
   private CompletableFuture<Reply> list(Request request) {

@@ -35,7 +35,10 @@ final class Router {
     Map<String, List<String>> query;
     try {
       // A plus is never a space here, as keys are often phone numbers that users type as they are.
-      QueryStringDecoder uri = new QueryStringDecoder(head.uri().replace("+", "%2B"));
+      QueryStringDecoder uri =
+          QueryStringDecoder.builder()
+              .semicolonIsNormalChar(true)
+              .build(head.uri().replace("+", "%2B"));
       segments =
           Arrays.stream(uri.rawPath().split("/", -1))
               .map(QueryStringDecoder::decodeComponent)
@@ -53,6 +56,7 @@ final class Router {
         } else if (route.access() != Route.Access.ANYONE) {
           require(Right.valueOf(route.access().name()), head);
         }
+        route.checkQuery(query);
         return new Match(route, arguments.get(), query);
       }
       arguments.ifPresent(unused -> otherMethods.add(route.method()));

@@ -33,6 +33,19 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Why this member is out of service, if it is. */
   Optional<String> failure();
 
+  /**
+   * Why an append at this member can't succeed now, and what an operator can do about it. It is
+   * empty while the member is caught up and its group has a working majority.
+   */
+  default Optional<String> unavailability() {
+    if (failure().isPresent()) {
+      return failure();
+    } else if (!isCaughtUp()) {
+      return Optional.of("this node is catching up with the others of its group");
+    }
+    return leader().isPresent() ? Optional.empty() : Optional.of("this node's group has no leader");
+  }
+
   @Override
   void close();
 

@@ -75,6 +75,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
+        - {name: rule, in: query, schema: {type: string}}
         - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
       responses:
         "200":

@@ -65,6 +65,28 @@ class OpenApiTest {
   }
 
   @Test
+  void everyRouteTakesTheDocumentedQueryParametersAndRefusesAnyOther() {
+    for (HttpServer server : servers.values()) {
+      TestClient client = new TestClient(server);
+      for (Route route : server.routes()) {
+        JsonNode operation = document.get("paths").get(route.pattern()).get(lower(route.method()));
+        assertThat(operation.path("parameters").valueStream().map(this::resolve))
+            .filteredOn(parameter -> parameter.get("in").asText().equals("query"))
+            .map(parameter -> parameter.get("name").asText())
+            .containsExactlyInAnyOrderElementsOf(route.query());
+        List<String> mistakes = new ArrayList<>(List.of("form=1"));
+        route.query().forEach(it -> mistakes.addAll(List.of(it + "=", it + "=1&" + it + "=2")));
+        for (String query : mistakes) {
+          String path = route.pattern().replaceAll("[{}]", "") + "?" + query;
+          TestClient.Answer answer = client.call(route.method(), path, "");
+          assertThat(answer.status()).as(path).isEqualTo(400);
+          assertThat(answer.json().get("detail").asText()).contains("query parameter");
+        }
+      }
+    }
+  }
+
+  @Test
   void describesEveryFieldOfEveryAnswer() {
     Event call = new Event(100, "s0", List.of(new Value.Text("+1"), new Value.Chance(0.9)));
     List<Command.Exhibit> evidence = List.of(new Command.Exhibit(7, call));
