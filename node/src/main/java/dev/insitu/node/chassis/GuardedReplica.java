@@ -1,6 +1,8 @@
 package dev.insitu.node.chassis;
 
 import dev.insitu.node.replication.ReplicatedLog;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Stops the whole node if its replica throws, where the log would only stop itself. */
@@ -19,6 +21,16 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   @Override
   public void onLeadership(boolean leading) {
     run(() -> replica.onLeadership(leading));
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path folder) {
+    return call(() -> replica.saveSnapshot(folder));
+  }
+
+  @Override
+  public void loadSnapshot(long index, Path folder) {
+    run(() -> replica.loadSnapshot(index, folder));
   }
 
   private void run(Runnable task) {

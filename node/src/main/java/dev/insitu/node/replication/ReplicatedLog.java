@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,8 +22,17 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Whether this member has caught up since it started, and may vote and answer. */
   boolean isCaughtUp();
 
-  /** Lets the log forget the entries before this index. */
+  /**
+   * Lets the log forget the entries before this index. This is for a replica whose state is
+   * whatever the remaining entries give. Any other calls {@link #snapshot} instead.
+   */
   void trimBefore(long index);
+
+  /**
+   * Asks this member to call {@link Replica#saveSnapshot} soon, and then to forget the entries that
+   * the snapshot covers. It does not wait, and does nothing while another snapshot is under way.
+   */
+  default void snapshot() {}
 
   /** Who leads, as far as this member knows. */
   Optional<String> leader();
@@ -61,5 +71,25 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /** Told true only once every entry of earlier leaders has been applied. */
     void onLeadership(boolean leading);
+
+    /**
+     * Writes the state as of the last applied entry into an empty folder, as plain files without
+     * subfolders. The replica must fix that state before it returns, because entries go on being
+     * applied, but may write it on another thread. The log syncs the files, adds checksums and
+     * sends them to members that need them.
+     */
+    default CompletableFuture<Void> saveSnapshot(Path folder) {
+      return CompletableFuture.failedFuture(new UnsupportedOperationException("no snapshots"));
+    }
+
+    /**
+     * Replaces the state with a snapshot that some member saved after the entry with this index.
+     * Replay goes on from the next entry. It is called at a start if this member has a snapshot,
+     * and whenever it has missed entries that the leader has forgotten. The folder belongs to the
+     * log and may be deleted after the call, so the replica copies what it keeps.
+     */
+    default void loadSnapshot(long index, Path folder) {
+      throw new UnsupportedOperationException("no snapshots");
+    }
   }
 }
