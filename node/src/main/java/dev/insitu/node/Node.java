@@ -27,6 +27,7 @@ public final class Node implements AutoCloseable {
 
   /** Starts a node on a machine whose wall clock is this one. */
   public static Node start(NodeConfig config, Clock wall) throws IOException {
+    DataFormat.claim(config.data());
     Chassis chassis = new Chassis(config, wall);
     try {
       chassis.start(config.isCoordinator() ? new CoordinatorNode(chassis) : new SiteNode(chassis));

@@ -1,0 +1,54 @@
+package dev.insitu.node;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The version of everything in a node's data folder. It is checked before anything else reads or
+ * writes there, so a folder of another version is left exactly as it was.
+ */
+final class DataFormat {
+  /** Raise this with any change to a stored form that an earlier release could misread. */
+  private static final String CURRENT = "2";
+
+  /** The first format had no marker. */
+  private static final String UNMARKED = "1";
+
+  private DataFormat() {}
+
+  /** Marks a new folder, and refuses one that another format has written. */
+  static void claim(Path folder) throws IOException {
+    Path marker = folder.resolve("format");
+    if (Files.exists(marker)) {
+      require(folder, Files.readString(marker, StandardCharsets.ISO_8859_1).strip());
+    } else if (Files.exists(folder.resolve("log"))) {
+      require(folder, UNMARKED);
+    } else {
+      Path draft = Files.createDirectories(folder).resolve("format.new");
+      Files.writeString(draft, CURRENT + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+      Files.move(draft, marker, ATOMIC_MOVE);
+      try (FileChannel entries = FileChannel.open(folder, READ)) {
+        entries.force(true);
+      }
+    }
+  }
+
+  private static void require(Path folder, String found) throws IOException {
+    if (!found.equals(CURRENT)) {
+      throw new IOException(
+          ("%s holds data of format %s, and this release reads only format %s. Nothing in it was"
+                  + " changed. Run the release that wrote it, or move it away to start empty.")
+              .formatted(folder, found, CURRENT));
+    }
+  }
+}

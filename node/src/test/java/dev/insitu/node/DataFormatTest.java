@@ -1,0 +1,31 @@
+package dev.insitu.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFormatTest {
+  @Test
+  void aFolderOfThisReleaseIsTakenAgain(@TempDir Path root) throws IOException {
+    Path data = root.resolve("data");
+    DataFormat.claim(data);
+    Files.createDirectory(data.resolve("log"));
+    DataFormat.claim(data);
+  }
+
+  @Test
+  void aFolderOfAnotherReleaseIsRefusedAndLeftAlone(@TempDir Path data) throws IOException {
+    Files.createDirectory(data.resolve("log"));
+    assertThatThrownBy(() -> DataFormat.claim(data)).hasMessageContaining("data of format 1");
+    assertThat(data.toFile().list()).containsExactly("log");
+
+    Files.writeString(data.resolve("format"), "99\n");
+    assertThatThrownBy(() -> DataFormat.claim(data)).hasMessageContaining("data of format 99");
+    assertThat(data.resolve("format")).hasContent("99");
+  }
+}
