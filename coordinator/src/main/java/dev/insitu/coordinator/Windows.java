@@ -5,6 +5,7 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Crowd;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -183,7 +184,7 @@ final class Windows {
       }
     }
     effort.spent += 16 + union.size() + ceilings.size();
-    return member.mayHit(union, unseen);
+    return member.mayHit(union, unseen, WorkBudget.unlimited());
   }
 
   /**

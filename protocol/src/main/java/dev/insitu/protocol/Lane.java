@@ -7,6 +7,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -36,8 +37,8 @@ public final class Lane {
   public record Member(
       Rule rule, int version, long untilMs, Evaluator evaluator, List<Filter> filters, int inUse) {
     /** False only if the known events, and unseen ones under these ceilings, can't make a hit. */
-    public boolean mayHit(List<Event> known, Map<String, Double> unseen) {
-      if (!filters.get(inUse).mayHit(known, unseen)) {
+    public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+      if (!filters.get(inUse).mayHit(known, unseen, work)) {
         return false;
       }
       if (unseen.isEmpty() || filters.size() == 1) {
@@ -46,7 +47,7 @@ public final class Lane {
       Map<String, Double> scaled = new LinkedHashMap<>();
       unseen.forEach((site, weight) -> scaled.put(site, weight / SIDE_SHARE));
       for (int i = 0; i < filters.size(); i++) {
-        if (i != inUse && !filters.get(i).mayHit(known, scaled)) {
+        if (i != inUse && !filters.get(i).mayHit(known, scaled, work)) {
           return false;
         }
       }

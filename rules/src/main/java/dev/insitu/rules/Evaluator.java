@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * The exact probability of a rule. Callers choose the events: relevant ones of one key, in time
- * order. Their span is not checked against the rule's WITHIN. Not safe for concurrent use.
+ * order. Their span is not checked against the rule's WITHIN. Safe for concurrent use.
  */
 public interface Evaluator {
   static Evaluator of(Rule rule) {
@@ -26,8 +26,18 @@ public interface Evaluator {
    * The total weight of the possible worlds in which the rule holds on these events. No events make
    * no window, and give 0.
    */
-  double probability(List<Event> events);
+  double probability(List<Event> events, WorkBudget work);
+
+  /** The same, however long it takes. */
+  default double probability(List<Event> events) {
+    return probability(events, WorkBudget.unlimited());
+  }
 
   /** Whether {@link #probability} reaches the threshold; often decided by cheaper bounds. */
-  boolean isHit(List<Event> events);
+  boolean isHit(List<Event> events, WorkBudget work);
+
+  /** The same, however long it takes. */
+  default boolean isHit(List<Event> events) {
+    return isHit(events, WorkBudget.unlimited());
+  }
 }

@@ -6,8 +6,8 @@ import java.util.Map;
 
 /**
  * One necessary condition for a hit that adds up over events and sites: every event has a weight,
- * and events that together weigh less than 1 are no hit. Rounding errs toward more weight. Not safe
- * for concurrent use.
+ * and events that together weigh less than 1 are no hit. Rounding errs toward more weight. Safe for
+ * concurrent use.
  */
 public interface Filter {
   /** Every filter of the rule, the one that promises most without knowing the traffic first. */
@@ -28,7 +28,12 @@ public interface Filter {
    * @param unseen for each site that may hold further relevant events, at any times, the most that
    *     they weigh together; may be infinite
    */
-  boolean mayHit(List<Event> known, Map<String, Double> unseen);
+  boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work);
+
+  /** The same, however long it takes. */
+  default boolean mayHit(List<Event> known, Map<String, Double> unseen) {
+    return mayHit(known, unseen, WorkBudget.unlimited());
+  }
 
   /** The condition in words and numbers, for people. */
   String describe();

@@ -2,6 +2,7 @@ package dev.insitu.rules.filters;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.WorkBudget;
 import java.util.List;
 import java.util.Map;
 
@@ -18,7 +19,7 @@ final class AnyEventFilter implements Filter {
   }
 
   @Override
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen) {
+  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
     return !known.isEmpty() || unseen.values().stream().anyMatch(weight -> weight >= 1);
   }
 

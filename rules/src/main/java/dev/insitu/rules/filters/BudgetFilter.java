@@ -4,6 +4,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Count;
 import dev.insitu.rules.probability.Measure;
 import dev.insitu.rules.probability.Tally;
@@ -49,26 +50,26 @@ final class BudgetFilter implements Filter {
   }
 
   @Override
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen) {
+  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
     if (unseen.isEmpty()) {
-      return evaluator.isHit(known);
+      return evaluator.isHit(known, work);
     }
     double unseenMean = 0;
     for (double weight : unseen.values()) {
       unseenMean += weight * budget;
     }
-    if (!mayReach(own, known, unseenMean)) {
+    if (!mayReach(own, known, unseenMean, work)) {
       return false;
     }
     for (Measure measure : measures) {
       if (measure instanceof Count count
           && count.countsSites()
-          && !maySpanSites(count, known, unseen)) {
+          && !maySpanSites(count, known, unseen, work)) {
         return false;
       }
       if (measure != own && limitsEvents) {
         int mostAnEventAdds = measure instanceof Count ? 1 : measure.need();
-        if (!mayReach(measure, known, unseenMean * mostAnEventAdds)) {
+        if (!mayReach(measure, known, unseenMean * mostAnEventAdds, work)) {
           return false;
         }
       }
@@ -76,12 +77,12 @@ final class BudgetFilter implements Filter {
     return true;
   }
 
-  private boolean mayReach(Measure measure, List<Event> known, double unseenMean) {
+  private boolean mayReach(Measure measure, List<Event> known, double unseenMean, WorkBudget work) {
     double least = Budgets.of(measure, threshold);
     if (unseenMean >= least) {
       return true;
     }
-    Tally tally = measure.tally(known);
+    Tally tally = measure.tally(known, work);
     return tally.mean() + unseenMean >= least && tally.mayReach(threshold, unseenMean);
   }
 
@@ -89,7 +90,8 @@ final class BudgetFilter implements Filter {
    * However much a site holds, it counts once. Unless weight limits their number, its unseen events
    * may be certain and weigh nothing.
    */
-  private boolean maySpanSites(Count sites, List<Event> known, Map<String, Double> unseen) {
+  private boolean maySpanSites(
+      Count sites, List<Event> known, Map<String, Double> unseen, WorkBudget work) {
     Map<String, Double> chances = new HashMap<>();
     int certain = 0;
     for (Map.Entry<String, Double> site : unseen.entrySet()) {
@@ -101,7 +103,7 @@ final class BudgetFilter implements Filter {
         chances.put(site.getKey(), chance);
       }
     }
-    return sites.tally(known, chances).mayReach(threshold, 0);
+    return sites.tally(known, chances, work).mayReach(threshold, 0);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
 
 /**
@@ -10,12 +11,20 @@ final class Band {
   /** Dropping this from every cell that an hour of arithmetic touches would lose under 1e-12. */
   static final double NEGLIGIBLE = 1e-26;
 
+  /** What a call costs before it touches a cell. */
+  private static final int CALL_UNITS = 16;
+
+  private final WorkBudget work;
   private double[] mass = new double[0];
   private double[] moved = mass;
   private int need;
   private int low;
   private int end;
   private double reached;
+
+  Band(WorkBudget work) {
+    this.work = work;
+  }
 
   /** Removes all mass. */
   Band reset(int need) {
@@ -41,6 +50,7 @@ final class Band {
     if (scale == 0) {
       return;
     }
+    work.charge(CALL_UNITS + source.end - source.low);
     double[] from = source.mass;
     int start = source.low;
     int stop = Math.max(start, Math.min(source.end, need - shift));
@@ -63,12 +73,14 @@ final class Band {
 
   /** Moves this share of all the mass up by the shift, in place. */
   void toss(int shift, double chance) {
+    work.charge(CALL_UNITS + Math.min(need, end + shift) - low);
     int stop = Math.max(low, Math.min(end, need - shift));
     reached += chance * sum(stop, end);
     if (low < stop) {
       widen(low, stop + shift);
     }
     if (moved.length < mass.length) {
+      work.charge(mass.length);
       moved = new double[mass.length];
     }
     // The copy lets the compiler vectorize the loop, in which all indexes are then the same.
@@ -131,7 +143,9 @@ final class Band {
 
   private void widen(int start, int stop) {
     if (mass.length < stop) {
-      mass = Arrays.copyOf(mass, Math.min(need, Math.max(stop, 2 * mass.length)));
+      int length = Math.min(need, Math.max(stop, 2 * mass.length));
+      work.charge(length);
+      mass = Arrays.copyOf(mass, length);
     }
     boolean empty = low == end;
     low = empty ? start : Math.min(low, start);

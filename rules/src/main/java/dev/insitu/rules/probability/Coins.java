@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
 
 /**
@@ -21,19 +22,20 @@ final class Coins {
   }
 
   /** Adds the distribution of the heads among the first {@code count} coins to the band. */
-  static void toss(double[] chances, int count, Band band) {
-    Heads heads = toss(chances, 0, count);
+  static void toss(double[] chances, int count, Band band, WorkBudget work) {
+    Heads heads = toss(chances, 0, count, work);
     for (int i = 0; i < heads.mass().length; i++) {
       band.add(heads.low() + i, heads.mass()[i]);
     }
   }
 
-  private static Heads toss(double[] chances, int from, int until) {
+  private static Heads toss(double[] chances, int from, int until, WorkBudget work) {
     if (until - from <= FEW) {
+      work.charge((long) (until - from) * (until - from));
       return oneByOne(chances, from, until);
     }
     int middle = (from + until) >>> 1;
-    return convolve(toss(chances, from, middle), toss(chances, middle, until));
+    return convolve(toss(chances, from, middle, work), toss(chances, middle, until, work), work);
   }
 
   private static Heads oneByOne(double[] chances, int from, int until) {
@@ -50,7 +52,8 @@ final class Coins {
     return trimmed(0, mass);
   }
 
-  private static Heads convolve(Heads left, Heads right) {
+  private static Heads convolve(Heads left, Heads right, WorkBudget work) {
+    work.charge((long) left.mass().length * right.mass().length);
     double[] inner = right.mass();
     double[] mass = new double[left.mass().length + inner.length - 1];
     for (int i = 0; i < left.mass().length; i++) {

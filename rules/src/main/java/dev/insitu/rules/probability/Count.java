@@ -3,7 +3,7 @@ package dev.insitu.rules.probability;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
-import java.util.Arrays;
+import dev.insitu.rules.WorkBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +21,9 @@ public final class Count implements Measure {
   private final int need;
   private final Odds odds;
   private final @Nullable Function<Event, Object> grouping;
-  private final Tally tally;
 
   /** Equal for all counts that read the same from an event. */
   private final List<Object> subject;
-
-  private double[] coins = new double[64];
 
   private Count(
       Rule rule, String name, int need, Odds odds, @Nullable Function<Event, Object> grouping) {
@@ -35,7 +32,6 @@ public final class Count implements Measure {
     this.need = need;
     this.odds = odds;
     this.grouping = grouping;
-    this.tally = new Tally(need);
   }
 
   static Count of(Rule rule, Predicate where, Rule.Demand demand) {
@@ -75,8 +71,8 @@ public final class Count implements Measure {
   }
 
   @Override
-  public Tally tally(List<Event> events) {
-    return tally(events, Map.of());
+  public Tally tally(List<Event> events, WorkBudget work) {
+    return tally(events, Map.of(), work);
   }
 
   /**
@@ -84,18 +80,18 @@ public final class Count implements Measure {
    *
    * @param others for some groups, the probability that another event makes it count
    */
-  public Tally tally(List<Event> events, Map<String, Double> others) {
-    int most = events.size() + others.size();
-    if (coins.length < most) {
-      coins = new double[2 * most];
-    }
+  public Tally tally(List<Event> events, Map<String, Double> others, WorkBudget work) {
+    Tally tally = new Tally(need, events.size() + others.size(), work);
+    double[] coins = new double[events.size() + others.size()];
     int count;
     if (events instanceof Crowd crowd && others.isEmpty()) {
-      count = tossCrowd(crowd);
+      count = tossCrowd(crowd, coins, work);
     } else {
-      count = grouping == null ? tossEach(events) : tossGroups(events, others, grouping);
+      count =
+          grouping == null
+              ? tossEach(events, coins, work)
+              : tossGroups(events, others, grouping, coins, work);
     }
-    tally.clear();
     for (int i = 0; i < count; i++) {
       tally.addOutcome(1, coins[i]);
       tally.closeTerm();
@@ -104,10 +100,9 @@ public final class Count implements Measure {
   }
 
   /** Gives the same coins in the same order as the two plain ways below. */
-  private int tossCrowd(Crowd crowd) {
-    Crowd.Reading reading = crowd.reading(subject, this::read);
+  private int tossCrowd(Crowd crowd, double[] coins, WorkBudget work) {
+    Crowd.Reading reading = crowd.reading(subject, whole -> read(whole, work));
     int[] positionsFromOne = new int[reading.groups().length];
-    Arrays.fill(coins, 0, crowd.size(), 0);
     int count = 0;
     for (int i = crowd.offset(); i < crowd.offset() + crowd.size(); i++) {
       if (reading.chances()[i] > 0) {
@@ -122,12 +117,12 @@ public final class Count implements Measure {
     return count;
   }
 
-  private Crowd.Reading read(List<Event> events) {
+  private Crowd.Reading read(List<Event> events, WorkBudget work) {
     double[] chances = new double[events.size()];
     int[] groups = new int[events.size()];
     Map<Object, Integer> firsts = new HashMap<>(countsSites() ? 16 : 2 * events.size());
     for (int i = 0; i < chances.length; i++) {
-      chances[i] = odds.chance(events.get(i));
+      chances[i] = odds.chance(events.get(i), work);
       Integer first =
           grouping == null ? null : firsts.putIfAbsent(grouping.apply(events.get(i)), i);
       groups[i] = first == null ? i : first;
@@ -135,26 +130,30 @@ public final class Count implements Measure {
     return new Crowd.Reading(chances, groups);
   }
 
-  private int tossEach(List<Event> events) {
+  private int tossEach(List<Event> events, double[] coins, WorkBudget work) {
     int count = 0;
     for (Event event : events) {
-      coins[count++] = odds.chance(event);
+      coins[count++] = odds.chance(event, work);
     }
     return count;
   }
 
   private int tossGroups(
-      List<Event> events, Map<String, Double> others, Function<Event, Object> groupOf) {
-    Arrays.fill(coins, 0, events.size() + others.size(), 0);
+      List<Event> events,
+      Map<String, Double> others,
+      Function<Event, Object> groupOf,
+      double[] coins,
+      WorkBudget work) {
     Map<Object, Integer> positions = new HashMap<>(countsSites() ? 16 : 2 * events.size());
     for (Event event : events) {
-      join(positions, groupOf.apply(event), odds.chance(event));
+      join(coins, positions, groupOf.apply(event), odds.chance(event, work));
     }
-    others.forEach((group, chance) -> join(positions, group, chance));
+    others.forEach((group, chance) -> join(coins, positions, group, chance));
     return positions.size();
   }
 
-  private void join(Map<Object, Integer> positions, Object group, double chance) {
+  private static void join(
+      double[] coins, Map<Object, Integer> positions, Object group, double chance) {
     if (chance > 0) {
       Integer known = positions.putIfAbsent(group, positions.size());
       int position = known == null ? positions.size() - 1 : known;

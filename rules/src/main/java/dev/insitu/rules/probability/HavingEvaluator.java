@@ -5,6 +5,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
+import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Tally.Rounding;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,11 +26,6 @@ public final class HavingEvaluator implements Evaluator {
   private final Threshold threshold;
   private final List<Demand> demands;
   private final List<Measure> measures;
-  private final Tally[] tallies;
-
-  // The last window that was worked out exactly. A hit is asked about several times in a row.
-  private List<Event> lastEvents = List.of();
-  private double lastProbability;
 
   public HavingEvaluator(Rule rule, Rule.Having having) {
     this.rule = rule;
@@ -38,7 +34,6 @@ public final class HavingEvaluator implements Evaluator {
     threshold = Threshold.of(rule);
     demands = Demands.binding(having.demands());
     measures = Measure.of(rule);
-    tallies = new Tally[measures.size()];
   }
 
   @Override
@@ -58,19 +53,15 @@ public final class HavingEvaluator implements Evaluator {
   }
 
   @Override
-  public double probability(List<Event> events) {
-    if (isRemembered(events)) {
-      return lastProbability;
-    }
-    return tallyUnlessUnder(NEVER, events) ? exact(events) : 0;
+  public double probability(List<Event> events, WorkBudget work) {
+    Tally[] tallies = new Tally[measures.size()];
+    return tallyUnlessUnder(NEVER, events, tallies, work) ? exact(events, tallies, work) : 0;
   }
 
   @Override
-  public boolean isHit(List<Event> events) {
-    if (isRemembered(events)) {
-      return lastProbability >= threshold.exact();
-    }
-    if (!tallyUnlessUnder(threshold.lenient(), events)) {
+  public boolean isHit(List<Event> events, WorkBudget work) {
+    Tally[] tallies = new Tally[measures.size()];
+    if (!tallyUnlessUnder(threshold.lenient(), events, tallies, work)) {
       return false;
     }
     double[] misses = new double[tallies.length];
@@ -99,7 +90,7 @@ public final class HavingEvaluator implements Evaluator {
         }
       }
     }
-    return exact(events) >= threshold.exact();
+    return exact(events, tallies, work) >= threshold.exact();
   }
 
   private boolean provesHit(double[] misses) {
@@ -111,9 +102,10 @@ public final class HavingEvaluator implements Evaluator {
   }
 
   /** Fills the tallies, but gives up at one whose moments put it under the floor. */
-  private boolean tallyUnlessUnder(double floor, List<Event> events) {
+  private boolean tallyUnlessUnder(
+      double floor, List<Event> events, Tally[] tallies, WorkBudget work) {
     for (int i = 0; i < tallies.length; i++) {
-      tallies[i] = measures.get(i).tally(events);
+      tallies[i] = measures.get(i).tally(events, work);
       if (tallies[i].reachesAtMost() < floor) {
         return false;
       }
@@ -121,7 +113,7 @@ public final class HavingEvaluator implements Evaluator {
     return !events.isEmpty();
   }
 
-  private double exact(List<Event> events) {
+  private double exact(List<Event> events, Tally[] tallies, WorkBudget work) {
     List<Demand> open = new ArrayList<>();
     int last = 0;
     for (int i = 0; i < tallies.length; i++) {
@@ -130,17 +122,10 @@ public final class HavingEvaluator implements Evaluator {
         last = i;
       }
     }
-    lastProbability =
-        switch (open.size()) {
-          case 0 -> 1;
-          case 1 -> tallies[last].reaches(1, Rounding.UP);
-          default -> new JointTotals(rule, where, open).probability(events);
-        };
-    lastEvents = List.copyOf(events);
-    return lastProbability;
-  }
-
-  private boolean isRemembered(List<Event> events) {
-    return events.size() == lastEvents.size() && events.equals(lastEvents);
+    return switch (open.size()) {
+      case 0 -> 1;
+      case 1 -> tallies[last].reaches(1, Rounding.UP);
+      default -> new JointTotals(rule, where, open, work).probability(events);
+    };
   }
 }

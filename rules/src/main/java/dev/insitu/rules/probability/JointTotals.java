@@ -5,6 +5,7 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,12 +24,16 @@ import java.util.function.Function;
  * whether the current value has been counted yet.
  */
 final class JointTotals {
+  private static final int ROW_UNITS = 64;
+
   private final List<Demand> demands;
   private final int[] needs;
   private final Odds odds;
+  private final WorkBudget work;
   private final Deque<Band> spareBands = new ArrayDeque<>();
 
-  JointTotals(Rule rule, Predicate where, List<Demand> demands) {
+  JointTotals(Rule rule, Predicate where, List<Demand> demands, WorkBudget work) {
+    this.work = work;
     this.demands = demands;
     needs = demands.stream().mapToInt(demand -> Math.toIntExact(demand.atLeast())).toArray();
     odds = new Odds(rule, where, Demands.summedColumns(demands));
@@ -88,6 +93,7 @@ final class JointTotals {
       double uncounted,
       Map<Integer, Band> counted,
       Map<Integer, Band> next) {
+    work.charge(odds.cost(event));
     return odds.forEachWay(
         event,
         (chance, world) -> {
@@ -112,6 +118,7 @@ final class JointTotals {
 
   private void add(Map<Integer, Band> from, int[] amounts, double scale, Map<Integer, Band> to) {
     if (scale >= Band.NEGLIGIBLE) {
+      work.charge((long) ROW_UNITS * from.size());
       from.forEach(
           (number, band) -> row(to, advance(number, amounts)).add(band, amounts[0], scale));
     }
@@ -131,7 +138,8 @@ final class JointTotals {
 
   private Band row(Map<Integer, Band> rows, int number) {
     return rows.computeIfAbsent(
-        number, absent -> (spareBands.isEmpty() ? new Band() : spareBands.pop()).reset(needs[0]));
+        number,
+        absent -> (spareBands.isEmpty() ? new Band(work) : spareBands.pop()).reset(needs[0]));
   }
 
   private static Map<Integer, Band> trimmed(Map<Integer, Band> rows) {

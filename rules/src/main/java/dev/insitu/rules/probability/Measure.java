@@ -5,6 +5,7 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,8 +39,8 @@ public sealed interface Measure permits Count, Sum {
   /** No less than what the event adds on average, counting nothing beyond the need. */
   double expected(Event event);
 
-  /** The total over these events. Valid until the next call. */
-  Tally tally(List<Event> events);
+  /** The total over these events. */
+  Tally tally(List<Event> events, WorkBudget work);
 
   /** What is totalled, in the words of the rule. */
   String name();

@@ -5,6 +5,7 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
 import java.util.BitSet;
 import java.util.Set;
 
@@ -16,16 +17,16 @@ final class Odds {
     void accept(double probability, World world);
   }
 
+  private static final int WORLD_UNITS = 40;
+
   private final Set<String> sites;
   private final Formula formula;
   private final int[] settledFirst;
-  private final World world;
 
   Odds(Rule rule, Predicate predicate, int... summed) {
     sites = Set.copyOf(rule.sites());
     formula = Formula.of(rule.stream(), predicate);
     settledFirst = settledFirst(rule.stream(), formula, summed).stream().toArray();
-    world = new World(rule.stream().columns().size());
   }
 
   /** The columns whose outcomes have to be tried in every combination. */
@@ -49,18 +50,33 @@ final class Odds {
     return forEachWay(event, (probability, settled) -> {});
   }
 
+  double chance(Event event, WorkBudget work) {
+    work.charge(cost(event));
+    return chance(event);
+  }
+
+  /** The units of work that reading the event takes. */
+  long cost(Event event) {
+    long units = WORLD_UNITS;
+    for (int column : settledFirst) {
+      units *=
+          event.values().get(column) instanceof Value.Choice choice ? choice.outcomes().size() : 2;
+    }
+    return units;
+  }
+
   /** Returns the total probability of the ways. */
   double forEachWay(Event event, Way way) {
     if (!sites.isEmpty() && !sites.contains(event.site())) {
       return 0;
     }
-    world.enter(event);
+    World world = new World(event);
     return settledFirst.length == 0
-        ? visit(1, way)
-        : Math.min(1, world.sumOver(settledFirst, weight -> visit(weight, way)));
+        ? visit(world, 1, way)
+        : Math.min(1, world.sumOver(settledFirst, weight -> visit(world, weight, way)));
   }
 
-  private double visit(double weight, Way way) {
+  private double visit(World world, double weight, Way way) {
     double probability = World.times(weight, formula.chance(world));
     if (probability > 0) {
       way.accept(probability, world);

@@ -4,6 +4,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,20 +23,12 @@ public final class PatternEvaluator implements Evaluator {
   /** For each step, the position of its predicate among the different ones. */
   private final int[] predicateOfStep;
 
-  /** For each number of steps, the probability of having taken just that many. */
-  private final double[] taken;
-
-  /** For each predicate, the probability that an event at the current instant satisfies it. */
-  private final double[] offered;
-
   public PatternEvaluator(Rule rule, Rule.Pattern pattern) {
     threshold = Threshold.of(rule);
     List<Predicate> steps = pattern.steps().stream().map(Rule.Step::predicate).toList();
     predicates = steps.stream().distinct().toList();
     odds = predicates.stream().map(predicate -> new Odds(rule, predicate)).toArray(Odds[]::new);
     predicateOfStep = steps.stream().mapToInt(predicates::indexOf).toArray();
-    taken = new double[steps.size() + 1];
-    offered = new double[odds.length];
   }
 
   @Override
@@ -56,26 +49,28 @@ public final class PatternEvaluator implements Evaluator {
   }
 
   @Override
-  public double probability(List<Event> events) {
-    Arrays.fill(taken, 0);
-    Arrays.fill(offered, 0);
+  public double probability(List<Event> events, WorkBudget work) {
+    // For each number of steps, the probability of having taken just that many.
+    double[] taken = new double[predicateOfStep.length + 1];
+    // For each predicate, the probability that an event at the current instant satisfies it.
+    double[] offered = new double[odds.length];
     taken[0] = 1;
     long instant = Long.MIN_VALUE;
     for (Event event : events) {
       if (event.time() != instant) {
-        closeInstant();
+        closeInstant(taken, offered);
         instant = event.time();
       }
       for (int i = 0; i < odds.length; i++) {
-        offered[i] = Coins.either(offered[i], odds[i].chance(event));
+        offered[i] = Coins.either(offered[i], odds[i].chance(event, work));
       }
     }
-    closeInstant();
+    closeInstant(taken, offered);
     return Math.min(1, taken[taken.length - 1]);
   }
 
   /** Goes from the last step to the first, so that no world takes two steps at one instant. */
-  private void closeInstant() {
+  private void closeInstant(double[] taken, double[] offered) {
     for (int step = predicateOfStep.length - 1; step >= 0; step--) {
       double moving = taken[step] * offered[predicateOfStep[step]];
       taken[step + 1] += moving;
@@ -85,7 +80,7 @@ public final class PatternEvaluator implements Evaluator {
   }
 
   @Override
-  public boolean isHit(List<Event> events) {
-    return probability(events) >= threshold.exact();
+  public boolean isHit(List<Event> events, WorkBudget work) {
+    return probability(events, work) >= threshold.exact();
   }
 }

@@ -3,6 +3,7 @@ package dev.insitu.rules.probability;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
 import java.util.List;
 
 /** The sum of a column over the events that satisfy a predicate. */
@@ -10,19 +11,13 @@ public final class Sum implements Measure {
   private final String name;
   private final int need;
   private final Odds odds;
-  private final Tally tally;
-  private final Odds.Way addToTally;
-  private final Odds.Way addToExpected;
-  private double expected;
+  private final int column;
 
   Sum(Rule rule, Predicate where, Rule.Demand demand) {
-    int column = demand.column();
+    column = demand.column();
     name = "SUM(" + rule.stream().columns().get(column).name() + ")";
     need = Math.toIntExact(demand.atLeast());
     odds = new Odds(rule, where, column);
-    tally = new Tally(need);
-    addToTally = (chance, world) -> tally.addOutcome(Odds.amount(world, column, need), chance);
-    addToExpected = (chance, world) -> expected += chance * Odds.amount(world, column, need);
   }
 
   @Override
@@ -32,15 +27,19 @@ public final class Sum implements Measure {
 
   @Override
   public double expected(Event event) {
-    expected = 0;
-    odds.forEachWay(event, addToExpected);
-    return expected < need ? expected : need;
+    double[] expected = {0};
+    odds.forEachWay(
+        event, (chance, world) -> expected[0] += chance * Odds.amount(world, column, need));
+    return expected[0] < need ? expected[0] : need;
   }
 
   @Override
-  public Tally tally(List<Event> events) {
-    tally.clear();
+  public Tally tally(List<Event> events, WorkBudget work) {
+    Tally tally = new Tally(need, events.size(), work);
+    Odds.Way addToTally =
+        (chance, world) -> tally.addOutcome(Odds.amount(world, column, need), chance);
     for (Event event : events) {
+      work.charge(odds.cost(event));
       odds.forEachWay(event, addToTally);
       tally.closeTerm();
     }

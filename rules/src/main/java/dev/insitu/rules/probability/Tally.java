@@ -1,10 +1,11 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
 
 /**
  * A total of independent terms, and the need that it is held against. Each term is one of a few
- * amounts, or else 0. It is filled again for each window.
+ * amounts, or else 0.
  *
  * <p>The exact distribution takes a cell for every value under the need. Rounding all amounts up,
  * or all down, to multiples of a <em>unit</em> bounds the probability from that side with fewer
@@ -12,6 +13,7 @@ import java.util.Arrays;
  */
 public final class Tally {
   private static final int COARSEST_CELLS = 40;
+  private static final int TERM_UNITS = 16;
   private static final int REFINEMENT = 8;
   private static final int MANY_COINS = 128;
   private static final int MANY_TERMS = 2_048;
@@ -23,10 +25,11 @@ public final class Tally {
   }
 
   private final int need;
-  private int[] amounts = new int[64];
-  private double[] chances = new double[64];
+  private final WorkBudget work;
+  private int[] amounts;
+  private double[] chances;
   private int outcomes;
-  private int[] termEnds = new int[64];
+  private int[] termEnds;
   private int terms;
 
   private double mean;
@@ -35,21 +38,18 @@ public final class Tally {
   private int largest;
   private long most;
 
-  private Band current = new Band();
-  private Band next = new Band();
+  private Band current;
+  private Band next;
 
-  Tally(int need) {
+  Tally(int need, int expectedTerms, WorkBudget work) {
+    work.charge(TERM_UNITS * (expectedTerms + 1L));
     this.need = need;
-  }
-
-  void clear() {
-    outcomes = 0;
-    terms = 0;
-    mean = 0;
-    variance = 0;
-    skew = 0;
-    largest = 0;
-    most = 0;
+    this.work = work;
+    amounts = new int[expectedTerms + 1];
+    chances = new double[expectedTerms + 1];
+    termEnds = new int[expectedTerms + 1];
+    current = new Band(work);
+    next = new Band(work);
   }
 
   /** Adds an outcome to the open term. The amount is at most the need. */
@@ -162,7 +162,7 @@ public final class Tally {
     int cells = (need + unit - 1) / unit;
     current.reset(cells);
     if (largest == 1 && outcomes == terms && cells > MANY_COINS) {
-      Coins.toss(chances, terms, current);
+      Coins.toss(chances, terms, current, work);
       return current;
     }
     current.add(0, 1);

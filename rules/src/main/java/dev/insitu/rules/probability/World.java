@@ -3,7 +3,6 @@ package dev.insitu.rules.probability;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Value;
-import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,20 +12,17 @@ final class World {
   private static final Value FALSE = new Value.Chance(0);
 
   private final @Nullable Value[] settled;
-  private Event event = new Event(0, "", List.of());
+  private final Event event;
 
-  World(int columns) {
-    settled = new Value[columns];
+  World(Event event) {
+    this.event = event;
+    settled = new Value[event.values().size()];
   }
 
   /** A product that doesn't underflow to 0, because an unlikely event is still relevant. */
   static double times(double left, double right) {
     double product = left * right;
     return product == 0 && left > 0 && right > 0 ? Double.MIN_VALUE : product;
-  }
-
-  void enter(Event event) {
-    this.event = event;
   }
 
   Value value(int column) {

@@ -1,0 +1,79 @@
+package dev.insitu.rules;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * A limit on the work of an evaluation. Work is counted in units that depend only on the rule and
+ * the events, so a simulation stops where a real node does. A unit is one update of a table cell.
+ *
+ * <p>Loops call {@link #charge} before they allocate memory or take a large step. An overrun
+ * unwinds the evaluation with {@link Exceeded}, and leaves evaluators and filters usable. A budget
+ * belongs to one thread at a time.
+ */
+public final class WorkBudget {
+  /** About this many units take a millisecond on one core, within a factor of three. */
+  public static final long UNITS_PER_MILLISECOND = 1_000_000;
+
+  private final long limit;
+  private final BooleanSupplier isCancelled;
+  private long spent;
+  private long nextCheck;
+
+  /** The work was stopped, by its limit or because it was cancelled. It has no stack trace. */
+  public static final class Exceeded extends RuntimeException {
+    private final boolean cancelled;
+
+    private Exceeded(boolean cancelled) {
+      super(cancelled ? "the work was cancelled" : "the work budget is spent", null, false, false);
+      this.cancelled = cancelled;
+    }
+
+    public boolean wasCancelled() {
+      return cancelled;
+    }
+  }
+
+  /**
+   * A budget of so many units.
+   *
+   * @param isCancelled asked on the working thread, once in every {@link #UNITS_PER_MILLISECOND}.
+   *     It may block, to let other work run first.
+   */
+  public WorkBudget(long limit, BooleanSupplier isCancelled) {
+    this.limit = limit;
+    this.isCancelled = isCancelled;
+    this.nextCheck = Math.min(limit, UNITS_PER_MILLISECOND);
+  }
+
+  public static WorkBudget of(long limit) {
+    return new WorkBudget(limit, () -> false);
+  }
+
+  /** A budget that only counts. */
+  public static WorkBudget unlimited() {
+    return of(Long.MAX_VALUE);
+  }
+
+  /** Pays for work that is about to be done, or throws {@link Exceeded}. */
+  public void charge(long units) {
+    spent += units;
+    if (spent > nextCheck) {
+      check(units);
+    }
+  }
+
+  private void check(long units) {
+    boolean overLimit = spent > limit;
+    if (overLimit || isCancelled.getAsBoolean()) {
+      spent -= units;
+      nextCheck = spent;
+      throw new Exceeded(!overLimit);
+    }
+    nextCheck = Math.min(limit, spent + UNITS_PER_MILLISECOND);
+  }
+
+  /** The units of work done so far. A step that was refused is not among them. */
+  public long spent() {
+    return spent;
+  }
+}
