@@ -85,3 +85,16 @@ is within 240 ms of the sample is now used even when it is not trusted. In six m
 senders, failures fell from 8,473 to 53. We blamed the rest on unlucky delays. In truth a request from before
 the step and one from after it bore the same `Sent-At`, and the second passed for a retry that seconded
 the first. A retry no longer seconds anything: 19 failures in three million cases became none.
+
+## A member that has just restarted
+
+After everything was killed, the first batch that a member took was corrected by up to 350 ms too much: its code was cold, the
+request waited, and that one sample was all it had. The 5 s of grace don't cover this, since the source is new only to the member.
+
+We could have asked every new source for a second request. That would refuse each one-off `curl` with a `Source`, for which the
+first sample is nearly always good. So only a member that found events in its log at its start does it, and only until it has been
+correcting batches for 4 s. It believes a source once two samples, 400 ms apart, agree. Samples of one burst are equally late, so
+they can't vouch for each other. A sender that repeats its `Sent-At` unchanged offers no second sample, and still gets the first.
+
+A sender whose clock counts seconds looked like one that is decades slow. It was corrected, and its events were saved a thousand times
+too close together. A `Sent-At` that is within two days of now when read as seconds or microseconds is now refused.

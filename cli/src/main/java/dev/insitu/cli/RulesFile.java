@@ -7,9 +7,11 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -74,6 +76,16 @@ public final class RulesFile {
   public Path checked() throws IOException {
     parse();
     return file;
+  }
+
+  /** A short trace may lack a site for good reason, so this is not an error. */
+  public static void warnOfAbsentSites(Script script, Collection<String> inTrace, PrintWriter err) {
+    for (Rule rule : script.rules()) {
+      List<String> absent = rule.sites().stream().filter(site -> !inTrace.contains(site)).toList();
+      if (!absent.isEmpty()) {
+        err.printf("warning: %s is AT SITES %s, which the trace lacks%n", rule.name(), absent);
+      }
+    }
   }
 
   public static Schema onlyStream(Script script) {

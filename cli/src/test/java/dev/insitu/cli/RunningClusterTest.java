@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -148,6 +149,31 @@ class RunningClusterTest {
 
     assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
     assertThat(run.err()).contains("bad.csv, line 5: premium", "1 events were saved");
+  }
+
+  @Test
+  void sendSavesNoRowAtAnotherSiteOrAtAGuessedTime() throws IOException {
+    String header = "site,caller,callee,duration,premium,abroad";
+    Path both = cluster.file("both.csv", header + "\ns1,a,b,1,0,0\ns0,a,b,1,0,0\n");
+    Path timed = cluster.file("timed.csv", "timestamp," + header + "\n5,s0,a,b,1,0,0\n");
+    Path seconds = cluster.file("seconds.csv", "time," + header + "\n1799000000,s0,a,b,1,0,0\n");
+
+    assertThat(sendToS0(both).err()).contains("of s1 and of s0", "0 events were saved");
+    assertThat(sendToS0(both, "--only-site", "s1").err()).contains("this node is of s0");
+    assertThat(sendToS0(both, "--site", "s1").exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(sendToS0(both, "--only-site", "s7").err()).contains("no events of the site s7");
+    assertThat(sendToS0(timed).err()).contains("'timestamp' but no 'time'");
+    assertThat(sendToS0(seconds, "--end-now").err()).contains("epoch seconds");
+    assertThat(sendToS0(both, "--only-site", "s0", "--json").json().at("/saved/s0").asInt())
+        .isOne();
+  }
+
+  private static Run sendToS0(Object... arguments) throws IOException {
+    Path token = cluster.file("token", cluster.processes().token());
+    String url = cluster.processes().node("s0a").url();
+    return Run.insitu(
+        Stream.concat(Stream.of("send", "--url", url, "--token-file", token), Stream.of(arguments))
+            .toArray());
   }
 
   @Test

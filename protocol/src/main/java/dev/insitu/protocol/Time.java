@@ -25,6 +25,12 @@ public final class Time {
    */
   public static final long GRAIN_MS = 4096;
 
+  /** How far a corrected time may be from the truth. This is what senders are promised. */
+  public static final long CLOCK_TOLERANCE_MS = 250;
+
+  /** A clock is not corrected by less, since each correction can reorder neighbouring events. */
+  public static final long CLOCK_NOISE_MS = 15;
+
   private Time() {}
 
   public static long floor(long timeMs) {

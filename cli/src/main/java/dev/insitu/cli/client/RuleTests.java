@@ -1,6 +1,7 @@
 package dev.insitu.cli.client;
 
 import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -8,9 +9,11 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.reference.Match;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.lab.traffic.Cells;
+import dev.insitu.lab.traffic.TimeColumn;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -57,13 +60,13 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
   record Outcome(
       String file, String name, boolean passed, List<Alert> missing, List<Alert> unexpected) {}
 
-  static List<Outcome> run(Path file) throws IOException {
+  static List<Outcome> run(Path file, TimeUnitOption timeUnit) throws IOException {
     RuleTests suite = read(file);
     List<Rule> rules = RulesFile.parse(file.resolveSibling(suite.rules)).rules();
     List<Outcome> outcomes = new ArrayList<>();
     for (Case test : Objects.requireNonNull(suite.tests)) {
       try {
-        outcomes.add(run(file, test, RulesFile.named(rules, test.rule)));
+        outcomes.add(run(file, test, RulesFile.named(rules, test.rule), timeUnit.newColumn()));
       } catch (IllegalArgumentException | CsvParseException mistake) {
         throw new IllegalArgumentException(
             "%s, test '%s': %s".formatted(file, test.name, mistake.getMessage()));
@@ -74,10 +77,14 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
 
   private static RuleTests read(Path file) throws IOException {
     try {
-      RuleTests suite = new YAMLMapper().readValue(Files.readString(file), RuleTests.class);
+      RuleTests suite =
+          new YAMLMapper()
+              .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+              .readValue(Files.readString(file), RuleTests.class);
       if (suite == null
           || suite.rules == null
           || suite.tests == null
+          || suite.tests.isEmpty()
           || suite.tests.stream().anyMatch(test -> test == null || test.events == null)) {
         throw new ConfigException(file, 1, 1, "rules, tests or a test's events are missing", SHAPE);
       }
@@ -92,9 +99,9 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
     }
   }
 
-  private static Outcome run(Path file, Case test, Rule rule) {
+  private static Outcome run(Path file, Case test, Rule rule, TimeColumn times) {
     List<Alert> unexpected = new ArrayList<>();
-    for (Match match : new Reference(rule).alerts(events(test.events, rule.stream()))) {
+    for (Match match : new Reference(rule).alerts(events(test.events, rule.stream(), times))) {
       unexpected.add(new Alert(match.key(), match.endMs(), match.probability()));
     }
     List<Alert> missing = new ArrayList<>();
@@ -108,13 +115,13 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
     return new Outcome(file.toString(), test.name, passed, missing, unexpected);
   }
 
-  private static List<Event> events(String csv, Schema stream) {
+  private static List<Event> events(String csv, Schema stream, TimeColumn times) {
     List<Event> events = new ArrayList<>();
     for (NamedCsvRecord row : CsvReader.builder().ofNamedCsvRecord(csv)) {
       try {
         long copies = row.findField("copies").map(Cells::wholeNumber).orElse(1L);
         for (long copy = 0; copy < copies; copy++) {
-          events.add(event(row, copy, stream));
+          events.add(event(row, copy, stream, times));
         }
       } catch (IllegalArgumentException | NoSuchElementException mistake) {
         throw new IllegalArgumentException(
@@ -126,12 +133,12 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
     return events;
   }
 
-  private static Event event(NamedCsvRecord row, long copy, Schema stream) {
+  private static Event event(NamedCsvRecord row, long copy, Schema stream, TimeColumn times) {
     List<Value> values =
         stream.columns().stream()
             .map(column -> Cells.parse(column.type(), cell(row, column.name(), copy)))
             .toList();
-    return new Event(Cells.time(cell(row, "time", copy)), cell(row, "site", copy), values);
+    return new Event(times.read(cell(row, "time", copy)), cell(row, "site", copy), values);
   }
 
   private static String cell(NamedCsvRecord row, String column, long copy) {

@@ -2,6 +2,7 @@ package dev.insitu.cli.client;
 
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.TimeUnitOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import picocli.CommandLine.Parameters;
 final class RulesTestCommand implements Callable<Integer> {
   @Mixin Output output;
 
+  @Mixin TimeUnitOption timeUnit;
+
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "As examples/*.test.yaml.")
   List<Path> files;
 
@@ -24,7 +27,7 @@ final class RulesTestCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<RuleTests.Outcome> outcomes = new ArrayList<>();
     for (Path file : files) {
-      outcomes.addAll(RuleTests.run(file));
+      outcomes.addAll(RuleTests.run(file, timeUnit));
     }
     outcomes.forEach(outcome -> output.result(outcome, () -> print(outcome)));
     long passed = outcomes.stream().filter(RuleTests.Outcome::passed).count();

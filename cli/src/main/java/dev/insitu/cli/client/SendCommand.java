@@ -6,7 +6,8 @@ import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
-import dev.insitu.lab.traffic.Cells;
+import dev.insitu.cli.TimeUnitOption;
+import dev.insitu.lab.traffic.TimeColumn;
 import dev.insitu.node.ingest.BatchFormat;
 import dev.insitu.rules.Schema;
 import java.io.BufferedReader;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.Callable;
@@ -31,6 +33,8 @@ public final class SendCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
+  @Mixin TimeUnitOption timeUnit;
+
   @Parameters(
       paramLabel = "FILE",
       description = "A CSV with a header, or a .ndjson or .jsonl file.")
@@ -41,18 +45,31 @@ public final class SendCommand implements Callable<Integer> {
 
   @Option(
       names = "--site",
-      description = "With --dir, the site for all events, in place of a CSV's site column.")
+      description = "The site for all events, in place of a CSV's site column.")
   @Nullable String site;
+
+  @Option(
+      names = "--only-site",
+      paramLabel = "SITE",
+      description = "Sends only the rows of a CSV that have this in their site column.")
+  @Nullable String onlySite;
 
   @Option(names = "--end-now", description = "Moves a CSV's times so that the latest is now.")
   boolean endNow;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (site != null && onlySite != null) {
+      throw new IllegalArgumentException("give --site or --only-site, but not both");
+    }
     Schema stream = stream();
     Shipment shipment =
         file.toString().matches(".*\\.(ndjson|jsonl)") ? sendLines(stream) : sendRows(stream);
     Map<String, Long> saved = shipment.finish();
+    if (saved.isEmpty()) {
+      throw new IllegalArgumentException(
+          file + " holds no events" + (onlySite == null ? "" : " of the site " + onlySite));
+    }
     List<List<String>> rows = new ArrayList<>(List.of(List.of("SITE", "SAVED")));
     saved.forEach((name, count) -> rows.add(List.of(name, "%,d".formatted(count))));
     output.result(Map.of("saved", saved), () -> output.table(rows));
@@ -71,9 +88,9 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private Shipment sendLines(Schema stream) throws IOException, InterruptedException {
-    if (endNow || (site == null && target.isLocal())) {
+    if (endNow || timeUnit.isGiven() || onlySite != null || (site == null && target.isLocal())) {
       throw new IllegalArgumentException(
-          "JSON is sent as it is, to one site: give --site, and no --end-now");
+          "JSON is sent as it is, to one site: give --site, and no --end-now, --time-unit or --only-site");
     }
     Shipment shipment = new Shipment(file, target, stream.name(), BatchFormat.NDJSON, "");
     try (BufferedReader lines = Files.newBufferedReader(file)) {
@@ -94,12 +111,19 @@ public final class SendCommand implements Callable<Integer> {
     stream.columns().forEach(column -> header.add(column.name()));
     long shiftMs = endNow ? System.currentTimeMillis() - latestMs() : 0;
     Shipment shipment = new Shipment(file, target, stream.name(), BatchFormat.CSV, line(header));
+    TimeColumn times = timeUnit.newColumn();
     try (Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
       eachRow(
           row -> {
+            if (onlySite != null && !onlySite.equals(row.getField("site"))) {
+              return;
+            }
+            if (shipment.characters() == 0) {
+              checkLeftOut(row.getHeader(), header);
+            }
             List<String> cells = new ArrayList<>();
             String time = row.findField("time").orElse("");
-            cells.add(time.isEmpty() ? "" : Long.toString(Cells.time(time) + shiftMs));
+            cells.add(time.isEmpty() ? "" : Long.toString(times.read(time) + shiftMs));
             stream.columns().forEach(column -> cells.add(row.getField(column.name())));
             shipment.add(siteOf(row), row.getStartingLineNumber(), line(cells));
             progress.reach(shipment.characters() >> 20);
@@ -108,13 +132,39 @@ public final class SendCommand implements Callable<Integer> {
     return shipment;
   }
 
+  /** A misspelt time or site would be replaced by a default, and no error would show it. */
+  private void checkLeftOut(List<String> inFile, List<String> sent) {
+    List<String> leftOut =
+        inFile.stream().filter(name -> !sent.contains(name) && !name.equals("site")).toList();
+    for (String name : leftOut) {
+      String plain = name.strip().toLowerCase(Locale.ROOT);
+      String meant = plain.matches(".*(time|date).*|ts") ? "time" : plain;
+      if (!inFile.contains(meant) && (sent.contains(meant) || meant.equals("site"))) {
+        throw new IllegalArgumentException(
+            "the header has '%s' but no '%s'; rename or remove it".formatted(name, meant));
+      }
+    }
+    if (!leftOut.isEmpty()) {
+      output.note("left out, as the stream has no such columns: " + String.join(", ", leftOut));
+    }
+  }
+
+  /** Empty stands for whichever site is at the given addresses. */
   private String siteOf(NamedCsvRecord row) {
-    return site != null ? site : target.isLocal() ? row.getField("site") : "";
+    if (site != null || !(target.isLocal() || row.findField("site").isPresent())) {
+      return site == null ? "" : site;
+    }
+    if (row.getField("site").isEmpty()) {
+      throw new IllegalArgumentException("the site is empty");
+    }
+    return row.getField("site");
   }
 
   private long latestMs() throws IOException, InterruptedException {
     long[] latestMs = {0};
-    eachRow(row -> latestMs[0] = Math.max(latestMs[0], Cells.time(row.getField("time"))));
+    TimeColumn times = timeUnit.newColumn();
+    // Rows of other sites count, so that all parts of one file keep their distances in time.
+    eachRow(row -> latestMs[0] = Math.max(latestMs[0], times.read(row.getField("time"))));
     return latestMs[0];
   }
 

@@ -38,7 +38,7 @@ final class Shipment {
   private int heldRows;
 
   /** One site's rows, and for each line of their text the line of the file that it came from. */
-  private record Batch(Nodes members, StringBuilder text, List<Long> fileLines) {}
+  private record Batch(String site, Nodes members, StringBuilder text, List<Long> fileLines) {}
 
   Shipment(Path file, Target target, String stream, BatchFormat format, String header) {
     this.file = file;
@@ -50,7 +50,15 @@ final class Shipment {
 
   void add(String site, long fileLine, String row) throws IOException, InterruptedException {
     if (!batches.containsKey(site)) {
-      batches.put(site, new Batch(target.nodesOf(site), new StringBuilder(), new ArrayList<>()));
+      if (!target.isLocal() && !batches.isEmpty()) {
+        throw new Rejected(
+            ("%s, line %d: the rows are of %s and of %s, but --url reaches one site;"
+                        + " send each site's rows to it with --only-site")
+                    .formatted(file, fileLine, batches.keySet().iterator().next(), site)
+                + savedSoFar());
+      }
+      batches.put(
+          site, new Batch(site, target.nodesOf(site), new StringBuilder(), new ArrayList<>()));
     }
     Batch batch = batches.get(site);
     batch.text.append(row);
@@ -87,8 +95,11 @@ final class Shipment {
     String[] headers = {
       "Content-Type", format.mediaType(), "Idempotency-Key", UUID.randomUUID().toString()
     };
+    // If the file names no site, all of it must at least go where its first batch went.
+    String site = batch.site.isEmpty() ? saved.keySet().stream().findAny().orElse("") : batch.site;
+    String query = site.isEmpty() ? "" : "?site=" + Nodes.segment(site);
     try {
-      JsonNode receipt = batch.members.call("POST", path, header + batch.text, headers);
+      JsonNode receipt = batch.members.call("POST", path + query, header + batch.text, headers);
       saved.merge(receipt.get("site").asText(), receipt.get("count").asLong(), Long::sum);
     } catch (Nodes.Refused refused) {
       throw new Rejected(describe(refused.problem, batch) + savedSoFar());

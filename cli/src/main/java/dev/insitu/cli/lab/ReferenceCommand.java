@@ -2,6 +2,7 @@ package dev.insitu.cli.lab;
 
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.reference.Match;
 import dev.insitu.lab.reference.Matcher;
 import dev.insitu.lab.reference.Reference;
@@ -31,6 +32,8 @@ public final class ReferenceCommand implements Callable<Integer> {
 
   @Mixin RulesFile rules;
 
+  @Mixin TimeUnitOption timeUnit;
+
   @Parameters(
       paramLabel = "TRACE",
       description = "A CSV in time order, with time and site columns.")
@@ -48,7 +51,7 @@ public final class ReferenceCommand implements Callable<Integer> {
         script.rules().stream().map(rule -> new Matcher(new Reference(rule), print)).toList();
     Map<String, Long> savedBySite = new HashMap<>();
     long events = 0;
-    try (Trace trace = Trace.open(traceFile, RulesFile.onlyStream(script));
+    try (Trace trace = Trace.open(traceFile, RulesFile.onlyStream(script), timeUnit.newColumn());
         Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
       while (trace.hasNext()) {
         Event event = trace.next();
@@ -59,6 +62,7 @@ public final class ReferenceCommand implements Callable<Integer> {
       }
       matchers.forEach(Matcher::finish);
     }
+    RulesFile.warnOfAbsentSites(script, savedBySite.keySet(), command.commandLine().getErr());
     command.commandLine().getErr().printf("%,d events, %,d alerts%n", events, alerts);
     return 0;
   }

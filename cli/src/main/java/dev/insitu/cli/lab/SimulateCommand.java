@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
 import dev.insitu.lab.traffic.Trace;
@@ -15,6 +16,7 @@ import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class SimulateCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   @Mixin RulesFile rules;
+
+  @Mixin TimeUnitOption timeUnit;
 
   @Option(names = "--plan", description = "adaptive (the default), even or central.")
   Plan plan = Plan.ADAPTIVE;
@@ -69,15 +73,17 @@ public final class SimulateCommand implements Callable<Integer> {
     Script script = rules.parse();
     Schema stream = RulesFile.onlyStream(script);
     RecordJson json = new RecordJson(script.streams());
+    List<String> sites = Trace.sites(traceFile);
+    RulesFile.warnOfAbsentSites(script, sites, command.commandLine().getErr());
     Replay replay =
         new Replay(
             script,
             stream,
-            Trace.sites(traceFile),
+            sites,
             new Replay.Settings(plan, coordinators, beatMs, seed),
             record -> command.commandLine().getOut().println(json.render(records++, record)));
     Replay.Outcome outcome;
-    try (Trace trace = Trace.open(traceFile, stream);
+    try (Trace trace = Trace.open(traceFile, stream, timeUnit.newColumn());
         Progress progress = new Progress("simulate", Files.size(traceFile) >> 20, " MB")) {
       outcome =
           replay.play(

@@ -6,10 +6,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +13,6 @@ import java.util.Map;
 /** Values as the text of CSV fields. A distribution is a JSON object. */
 public final class Cells {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final DateTimeFormatter ISO_TIME =
-      DateTimeFormatter.ISO_DATE_TIME.withZone(ZoneOffset.UTC);
 
   private Cells() {}
 
@@ -65,18 +59,6 @@ public final class Cells {
       row.append("0.").append(Long.toString(10_000 + digits), 1, 5);
     } else {
       row.append(probability);
-    }
-  }
-
-  /** Reads milliseconds, or an ISO 8601 time, which is in UTC unless it has an offset. */
-  public static long time(String text) {
-    try {
-      return text.indexOf(':') < 0
-          ? Long.parseLong(text)
-          : Instant.from(ISO_TIME.parse(text.replace(' ', 'T'))).toEpochMilli();
-    } catch (NumberFormatException | DateTimeException e) {
-      throw new IllegalArgumentException(
-          "'" + text + "' is neither milliseconds nor a time like 2027-01-04T16:30:00Z");
     }
   }
 

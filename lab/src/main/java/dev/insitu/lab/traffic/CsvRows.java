@@ -38,6 +38,9 @@ final class CsvRows implements Closeable {
     if (!header.contains(column)) {
       throw new TraceException(file, 1, "the header has no column '" + column + "'");
     }
+    if (header.indexOf(column) != header.lastIndexOf(column)) {
+      throw new TraceException(file, 1, "the header has the column '" + column + "' twice");
+    }
     return header.indexOf(column);
   }
 

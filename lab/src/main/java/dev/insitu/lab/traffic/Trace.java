@@ -23,6 +23,7 @@ import java.util.Set;
 public final class Trace implements Iterator<Event>, Closeable {
   private final CsvRows rows;
   private final List<Schema.Column> columns;
+  private final TimeColumn times;
   private final int timeField;
   private final int siteField;
   private final int[] valueFields;
@@ -30,7 +31,8 @@ public final class Trace implements Iterator<Event>, Closeable {
   private long lastMs = Long.MIN_VALUE;
   private boolean hasRow;
 
-  private Trace(CsvRows rows, Schema schema) {
+  private Trace(CsvRows rows, Schema schema, TimeColumn times) {
+    this.times = times;
     this.rows = rows;
     this.columns = schema.columns();
     this.timeField = rows.positionOf("time");
@@ -40,9 +42,13 @@ public final class Trace implements Iterator<Event>, Closeable {
   }
 
   public static Trace open(Path file, Schema schema) throws IOException {
+    return open(file, schema, new TimeColumn(null));
+  }
+
+  public static Trace open(Path file, Schema schema, TimeColumn times) throws IOException {
     CsvRows rows = new CsvRows(file);
     try {
-      return new Trace(rows, schema);
+      return new Trace(rows, schema, times);
     } catch (RuntimeException e) {
       rows.close();
       throw e;
@@ -55,7 +61,7 @@ public final class Trace implements Iterator<Event>, Closeable {
       int field = rows.positionOf("site");
       Set<String> sites = new HashSet<>();
       while (rows.advance()) {
-        sites.add(rows.field(field));
+        sites.add(site(rows, field));
       }
       return sites.stream()
           .map(String::intern)
@@ -109,19 +115,28 @@ public final class Trace implements Iterator<Event>, Closeable {
   }
 
   private Event parse() {
+    String site = sites.computeIfAbsent(site(rows, siteField), String::intern);
     String column = "time";
     try {
-      long timeMs = Cells.time(rows.field(timeField));
+      long timeMs = times.read(rows.field(timeField));
       Value[] values = new Value[valueFields.length];
       for (int i = 0; i < values.length; i++) {
         column = columns.get(i).name();
         values[i] = Cells.parse(columns.get(i).type(), rows.field(valueFields[i]));
       }
-      String site = sites.computeIfAbsent(rows.field(siteField), String::intern);
       return new Event(timeMs, site, List.of(values));
     } catch (IllegalArgumentException e) {
       throw rows.mistake(column + ": " + e.getMessage());
     }
+  }
+
+  /** A blank or padded name would count as one more site. */
+  private static String site(CsvRows rows, int field) {
+    String site = rows.field(field);
+    if (site.isEmpty() || !site.equals(site.strip())) {
+      throw rows.mistake("site: '" + site + "' is empty or has spaces around it");
+    }
+    return site;
   }
 
   @Override

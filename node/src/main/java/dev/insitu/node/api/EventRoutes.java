@@ -35,20 +35,29 @@ final class EventRoutes {
   /** A page ends with the event that takes it past this size. */
   private static final int PAGE_BYTES = 1 << 20;
 
+  /** As a share of the time since 1970, this is about two days. */
+  private static final double OTHER_UNIT_TOLERANCE = 1e-4;
+
   private final SiteApi site;
-  private final SenderClocks senderClocks = new SenderClocks(MAX_SOURCES);
+  private final SenderClocks senderClocks;
 
   EventRoutes(SiteApi site) {
     this.site = site;
+    this.senderClocks = new SenderClocks(MAX_SOURCES, site::startedWithEvents);
   }
 
   List<Route> routes() {
     return List.of(
-        new Route("POST", PATH, Route.Access.INGEST, this::save),
+        new Route("POST", PATH, Route.Access.INGEST, this::save).withQuery("site"),
         new Route("GET", PATH, Route.Access.READ, this::read).withQuery("from", "limit"));
   }
 
   private CompletableFuture<Reply> save(Request request) {
+    String meant = request.parameter("site").orElse(site.site());
+    if (!meant.equals(site.site())) {
+      throw Problem.badRequest(
+          "the batch is for the site %s, but this node is of %s".formatted(meant, site.site()));
+    }
     Schema stream = stream(request);
     BatchFormat format =
         BatchFormat.of(request.mediaType())
@@ -95,6 +104,7 @@ final class EventRoutes {
     if (source.get().length() > MAX_SOURCE_LENGTH) {
       throw Problem.badRequest("Source is longer than " + MAX_SOURCE_LENGTH + " characters");
     }
+    checkUnit(sentAtMs.get(), nowMs);
     // Estimates are kept against the steady clock, so that they outlive a step of cluster time.
     long arrivedMs = request.arrival().steadyMs();
     return nowMs
@@ -104,8 +114,22 @@ final class EventRoutes {
             .orElseThrow(
                 () ->
                     Problem.unavailable(
-                        "either this request was held up or the sender's clock was set back;"
+                        "this member can't tell yet how far the sender's clock is off, as the request may have been held up;"
                             + " send it again with a new Sent-At"));
+  }
+
+  /**
+   * A clock in seconds would pass for one that is decades slow, and its times would be corrected
+   * and saved, but a thousand times too close together.
+   */
+  private static void checkUnit(long sentAt, long nowMs) {
+    for (double ratio : new double[] {1e-3, 1e3}) {
+      if (Math.abs(sentAt / ratio / nowMs - 1) < OTHER_UNIT_TOLERANCE) {
+        throw Problem.badRequest(
+            "Sent-At looks like epoch %s; it and each time must be milliseconds"
+                .formatted(ratio < 1 ? "seconds" : "microseconds"));
+      }
+    }
   }
 
   private Reply answer(Receipt receipt) {

@@ -11,6 +11,8 @@ import dev.insitu.protocol.KeyStatus;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -72,6 +74,9 @@ final class RuleRoutes {
   private Rule parse(byte[] text) {
     if (text.length > MAX_RULE_BYTES) {
       throw Problem.tooLarge("a rule may have at most " + MAX_RULE_BYTES + " bytes");
+    }
+    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) {
+      throw Problem.badRequest("the text is not UTF-8");
     }
     try {
       return Script.parseRule(new String(text, UTF_8), coordinator.streams());

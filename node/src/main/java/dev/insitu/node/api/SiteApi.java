@@ -15,6 +15,11 @@ public interface SiteApi extends NodeApi {
   /** The cluster time at a reading of {@link #steadyMs}. */
   long clusterMs(long steadyMs);
 
+  /** Whether the site had saved events before this member began to serve. */
+  default boolean startedWithEvents() {
+    return false;
+  }
+
   /** The columns of this stream that some rule adds up. */
   BitSet summedColumns(String stream);
 

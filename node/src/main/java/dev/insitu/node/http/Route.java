@@ -61,7 +61,7 @@ public record Route(
     }
     List<String> arguments = new ArrayList<>();
     for (int i = 0; i < expected.length; i++) {
-      if (expected[i].startsWith("{")) {
+      if (expected[i].startsWith("{") && !segments.get(i).isEmpty()) {
         arguments.add(segments.get(i));
       } else if (!expected[i].equals(segments.get(i))) {
         return Optional.empty();

@@ -1,8 +1,10 @@
 package dev.insitu.node.ingest;
 
+import dev.insitu.protocol.Time;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,27 +16,36 @@ import org.jspecify.annotations.Nullable;
  * later requests can tell which.
  */
 public final class SenderClocks {
+  /** Lower than any sample, so that the first becomes a rival and must be seconded. */
+  private static final long UNKNOWN = Long.MIN_VALUE / 2;
+
   /** A sample at most this far above the estimate confirms it. */
   private static final long AGREEMENT_MS = 100;
 
   /**
-   * An estimate this far below a sample is within the promise, whether that is a delay or a step.
+   * How long after its last confirmation an estimate outweighs all higher samples. With the
+   * probation that follows, a step is followed within the 5 s that senders are promised.
    */
-  private static final long HARMLESS_MS = 240;
-
-  /** A smaller gain is ignored, since each change of shift can reorder neighbouring events. */
-  private static final long LEAST_GAIN_MS = 20;
-
-  /** How long after its last confirmation an estimate outweighs all higher samples. */
   private static final long TRUSTED_MS = 4000;
 
   /** How long higher samples must persist to be believed. A burst of held-up ones doesn't. */
   private static final long PROBATION_MS = 400;
 
   private final Map<String, Estimate> estimates;
+  private final BooleanSupplier restarted;
 
-  /** Keeps so many sources, and forgets the one that has been silent longest to admit another. */
-  public SenderClocks(int maxSources) {
+  /** When this member first corrected a batch, which showed that it reads requests promptly. */
+  private long provenMs = Long.MAX_VALUE;
+
+  /**
+   * Keeps so many sources, and forgets the one that has been silent longest to admit another.
+   *
+   * @param restarted whether the site had senders before this member started. They are then owed
+   *     right times at once, although this member has forgotten them and its cold code delays their
+   *     first requests. So until it has served for a while, one sample is not enough.
+   */
+  public SenderClocks(int maxSources, BooleanSupplier restarted) {
+    this.restarted = restarted;
     estimates =
         new LinkedHashMap<>(16, 0.75f, true) {
           @Override
@@ -57,15 +68,22 @@ public final class SenderClocks {
       if (!prompt) {
         return OptionalLong.empty();
       }
-      estimate = new Estimate(sampleMs, arrivedMs);
+      boolean cold = restarted.getAsBoolean() && arrivedMs - TRUSTED_MS < provenMs;
+      estimate = cold ? new Estimate(UNKNOWN, UNKNOWN) : new Estimate(sampleMs, arrivedMs);
       estimates.put(source, estimate);
     }
     if (!estimate.absorb(sampleMs, arrivedMs) && prompt) {
       estimate.challenge(sampleMs, sentAtMs, arrivedMs);
     }
-    boolean nearEnough = prompt && sampleMs <= estimate.shiftMs + HARMLESS_MS;
+    // Whether this sample shows a delay or a step, such an estimate is within the promise.
+    boolean nearEnough =
+        prompt && sampleMs <= estimate.shiftMs + Time.CLOCK_TOLERANCE_MS - Time.CLOCK_NOISE_MS;
     estimate.doubted |= !estimate.isTrusted(arrivedMs) && !nearEnough;
-    return estimate.doubted ? OptionalLong.empty() : OptionalLong.of(estimate.shiftMs);
+    if (estimate.doubted) {
+      return OptionalLong.empty();
+    }
+    provenMs = Math.min(provenMs, arrivedMs);
+    return OptionalLong.of(estimate.shiftMs);
   }
 
   /** A higher shift that the samples since the last confirmation suggest. */
@@ -93,7 +111,7 @@ public final class SenderClocks {
       if (sampleMs > shiftMs + AGREEMENT_MS) {
         return false;
       }
-      confirm(sampleMs < shiftMs - LEAST_GAIN_MS ? sampleMs : shiftMs, nowMs);
+      confirm(sampleMs < shiftMs - Time.CLOCK_NOISE_MS ? sampleMs : shiftMs, nowMs);
       return true;
     }
 
@@ -114,9 +132,11 @@ public final class SenderClocks {
       } else if (rival == null || (!rival.seconded && !retried) || sampleMs < rival.shiftMs) {
         rival = new Rival(sampleMs, sentAtMs, nowMs, nowMs, false);
       }
+      // With no estimate to fall back on, the samples that agree must span the whole probation.
+      long testedMs = shiftMs == UNKNOWN && !retried ? rival.lastMs : nowMs;
       if (!isTrusted(nowMs)
           && (rival.seconded || retried)
-          && nowMs - rival.sinceMs >= PROBATION_MS) {
+          && testedMs - rival.sinceMs >= PROBATION_MS) {
         // The clock may have been set back since, so trust runs from the last sample that agreed.
         confirm(rival.shiftMs, retried ? nowMs : rival.lastMs);
       }

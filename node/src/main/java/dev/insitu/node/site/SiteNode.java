@@ -67,6 +67,7 @@ public final class SiteNode implements Role, SiteApi {
 
   // What the HTTP thread needs to know of the core, as of its last poll.
   private volatile boolean begun;
+  private volatile boolean startedWithEvents;
   private volatile Map<String, BitSet> summedColumns;
 
   public SiteNode(Chassis chassis) {
@@ -153,6 +154,7 @@ public final class SiteNode implements Role, SiteApi {
               .collect(
                   toUnmodifiableMap(
                       name -> name, name -> site.summedColumns(name, chassis.script().rules())));
+      startedWithEvents |= !begun && site.savedEvents() > 0;
       begun = site.isReady();
     }
     saves.poll();
@@ -228,6 +230,11 @@ public final class SiteNode implements Role, SiteApi {
   @Override
   public BitSet summedColumns(String stream) {
     return Objects.requireNonNull(summedColumns.get(stream));
+  }
+
+  @Override
+  public boolean startedWithEvents() {
+    return startedWithEvents;
   }
 
   @Override

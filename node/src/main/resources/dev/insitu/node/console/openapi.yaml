@@ -47,6 +47,7 @@ paths:
       tags: [site]
       security: [{token: [ingest]}]
       parameters:
+        - {name: site, in: query, schema: {type: string}, description: A node of another site refuses the batch.}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
         - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}
         - {name: Sent-At, in: header, schema: {type: integer}, description: That clock's reading.}

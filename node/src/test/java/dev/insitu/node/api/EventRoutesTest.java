@@ -110,6 +110,14 @@ class EventRoutesTest {
   }
 
   @Test
+  void aClockInAnotherUnitIsNotTakenForOneThatIsOff() {
+    String twoHours = "time,caller,premium\n2800,+1,1\n10000,+1,1\n";
+    assertThat(post(twoHours, "Source", "a", "Sent-At", "10000").body()).contains("epoch seconds");
+    assertThat(post(BATCH, "Source", "b", "Sent-At", "10000000000").body()).contains("micro");
+    assertThat(site.events).isEmpty();
+  }
+
+  @Test
   void refusesWhatItDoesNotUnderstand() {
     assertThat(post(BATCH, "Content-Type", "application/json").status()).isEqualTo(415);
     assertThat(post(BATCH, "Source", "switch", "Sent-At", "noon").status()).isEqualTo(400);

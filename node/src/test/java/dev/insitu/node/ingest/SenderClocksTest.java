@@ -10,7 +10,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class SenderClocksTest {
-  private SenderClocks clocks = new SenderClocks(2);
+  private SenderClocks clocks = new SenderClocks(2, () -> false);
 
   /** A request that leaves at a cluster time, from a sender who needs this shift. */
   private OptionalLong send(long leftMs, long trueShiftMs, long delayMs) {
@@ -19,7 +19,7 @@ class SenderClocksTest {
 
   @Test
   void delaysFromBeforeAStepDoNotKeepTheOldShiftAlive() {
-    SenderClocks stepped = new SenderClocks(1);
+    SenderClocks stepped = new SenderClocks(1, () -> false);
     stepped.shiftMs("switch", 0, 0, true);
     stepped.shiftMs("switch", 10, 160, true);
     stepped.shiftMs("switch", 20, 170, true);
@@ -95,6 +95,25 @@ class SenderClocksTest {
   }
 
   @Test
+  void aMemberThatHasJustRestartedAsksAgainAndDoesNotGuess() {
+    clocks = new SenderClocks(2, () -> true);
+    assertThat(send(0, 4000, 350)).isEmpty();
+    assertThat(send(10, 4000, 345)).as("a request of the same burst").isEmpty();
+    assertThat(send(400, 4000, 600)).as("one that was held up longer").isEmpty();
+    assertThat(send(1100, 4000, 3)).isEmpty();
+    assertThat(send(1600, 4000, 5)).hasValue(4003);
+    assertThat(clocks.shiftMs("other", 2000, 2350, true)).isEmpty();
+    assertThat(clocks.shiftMs("later", 9000, 9001, true)).hasValue(1);
+  }
+
+  @Test
+  void aRestartedMemberDoesNotRefuseAnUnchangedRetryForever() {
+    clocks = new SenderClocks(2, () -> true);
+    assertThat(send(0, 4000, 5)).isEmpty();
+    assertThat(send(0, 4000, 1000)).hasValue(4005);
+  }
+
+  @Test
   void forgetsTheSourceThatWasSilentLongest() {
     clocks.shiftMs("a", 0, 0, true);
     clocks.shiftMs("b", 0, 0, true);
@@ -110,7 +129,7 @@ class SenderClocksTest {
       @ForAll long seed,
       @ForAll @IntRange(min = -10_000, max = 10_000) int stepMs,
       @ForAll @IntRange(min = 10, max = 1500) int gapMs) {
-    clocks = new SenderClocks(1); // all tries share one instance of this class
+    clocks = new SenderClocks(1, () -> false); // all tries share one instance of this class
     Random random = new Random(seed);
     long steppedMs = 20_000;
     for (long arrivedMs = 0, count = 1; arrivedMs < 40_000; arrivedMs += gapMs, count++) {

@@ -1,0 +1,85 @@
+package dev.insitu.cli;
+
+import static dev.insitu.cli.Run.insitu;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files with a slip in them, which must be refused and not answered wrongly. */
+class MisreadInputTest {
+  private static final String RULES =
+      """
+      CREATE STREAM calls (caller TEXT);
+      CREATE RULE twice ON calls %s PARTITION BY caller WITHIN 15 MINUTES
+      HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5;
+      """;
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({
+    "reference, 1799000000, 1799007200, s",
+    "simulate, 1799000000, 1799007200, s",
+    "reference, 1799000000000000, 1799007200000000, us",
+    "reference, 1799000000.25, 1799007200.5, s"
+  })
+  void timesInAnotherUnitAreRefusedUnlessItIsNamed(
+      String command, String first, String twoHoursLater, String unit) throws IOException {
+    Path trace =
+        file("t.csv", "time,site,caller\n%s,s0,a\n%s,s0,a\n".formatted(first, twoHoursLater));
+
+    Run refused = insitu(command, "--rules", rules(""), trace);
+    assertThat(refused.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(refused.err()).contains("line 2", "--time-unit");
+
+    Run named = insitu("reference", "--rules", rules(""), "--time-unit", unit, trace);
+    assertThat(named.err()).contains("2 events, 0 alerts");
+  }
+
+  @Test
+  void aLongTraceFromZeroPassesThroughTheNumbersOfEpochSeconds() throws IOException {
+    Path trace = file("t.csv", "time,site,caller\n0,s0,a\n1799000000,s0,a\n1799007200,s0,a\n");
+    assertThat(insitu("reference", "--rules", rules(""), trace).err()).contains("1 alerts");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "time,site,caller/1,,a | is empty",
+        "time,site,caller/1, s0,a | spaces",
+        "time,site,caller,caller/1,s0,a,b | twice"
+      })
+  void anAmbiguousTraceIsRefused(String lines, String reason) throws IOException {
+    Run run = insitu("reference", "--rules", rules(""), file("t.csv", lines.replace('/', '\n')));
+    assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(run.err()).contains(reason);
+  }
+
+  @Test
+  void aRuleForASiteThatTheTraceLacksIsPointedOut() throws IOException {
+    Path trace = file("t.csv", "time,site,caller\n0,s0,a\n");
+    assertThat(insitu("reference", "--rules", rules("AT SITES (so)"), trace).err())
+        .contains("twice is AT SITES [so]");
+  }
+
+  @Test
+  void aFileWithoutTestsDoesNotPass() throws IOException {
+    Path tests = file("none.yaml", "rules: " + rules("") + "\ntests: []\n");
+    assertThat(insitu("rules", "test", tests).exitCode()).isEqualTo(Failures.BAD_INPUT);
+  }
+
+  private Path rules(String sites) throws IOException {
+    return file("rules.sql", RULES.formatted(sites));
+  }
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(folder.resolve(name), text);
+  }
+}
