@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -43,6 +44,7 @@ final class Group implements AutoCloseable {
 
   final List<String> names;
   final Map<List<String>, Relay> relays = new ConcurrentHashMap<>();
+  BiConsumer<Long, String> onApply = (index, text) -> {};
   IntFunction<VoteGate> gates = VoteGate::new;
   Function<String, Optional<LogSettings.Tls>> tls = name -> Optional.empty();
 
@@ -94,6 +96,7 @@ final class Group implements AutoCloseable {
 
   void start(String name) throws IOException {
     tapes.put(name, new Tape());
+    tape(name).onApply = onApply;
     disks.put(name, new LogFiles(settings(name)));
     logs.put(
         name,

@@ -25,7 +25,7 @@ final class Relay implements AutoCloseable {
 
   private record Chunk(long dueNanos, byte[] bytes) {}
 
-  private interface Work {
+  interface Work {
     void run() throws IOException, InterruptedException;
   }
 
@@ -105,7 +105,7 @@ final class Relay implements AutoCloseable {
     }
   }
 
-  private static void spawn(Work work) {
+  static void spawn(Work work) {
     Thread thread =
         new Thread(
             () -> {

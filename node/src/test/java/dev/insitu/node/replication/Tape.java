@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /** A replica that keeps the text of its entries, and answers each with its index. */
 final class Tape implements ReplicatedLog.Replica {
@@ -13,6 +14,7 @@ final class Tape implements ReplicatedLog.Replica {
   final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
   final AtomicInteger resets = new AtomicInteger();
   volatile boolean leading;
+  BiConsumer<Long, String> onApply = (index, text) -> {};
 
   @Override
   public synchronized byte[] apply(long index, byte[] entry) {
@@ -21,6 +23,7 @@ final class Tape implements ReplicatedLog.Replica {
       throw new IllegalStateException("cannot apply " + text + " at " + index);
     }
     entries.put(index, text);
+    onApply.accept(index, text);
     return Long.toString(index).getBytes(StandardCharsets.UTF_8);
   }
 

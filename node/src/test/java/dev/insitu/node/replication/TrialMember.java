@@ -6,11 +6,16 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** One process of a {@link Trials} group. It answers each line of its input with one line. */
@@ -56,6 +61,7 @@ final class TrialMember {
       case "term" -> log.term();
       case "write" -> write(log);
       case "load" -> load(log, Integer.parseInt(command[1]), Integer.parseInt(command[2]));
+      case "burst" -> burst(log, Integer.parseInt(command[1]));
       default -> throw new IllegalArgumentException(command[0]);
     };
   }
@@ -70,6 +76,26 @@ final class TrialMember {
         Thread.sleep(1);
       }
     }
+  }
+
+  /** Appends for ten seconds, one entry every so many microseconds, with at most 8 in flight. */
+  private static String burst(ReplicatedLog log, int everyMicros) throws InterruptedException {
+    Semaphore inFlight = new Semaphore(8);
+    Queue<Long> tookNanos = new ConcurrentLinkedQueue<>();
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
+    for (long due = System.nanoTime(); System.nanoTime() < endNanos; due += everyMicros * 1000L) {
+      LockSupport.parkNanos(due - System.nanoTime());
+      inFlight.acquire();
+      long sentNanos = System.nanoTime();
+      byte[] entry = new byte[14_000];
+      entry[0] = 'e';
+      log.appendAsLeader(entry)
+          .thenRun(() -> tookNanos.add(System.nanoTime() - sentNanos))
+          .whenComplete((done, failure) -> inFlight.release());
+    }
+    List<Long> sorted = tookNanos.stream().sorted().toList();
+    return "%d entries a second, p99 %.1f ms"
+        .formatted(sorted.size() / 10, sorted.get(sorted.size() * 99 / 100) / 1e6);
   }
 
   private static String load(RatisLog log, int everyMs, int bytes) {

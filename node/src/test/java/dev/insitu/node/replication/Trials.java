@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Takes the figures in journal/replication-library.md from real processes with mutual TLS. It is
- * not a test. Arguments: EMPTY_FOLDER LOCAL|WIDE MEMBERS ROUND_TRIP_MS KILL|STOP|bytes|steady.
+ * not a test. Arguments: EMPTY_FOLDER LOCAL|WIDE MEMBERS ROUND_TRIP_MS
+ * KILL|STOP|bytes|steady|speed.
  */
 final class Trials {
   private static final int TRIALS = 20;
@@ -56,6 +57,7 @@ final class Trials {
     settledLeader();
     switch (experiment) {
       case "bytes" -> countBytes();
+      case "speed" -> measureSpeed();
       case "steady" -> countElections();
       default -> failOver(experiment);
     }
@@ -89,6 +91,32 @@ final class Trials {
     settledLeader();
     Collections.sort(gapsMs);
     System.out.printf("%s ms, %d terms%n", gapsMs, term() - firstTerm);
+  }
+
+  /** Entries of 14 kB hold about 1,000 events each. The first pass warms the compiler up. */
+  private void measureSpeed() throws Exception {
+    for (String pass : List.of("burst 0", "burst 0", "burst 2500", "burst 10000")) {
+      String leader = settledLeader();
+      long cpuBeforeMs = cpuMs();
+      String result = ask(leader, pass);
+      System.out.printf(
+          "%s: %s, %d%% of a core in all, leader %s%n",
+          pass, result, (cpuMs() - cpuBeforeMs) / 100, resident(leader));
+    }
+  }
+
+  private long cpuMs() {
+    return processes.values().stream()
+        .mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toMillis())
+        .sum();
+  }
+
+  private String resident(String name) throws IOException {
+    return Files.readAllLines(Path.of("/proc/" + processes.get(name).pid() + "/status")).stream()
+        .filter(line -> line.startsWith("VmRSS"))
+        .findAny()
+        .orElseThrow()
+        .replaceAll("\\s+", " ");
   }
 
   private void countElections() throws Exception {
