@@ -97,7 +97,7 @@ forged one either, and would let a far smaller flood drop it.
 
 ## In the simulator
 
-Its `Tariff` used to restate the rules for leases, confirmations and silence. It now drives a link's own `Departures`,
+Its `WireCostModel` used to restate the rules for leases, confirmations and silence. It now drives a link's own `Departures`,
 `Arrivals` and `Lookout`. On a storm at 40 sites (`insitu traffic --sites 40 --phones 20000 --minutes 15 STORM`) upkeep went
 from 8,949,729 to 8,947,772 bytes, and under `central` from 8,402,853 to 8,401,216: 0.02% less. Records and alerts were the
 same. It still loses no datagrams, and does not send by TCP what a real link would batch or find congested.

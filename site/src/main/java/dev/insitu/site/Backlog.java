@@ -16,7 +16,11 @@ final class Backlog {
   record Filed(long closedBeat, long oldestMs, boolean answers, List<Note> notes) {}
 
   private final Filed[] ring = new Filed[MOST_REPORTS];
-  private final int[] notClaims = new int[MOST_REPORTS];
+
+  /** For each report, how many notes other than claims all earlier reports held. */
+  private final long[] notClaimsBefore = new long[MOST_REPORTS];
+
+  private long notClaims;
   private long first;
   private long next;
   private int notes;
@@ -41,11 +45,7 @@ final class Backlog {
 
   /** How many notes other than claims this report and the later ones hold. */
   int notClaimsFrom(long number) {
-    int count = 0;
-    for (; number < next; number++) {
-      count += notClaims[slot(number)];
-    }
-    return count;
+    return number >= next ? 0 : (int) (notClaims - notClaimsBefore[slot(number)]);
   }
 
   void add(Filed report) {
@@ -53,7 +53,10 @@ final class Backlog {
       notes -= get(first).notes().size();
       ring[slot(first++)] = null;
     }
-    notClaims[slot(next)] = (int) report.notes().stream().filter(note -> !isClaim(note)).count();
+    notClaimsBefore[slot(next)] = notClaims;
+    for (Note note : report.notes()) {
+      notClaims += isClaim(note) ? 0 : 1;
+    }
     ring[slot(next++)] = report;
     notes += report.notes().size();
   }

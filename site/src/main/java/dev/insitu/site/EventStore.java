@@ -205,8 +205,13 @@ final class EventStore {
 
   /** The length of the prefix of batches that pass a test which only a prefix passes. */
   private int countWhile(Predicate<Stored> test) {
-    int low = 0;
     int high = batches.size();
+    int low = high;
+    // Most searches end among the newest batches, so this one gallops back from there.
+    for (int step = 1; low > 0 && !test.test(batches.get(low - 1)); step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (test.test(batches.get(middle))) {

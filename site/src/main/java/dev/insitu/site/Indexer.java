@@ -19,7 +19,9 @@ final class Indexer {
 
   /** Takes one step for the lanes that are built. */
   void advance() {
-    indexSome(built());
+    if (isBehind()) {
+      indexSome(lanes(true));
+    }
   }
 
   /**
@@ -27,11 +29,14 @@ final class Indexer {
    * or after a large beat. Returns whether any still is. Each member does this at its own pace.
    */
   boolean catchUp() {
+    if (isCurrent()) {
+      return false;
+    }
     advance();
     if (isBehind()) {
       return true;
     }
-    List<LaneCache> unbuilt = state.lanes().stream().filter(cache -> !cache.isBuilt()).toList();
+    List<LaneCache> unbuilt = lanes(false);
     indexSome(unbuilt);
     unbuilt.forEach(cache -> cache.shelve(state.closedMs()));
     return !unbuilt.stream().allMatch(LaneCache::isBuilt);
@@ -39,21 +44,39 @@ final class Indexer {
 
   /** Whether a report would have to wait for the index. A new lane's can be left out of it. */
   boolean isOwed() {
-    return isBehind()
-        || state.lanes().stream().anyMatch(cache -> cache.isOpen() && !cache.isBuilt());
-  }
-
-  private boolean isBehind() {
-    return resumeSeq(built()) < state.closedSeq();
-  }
-
-  private List<LaneCache> built() {
-    return state.lanes().stream().filter(LaneCache::isBuilt).toList();
+    return !isCurrent() && (isBehind() || lanes(false).stream().anyMatch(LaneCache::isOpen));
   }
 
   /** Indexes every closed event for the lanes that are built. */
   void finish() {
-    index(built(), state.closedSeq());
+    if (isBehind()) {
+      index(lanes(true), state.closedSeq());
+    }
+  }
+
+  /** Whether every lane has every closed event. This is asked several times in each beat. */
+  private boolean isCurrent() {
+    for (LaneCache cache : state.lanes()) {
+      if (!cache.isBuilt() || cache.resumeSeq() < state.closedSeq()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isBehind() {
+    for (LaneCache cache : state.lanes()) {
+      if (cache.isBuilt() && cache.resumeSeq() < state.closedSeq()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<LaneCache> lanes(boolean built) {
+    List<LaneCache> caches = new ArrayList<>(state.lanes());
+    caches.removeIf(cache -> cache.isBuilt() != built);
+    return caches;
   }
 
   private void indexSome(List<LaneCache> caches) {
@@ -62,7 +85,11 @@ final class Indexer {
   }
 
   private long resumeSeq(List<LaneCache> caches) {
-    return caches.stream().mapToLong(LaneCache::resumeSeq).min().orElse(state.closedSeq());
+    long seq = state.closedSeq();
+    for (LaneCache cache : caches) {
+      seq = Math.min(seq, cache.resumeSeq());
+    }
+    return seq;
   }
 
   private void index(List<LaneCache> caches, long untilSeq) {

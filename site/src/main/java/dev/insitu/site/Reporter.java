@@ -95,9 +95,11 @@ final class Reporter {
       return new Entry.Seal(state.step());
     }
     // A new lane's alerts wait for it to open, so its audit does not wait for beats.
-    if (state.lanes().stream().anyMatch(cache -> !cache.isOpen() && cache.isBuilt())) {
-      planReport();
-      return planned.remove();
+    for (LaneCache cache : state.lanes()) {
+      if (!cache.isOpen() && cache.isBuilt()) {
+        planReport();
+        return planned.remove();
+      }
     }
     return null;
   }

@@ -61,6 +61,13 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Chooses the round trips. The same seed gives the same run.")
   long seed;
 
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description =
+          "How many sites run at once, which changes no result. Default: the cores, up to 8.")
+  int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+
   @Parameters(
       paramLabel = "TRACE",
       description = "A CSV in time order, with time and site columns.")
@@ -80,7 +87,7 @@ public final class SimulateCommand implements Callable<Integer> {
             script,
             stream,
             sites,
-            new Replay.Settings(plan, coordinators, beatMs, seed),
+            new Replay.Settings(plan, coordinators, beatMs, seed, Math.max(1, threads)),
             record -> command.commandLine().getOut().println(json.render(records++, record)));
     Replay.Outcome outcome;
     try (Trace trace = Trace.open(traceFile, stream, timeUnit.newColumn());

@@ -15,10 +15,9 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   final String name;
   final String location;
 
-  /** Names the inbound side of its location's line. */
-  final String inbound;
+  final Partition partition;
 
-  final Map<Machine, Fabric.Connection> connections = new IdentityHashMap<>();
+  final Map<Machine, SimulatedNetwork.Connection> connections = new IdentityHashMap<>();
   final World world;
   final ModelLog log;
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
@@ -34,7 +33,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   Machine(String name, String location, World world, ModelLog log) {
     this.name = name;
     this.location = location;
-    this.inbound = "to " + location;
+    this.partition = log.partition;
     this.world = world;
     this.log = log;
     this.clock = newClock();
@@ -65,7 +64,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   long steadyMs() {
-    return world.timeline.nowMs();
+    return partition.timeline.nowMs();
   }
 
   long nowMs() {
@@ -123,7 +122,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   void after(long delayMs, Runnable task) {
     int scheduledIn = life;
-    world.timeline.after(
+    partition.timeline.after(
         delayMs,
         () -> {
           if (life == scheduledIn) {

@@ -44,6 +44,7 @@ final class ModelLog {
     }
   }
 
+  final Partition partition;
   private final World world;
   private final SplittableRandom random;
   private final boolean wide;
@@ -57,7 +58,8 @@ final class ModelLog {
   private long electionMs = Time.FOREVER;
 
   /** A wide log spans locations, and its bytes are counted. */
-  ModelLog(World world, SplittableRandom random, boolean wide) {
+  ModelLog(World world, Partition partition, SplittableRandom random, boolean wide) {
+    this.partition = partition;
     this.world = world;
     this.random = random;
     this.wide = wide;
@@ -90,7 +92,7 @@ final class ModelLog {
   boolean isCaughtUp(Machine machine) {
     Mirror mirror = mirrors.get(machine);
     if (mirror != null) {
-      return world.timeline.nowMs() < mirror.levelMs + MIRROR_STALE_MS;
+      return partition.timeline.nowMs() < mirror.levelMs + MIRROR_STALE_MS;
     }
     Member member = members.get(machine);
     return member != null && member.caughtUp;
@@ -116,7 +118,7 @@ final class ModelLog {
     }
     long proposedIn = term;
     long delayMs = hopMs(from, voter) + hopMs(voter, to) + quorumRoundTripMs(to);
-    world.timeline.after(
+    partition.timeline.after(
         delayMs,
         () -> {
           boolean clean = term == proposedIn && leader == to && hasQuorum(to);
@@ -135,7 +137,7 @@ final class ModelLog {
 
   /** Notices lost leaders, elects new ones, and brings members up to date. */
   void tend() {
-    long nowMs = world.timeline.nowMs();
+    long nowMs = partition.timeline.nowMs();
     if (leader != null && hasQuorum(leader)) {
       electionMs = Time.FOREVER;
     } else if (electionMs == Time.FOREVER) {
@@ -194,7 +196,7 @@ final class ModelLog {
     entries.add(entry);
     for (Machine follower : members.keySet()) {
       if (follower != to) {
-        world.timeline.after(world.fabric.delayMs(to, follower), () -> catchUp(follower));
+        partition.timeline.after(world.fabric.delayMs(to, follower), () -> catchUp(follower));
       }
       if (wide && !follower.location.equals(to.location)) {
         meter(entry);
@@ -209,11 +211,15 @@ final class ModelLog {
   private void meter(byte[] entry) {
     List<Command> records =
         CommandCodec.decode(entry).stream().filter(Command.Published.class::isInstance).toList();
+    int recordBytes = records.isEmpty() ? 0 : CommandCodec.encode(records).length;
+    if (recordBytes > 0) {
+      world.meter.now().addKind("Alert", records.size(), recordBytes);
+    }
     world.meter.count(
         4,
-        ENTRY_OVERHEAD_BYTES + Meter.wireBytes(entry.length),
+        ENTRY_OVERHEAD_BYTES + TrafficMeter.wireBytes(entry.length),
         records.size(),
-        records.isEmpty() ? 0 : CommandCodec.encode(records).length,
+        recordBytes,
         true);
   }
 
@@ -231,7 +237,7 @@ final class ModelLog {
       mirrors.forEach(
           (other, mirror) -> {
             if (mirror.voter == machine) {
-              world.timeline.after(hopMs(machine, other), () -> reflect(other));
+              partition.timeline.after(hopMs(machine, other), () -> reflect(other));
             }
           });
     }
@@ -252,7 +258,7 @@ final class ModelLog {
       for (; mirror.applied < voter.applied; mirror.applied++) {
         machine.apply(mirror.applied, entries.get(mirror.applied));
       }
-      mirror.levelMs = voter.caughtUp ? world.timeline.nowMs() : Time.DAWN;
+      mirror.levelMs = voter.caughtUp ? partition.timeline.nowMs() : Time.DAWN;
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Plays events, each saved at its own time, through a simulated cluster in which nothing fails. */
 public final class Replay {
@@ -26,9 +27,12 @@ public final class Replay {
    */
   private static final long LONGEST_SILENCE_MS = 30 * 86_400_000L;
 
-  public record Settings(Plan plan, int coordinators, int beatMs, long seed) {
+  private static final int EVENTS_READ_AHEAD = 4096;
+
+  /** The number of threads changes only how long the run takes. */
+  public record Settings(Plan plan, int coordinators, int beatMs, long seed, int threads) {
     public static Settings of(Plan plan) {
-      return new Settings(plan, 3, Topology.DEFAULT_BEAT_MS, 0);
+      return new Settings(plan, 3, Topology.DEFAULT_BEAT_MS, 0, 1);
     }
   }
 
@@ -37,6 +41,7 @@ public final class Replay {
 
   private final World world;
   private final Schema stream;
+  private final int threads;
   private long published;
   private long slowestAlertMs;
 
@@ -52,7 +57,9 @@ public final class Replay {
             script,
             settings.plan(),
             false,
+            true,
             settings.seed());
+    this.threads = settings.threads();
     this.stream = stream;
     world.reader =
         (coordinator, offset, record) -> {
@@ -66,7 +73,7 @@ public final class Replay {
         };
   }
 
-  /** Shows every message between locations to a tap. */
+  /** Shows every message between locations to a tap. The run must have one thread. */
   public Replay tap(Tap tap) {
     world.fabric.tap(tap);
     return this;
@@ -74,36 +81,48 @@ public final class Replay {
 
   /** The events must be in time order, from 0. */
   public Outcome play(Iterator<Event> events) {
-    world.start();
-    Map<String, List<Event>> instant = new LinkedHashMap<>();
-    while (events.hasNext()) {
-      Event event = events.next();
-      if (event.time() - world.timeline.nowMs() > LONGEST_SILENCE_MS) {
-        throw new IllegalArgumentException(
-            "over 30 days pass before the event at %d; count a trace's times in milliseconds from 0"
-                .formatted(event.time()));
+    List<Partition> sites =
+        world.sites.values().stream().map(members -> members.get(0).partition).toList();
+    try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
+      world.start();
+      sites.forEach(Partition::flush);
+      Map<String, List<Event>> instant = new LinkedHashMap<>();
+      long lastMs = 0;
+      for (long read = 0; events.hasNext(); read++) {
+        Event event = events.next();
+        if (event.time() - lastMs > LONGEST_SILENCE_MS) {
+          throw new IllegalArgumentException(
+              "over 30 days pass before the event at %d; count a trace's times in milliseconds from 0"
+                  .formatted(event.time()));
+        }
+        if (event.time() > lastMs) {
+          offer(instant, lastMs);
+          lastMs = event.time();
+        }
+        if (read % EVENTS_READ_AHEAD == 0) {
+          scheduler.runUntil(lastMs);
+        }
+        instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(event);
       }
-      if (event.time() > world.timeline.nowMs()) {
-        save(instant);
-        world.timeline.runUntil(event.time());
-      }
-      instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(event);
-      world.meter.now().events++;
+      offer(instant, lastMs);
+      scheduler.runUntil(lastMs + DRAIN_MS);
+      List<TrafficMeter> meters =
+          Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();
+      return new Outcome(TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs)), slowestAlertMs);
     }
-    save(instant);
-    int minutes = world.meter.minutes().size();
-    world.timeline.runUntil(world.timeline.nowMs() + DRAIN_MS);
-    List<Usage> usage = new ArrayList<>(world.meter.minutes().subList(0, Math.max(0, minutes - 1)));
-    usage.add(Usage.sum(world.meter.minutes().subList(usage.size(), world.meter.minutes().size())));
-    return new Outcome(usage, slowestAlertMs);
   }
 
-  private void save(Map<String, List<Event>> instant) {
+  private void offer(Map<String, List<Event>> instant, long atMs) {
     instant.forEach(
-        (site, events) ->
-            Objects.requireNonNull(world.sites.get(site))
-                .get(0)
-                .save(Saves.encode(new Batch(stream.name(), null, 0, events))));
+        (site, events) -> {
+          SiteMachine machine = Objects.requireNonNull(world.sites.get(site)).get(0);
+          machine.partition.offer(
+              atMs,
+              () -> {
+                machine.partition.meter.now().events += events.size();
+                machine.save(Saves.encode(new Batch(stream.name(), null, 0, events)));
+              });
+        });
     instant.clear();
   }
 }

@@ -1,22 +1,19 @@
 package dev.insitu.lab.simulator;
 
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.Stream;
 
 /** Simulated time. Tasks run in the order of their times, and at one time in the order given. */
 final class Timeline {
-  private static final int NEAR_MS = 1 << 12;
+  private record Task(long atMs, long order, Runnable action) implements Comparable<Task> {
+    @Override
+    public int compareTo(Task other) {
+      return atMs != other.atMs ? Long.compare(atMs, other.atMs) : Long.compare(order, other.order);
+    }
+  }
 
-  private record Later(long atMs, long order, Runnable task) {}
-
-  private final List<ArrayDeque<Runnable>> near =
-      Stream.generate(ArrayDeque<Runnable>::new).limit(NEAR_MS).toList();
-  private final PriorityQueue<Later> later =
-      new PriorityQueue<>(Comparator.comparingLong(Later::atMs).thenComparingLong(Later::order));
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private long nowMs;
+  private long nextMs = Long.MAX_VALUE;
   private long order;
 
   Timeline(long startMs) {
@@ -27,16 +24,19 @@ final class Timeline {
     return nowMs;
   }
 
+  /** The time of the earliest task. */
+  long nextMs() {
+    return nextMs;
+  }
+
   void after(long delayMs, Runnable task) {
     at(nowMs + delayMs, task);
   }
 
   void at(long atMs, Runnable task) {
-    if (atMs - nowMs < NEAR_MS - 1) {
-      slot(Math.max(atMs, nowMs)).add(task);
-    } else {
-      later.add(new Later(atMs, order++, task));
-    }
+    long dueMs = Math.max(atMs, nowMs);
+    tasks.add(new Task(dueMs, order++, task));
+    nextMs = Math.min(nextMs, dueMs);
   }
 
   void every(long periodMs, Runnable task) {
@@ -50,19 +50,12 @@ final class Timeline {
 
   /** Runs all that is due before this instant. */
   void runUntil(long untilMs) {
-    for (; nowMs < untilMs; nowMs++) {
-      while (!later.isEmpty() && later.peek().atMs() - nowMs < NEAR_MS - 1) {
-        Later next = later.remove();
-        slot(next.atMs()).add(next.task());
-      }
-      ArrayDeque<Runnable> due = slot(nowMs);
-      for (Runnable task; (task = due.poll()) != null; ) {
-        task.run();
-      }
+    while (nextMs < untilMs) {
+      Task task = tasks.remove();
+      nowMs = task.atMs();
+      nextMs = tasks.isEmpty() ? Long.MAX_VALUE : tasks.peek().atMs();
+      task.action().run();
     }
-  }
-
-  private ArrayDeque<Runnable> slot(long atMs) {
-    return near.get(Math.floorMod(atMs, NEAR_MS));
+    nowMs = Math.max(nowMs, untilMs);
   }
 }

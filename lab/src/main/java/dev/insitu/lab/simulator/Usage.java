@@ -1,6 +1,8 @@
 package dev.insitu.lab.simulator;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What crossed between sites in one simulated minute. */
 public final class Usage {
@@ -13,6 +15,21 @@ public final class Usage {
   /** The part of all bytes that went from one coordinator to another. */
   public long coordinatorBytes;
 
+  /** The records by their kind. Their bytes leave out each message's count and rounding. */
+  public final Map<String, Part> kinds = new TreeMap<>();
+
+  /** The bytes of statements and requests, by the id of their lane. */
+  public final Map<Integer, Double> lanes = new TreeMap<>();
+
+  public record Part(long records, double bytes) {}
+
+  void addKind(String kind, long moreRecords, double bytes) {
+    kinds.merge(
+        kind,
+        new Part(moreRecords, bytes),
+        (one, other) -> new Part(one.records + other.records, one.bytes + other.bytes));
+  }
+
   public static Usage sum(List<Usage> minutes) {
     Usage sum = new Usage();
     for (Usage minute : minutes) {
@@ -22,6 +39,8 @@ public final class Usage {
       sum.frames += minute.frames;
       sum.upkeepBytes += minute.upkeepBytes;
       sum.coordinatorBytes += minute.coordinatorBytes;
+      minute.kinds.forEach((kind, part) -> sum.addKind(kind, part.records, part.bytes));
+      minute.lanes.forEach((lane, bytes) -> sum.lanes.merge(lane, bytes, Double::sum));
     }
     return sum;
   }

@@ -26,9 +26,13 @@ final class World {
   final Topology topology;
   final Script script;
   final Plan plan;
-  final Timeline timeline = new Timeline(-WARM_UP_MS);
-  final Meter meter = new Meter(timeline);
-  final Fabric fabric;
+
+  /** The coordinators' partition. Unless the world is partitioned, it holds the sites too. */
+  final Partition hub = new Partition();
+
+  final Timeline timeline = hub.timeline;
+  final TrafficMeter meter = hub.meter;
+  final SimulatedNetwork fabric;
   final Map<String, List<SiteMachine>> sites = new LinkedHashMap<>();
   final List<CoordinatorMachine> coordinators = new ArrayList<>();
   final ModelLog alertLog;
@@ -43,14 +47,26 @@ final class World {
   private final Map<String, Machine> machines = new LinkedHashMap<>();
 
   World(Topology topology, Script script, Plan plan, boolean replays, long seed) {
+    this(topology, script, plan, replays, false, seed);
+  }
+
+  /** A partitioned world gives each site its own time, and needs a {@link ParallelScheduler}. */
+  World(
+      Topology topology,
+      Script script,
+      Plan plan,
+      boolean replays,
+      boolean partitioned,
+      long seed) {
     this.topology = topology;
     this.script = script;
     this.plan = plan;
     this.replays = replays;
     SplittableRandom random = new SplittableRandom(seed);
-    this.fabric = new Fabric(timeline, meter, topology.beatMs(), random.nextLong());
+    this.fabric = new SimulatedNetwork(topology.beatMs(), random.nextLong());
     for (Topology.Group site : topology.sites()) {
-      ModelLog log = new ModelLog(this, random.split(), false);
+      Partition partition = partitioned ? new Partition() : hub;
+      ModelLog log = new ModelLog(this, partition, random.split(), false);
       List<SiteMachine> members =
           site.members().stream()
               .map(name -> new SiteMachine(name, site.name(), this, log))
@@ -58,9 +74,9 @@ final class World {
       members.subList(0, replays ? members.size() : 1).forEach(log::enrol);
       members.forEach(member -> machines.put(member.name, member));
       sites.put(site.name(), members);
-      timeline.every(replays ? 20 : 1_000, log::tend);
+      partition.timeline.every(replays ? 20 : 1_000, log::tend);
     }
-    alertLog = new ModelLog(this, random.split(), true);
+    alertLog = new ModelLog(this, hub, random.split(), true);
     for (Topology.Group team : topology.teams()) {
       team.members()
           .forEach(

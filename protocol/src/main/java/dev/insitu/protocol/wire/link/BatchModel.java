@@ -92,13 +92,26 @@ abstract class BatchModel<T> {
     int urgency = urgent ? 1 : 0;
     long size = sizes.code(urgency, given.size());
     require(size <= LinkDecoder.MAX_BATCH, "too many statements or requests in one message");
+    if (size == 0) {
+      return List.of();
+    }
     List<Entry<T>> sorted = given.stream().map(this::entryOf).sorted().toList();
     keyless = 0;
     keylessBits = 0;
-    List<T> coded = coder.items(size, sorted, blank, entry -> item(urgency, (int) size, entry));
+    List<T> coded =
+        coder.items(size, sorted, blank, entry -> meteredItem(urgency, (int) size, entry));
     previous = null;
     // The size and the lanes are charged to the records, but for a batch that has none.
     meter.add(coded.size() - keyless, coder.positionBits() - startBits - keylessBits);
+    return coded;
+  }
+
+  private T meteredItem(int urgency, int size, Entry<T> given) {
+    double startBits = coder.positionBits();
+    T coded = item(urgency, size, given);
+    if (key != null) {
+      meter.itemize(coded, lane, coder.positionBits() - startBits);
+    }
     return coded;
   }
 

@@ -12,7 +12,7 @@ public final class LinkDecoder {
   private final MessageModel model;
 
   public LinkDecoder(int beatMs) {
-    this.model = new MessageModel(coder, new RecordMeter(), beatMs);
+    this.model = new MessageModel(coder, new RecordMeter(RecordObserver.NONE), beatMs);
   }
 
   /**

@@ -14,11 +14,16 @@ public final class LinkEncoder {
   public static final int VERSION = 4;
 
   private final RangeEncoder coder = new RangeEncoder();
-  private final RecordMeter meter = new RecordMeter();
+  private final RecordMeter meter;
   private final MessageModel model;
   private int lastBytes;
 
   public LinkEncoder(int beatMs) {
+    this(beatMs, RecordObserver.NONE);
+  }
+
+  public LinkEncoder(int beatMs, RecordObserver observer) {
+    this.meter = new RecordMeter(observer);
     this.model = new MessageModel(coder, meter, beatMs);
   }
 

@@ -2,8 +2,17 @@ package dev.insitu.protocol.wire.link;
 
 /** Measures the part of a message that concerns keys and events. All the rest is upkeep. */
 final class RecordMeter {
+  private final RecordObserver observer;
   private int records;
   private double bits;
+
+  RecordMeter(RecordObserver observer) {
+    this.observer = observer;
+  }
+
+  void itemize(Object record, int lane, double itsBits) {
+    observer.encoded(record, lane, itsBits / Byte.SIZE);
+  }
 
   void reset() {
     records = 0;

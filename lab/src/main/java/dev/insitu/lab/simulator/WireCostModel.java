@@ -13,7 +13,7 @@ import dev.insitu.protocol.Message;
  * link's one end to its other, over a path that loses nothing and takes no time. What the other end
  * says in return is charged with the message that prompts it, or else with the next.
  */
-final class Tariff implements Departures.Ways {
+final class WireCostModel implements Departures.Ways {
   private final Timeline timeline;
   private final Departures departures = new Departures(this);
   private final Arrivals arrivals = new Arrivals(payload -> {});
@@ -21,14 +21,14 @@ final class Tariff implements Departures.Ways {
   private int unflushedBytes;
   private int unchargedBytes;
 
-  Tariff(Timeline timeline) {
+  WireCostModel(Timeline timeline) {
     this.timeline = timeline;
     this.lookout = new Lookout(arrivals, timeline::nowMs, timeline::after, this::reply);
   }
 
   int wireBytes(Message message, byte[] payload) {
     departures.send(payload, Datagrams.isRoutine(message), timeline.nowMs());
-    int bytes = unchargedBytes + (unflushedBytes == 0 ? 0 : Meter.wireBytes(unflushedBytes));
+    int bytes = unchargedBytes + (unflushedBytes == 0 ? 0 : TrafficMeter.wireBytes(unflushedBytes));
     unflushedBytes = 0;
     unchargedBytes = 0;
     return bytes;
@@ -59,7 +59,7 @@ final class Tariff implements Departures.Ways {
 
   /** As nothing is lost, asking for what is missing costs bytes but changes nothing. */
   private void reply(Signal signal) {
-    unchargedBytes += Meter.wireBytes(Frames.bytesOf(signal));
+    unchargedBytes += TrafficMeter.wireBytes(Frames.bytesOf(signal));
     if (signal instanceof Signal.Confirmation confirmation) {
       departures.confirm(confirmation.number(), timeline.nowMs());
     }

@@ -6,13 +6,14 @@ import dev.insitu.protocol.wire.link.LinkEncoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The simulated network. Messages really go through the link codec, over connections that keep
  * their order, take time by distance and size, and lose what is in flight when they break.
  */
-final class Fabric {
-  private static final int LEAST_ROUND_TRIP_MS = 20;
+final class SimulatedNetwork {
+  static final int LEAST_ROUND_TRIP_MS = 20;
   private static final int MOST_ROUND_TRIP_MS = 150;
 
   /** A site's link carries 1 Mbit/s each way. */
@@ -26,9 +27,11 @@ final class Fabric {
   private record Way(String from, String to) {}
 
   final class Connection {
-    private final LinkEncoder encoder = new LinkEncoder(beatMs);
+    private final LinkEncoder encoder;
     private final LinkDecoder decoder = new LinkDecoder(beatMs);
-    private final Tariff tariff = new Tariff(timeline);
+    private final WireCostModel wireCost;
+    private final Line line;
+    private final boolean far;
     private final int life;
     private final int delayMs;
     private long lastArrivalMs;
@@ -37,21 +40,28 @@ final class Fabric {
     private Connection(Machine from, Machine to) {
       life = to.life();
       delayMs = delayMs(from, to);
-      lastArrivalMs = timeline.nowMs();
+      far = !from.location.equals(to.location);
+      encoder =
+          far ? new LinkEncoder(beatMs, from.partition.meter::itemize) : new LinkEncoder(beatMs);
+      wireCost = new WireCostModel(from.partition.timeline);
+      line = line(from, to);
+      lastArrivalMs = from.steadyMs();
     }
   }
 
-  private final Timeline timeline;
-  private final Meter meter;
+  /** One direction of a site's link. Only the partition that sends on it uses it. */
+  private static final class Line {
+    double busyUntilMs = Long.MIN_VALUE;
+  }
+
   private final int beatMs;
   private final long seed;
   private final Map<Way, Integer> cuts = new HashMap<>();
-  private final Map<String, double[]> busyUntilMs = new HashMap<>();
+  private final Map<String, Line> outbound = new ConcurrentHashMap<>();
+  private final Map<String, Line> inbound = new HashMap<>();
   private Tap tap = (atMs, from, to, message) -> {};
 
-  Fabric(Timeline timeline, Meter meter, int beatMs, long seed) {
-    this.timeline = timeline;
-    this.meter = meter;
+  SimulatedNetwork(int beatMs, long seed) {
     this.beatMs = beatMs;
     this.seed = seed;
   }
@@ -86,7 +96,9 @@ final class Fabric {
   }
 
   boolean isCongested(Machine from, Machine to) {
-    return line(from, to)[0] > timeline.nowMs() + CONGESTED_MS;
+    Connection connection = from.connections.get(to);
+    Line line = connection == null ? line(from, to) : connection.line;
+    return line.busyUntilMs > from.steadyMs() + CONGESTED_MS;
   }
 
   void send(Machine from, Machine to, Message message) {
@@ -95,7 +107,7 @@ final class Fabric {
       from.connections.remove(to);
       return;
     }
-    boolean far = !from.location.equals(to.location);
+    TrafficMeter meter = from.partition.meter;
     boolean amongCoordinators =
         from instanceof CoordinatorMachine && to instanceof CoordinatorMachine;
     Connection connection =
@@ -103,14 +115,16 @@ final class Fabric {
     if (connection != last) {
       from.connections.put(to, connection);
       connection.lastArrivalMs += last != null && last.broken ? 6L * connection.delayMs : 0;
-      if (far) {
+      if (connection.far) {
         meter.count(3, HANDSHAKE_BYTES, 0, 0, amongCoordinators);
       }
     }
     byte[] bytes = connection.encoder.encode(message);
-    long leavesMs = timeline.nowMs();
-    if (far) {
-      int wireBytes = connection.tariff.wireBytes(message, bytes);
+    // Decoding is done at once, on the sender's thread. After a loss nothing more is delivered.
+    Message received = connection.decoder.decode(bytes);
+    long leavesMs = from.steadyMs();
+    if (connection.far) {
+      int wireBytes = connection.wireCost.wireBytes(message, bytes);
       meter.count(
           1,
           wireBytes,
@@ -119,27 +133,28 @@ final class Fabric {
           amongCoordinators);
       tap.sent(leavesMs, from.name, to.name, message);
       if (!amongCoordinators) {
-        double[] line = line(from, to);
-        line[0] = Math.max(line[0], leavesMs) + wireBytes / SITE_BYTES_PER_MS;
-        leavesMs = (long) line[0];
+        Line line = connection.line;
+        line.busyUntilMs = Math.max(line.busyUntilMs, leavesMs) + wireBytes / SITE_BYTES_PER_MS;
+        leavesMs = (long) line.busyUntilMs;
       }
     }
     connection.lastArrivalMs = Math.max(connection.lastArrivalMs, leavesMs + connection.delayMs);
-    timeline.at(
+    from.partition.post(
+        to.partition,
         connection.lastArrivalMs,
         () -> {
-          connection.broken |= !carries(from, to);
+          if (!carries(from, to)) {
+            connection.broken = true;
+          }
           if (!connection.broken && connection.life == to.life()) {
-            Message received = connection.decoder.decode(bytes);
             to.run(() -> to.receive(from.name, received));
           }
         });
   }
 
-  /** When the site's line, in the direction of this message, is next free. */
-  private double[] line(Machine from, Machine to) {
-    return busyUntilMs.computeIfAbsent(
-        from instanceof SiteMachine ? from.location : to.inbound,
-        unused -> new double[] {Long.MIN_VALUE});
+  private Line line(Machine from, Machine to) {
+    return from instanceof SiteMachine
+        ? outbound.computeIfAbsent(from.location, unused -> new Line())
+        : inbound.computeIfAbsent(to.location, unused -> new Line());
   }
 }

@@ -2,9 +2,10 @@ package dev.insitu.lab.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Counts the traffic between locations, by the minute. All before time 0 counts in the first. */
-final class Meter {
+final class TrafficMeter {
   private static final int TLS_RECORD_BYTES = 22;
   private static final int TLS_RECORD_PAYLOAD = 16_384;
   private static final int TCP_IP_BYTES = 52;
@@ -13,7 +14,7 @@ final class Meter {
   private final Timeline timeline;
   private final List<Usage> minutes = new ArrayList<>();
 
-  Meter(Timeline timeline) {
+  TrafficMeter(Timeline timeline) {
     this.timeline = timeline;
   }
 
@@ -21,8 +22,24 @@ final class Meter {
     return minutes;
   }
 
+  static int minuteOf(long timeMs) {
+    return (int) Math.max(0, timeMs / 60_000);
+  }
+
+  /** Adds up several meters by the minute. All that comes later counts in the last minute. */
+  static List<Usage> sum(List<TrafficMeter> meters, int lastMinute) {
+    List<List<Usage>> parts =
+        Stream.<List<Usage>>generate(ArrayList::new).limit(lastMinute + 1L).toList();
+    for (TrafficMeter meter : meters) {
+      for (int minute = 0; minute < meter.minutes.size(); minute++) {
+        parts.get(Math.min(minute, lastMinute)).add(meter.minutes.get(minute));
+      }
+    }
+    return parts.stream().map(Usage::sum).toList();
+  }
+
   Usage now() {
-    int minute = (int) Math.max(0, timeline.nowMs() / 60_000);
+    int minute = minuteOf(timeline.nowMs());
     while (minutes.size() <= minute) {
       minutes.add(new Usage());
     }
@@ -36,6 +53,13 @@ final class Meter {
     int sealed = payloadBytes + TLS_RECORD_BYTES * (1 + payloadBytes / TLS_RECORD_PAYLOAD);
     int segments = (sealed + SEGMENT_PAYLOAD - 1) / SEGMENT_PAYLOAD;
     return sealed + TCP_IP_BYTES * (segments + (segments + 1) / 2);
+  }
+
+  /** Notes what one statement or request took, of the bytes that {@link #count} is given. */
+  void itemize(Object record, int lane, double bytes) {
+    Usage usage = now();
+    usage.addKind(record.getClass().getSimpleName(), 1, bytes);
+    usage.lanes.merge(lane, bytes, Double::sum);
   }
 
   void count(int frames, long wireBytes, int records, int recordBytes, boolean amongCoordinators) {

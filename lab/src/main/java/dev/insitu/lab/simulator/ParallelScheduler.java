@@ -1,0 +1,69 @@
+package dev.insitu.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+
+/**
+ * Runs the coordinators and the sites in turns, and the sites side by side. This is conservative
+ * parallel discrete-event simulation: a message between locations takes at least a known delay, so
+ * either side may run that far ahead of the other. Messages are handed over in the order of the
+ * sites, so the number of threads changes nothing in the result.
+ *
+ * <p>It is faster on one thread too, as a site does all the steps of a beat while its state is in
+ * the processor's cache.
+ */
+final class ParallelScheduler implements AutoCloseable {
+  private static final long LOOKAHEAD_MS = SimulatedNetwork.LEAST_ROUND_TRIP_MS / 2;
+
+  /** Waking other threads takes about as long as running so many sites. */
+  private static final int LEAST_SHARED = 32;
+
+  private final Partition coordinators;
+  private final List<Partition> sites;
+  private final ForkJoinPool pool;
+  private final List<Partition> due = new ArrayList<>();
+
+  ParallelScheduler(Partition coordinators, List<Partition> sites, int threads) {
+    this.coordinators = coordinators;
+    this.sites = sites;
+    this.pool = new ForkJoinPool(threads);
+  }
+
+  /**
+   * Runs up to about this instant, but no partition past it. All input before it must have been
+   * offered.
+   */
+  void runUntil(long untilMs) {
+    if (coordinators.timeline.nowMs() + 3 * LOOKAHEAD_MS > untilMs) {
+      return;
+    }
+    // The call comes from the pool, so that its streams use the pool.
+    pool.submit(
+            () -> {
+              while (coordinators.timeline.nowMs() + 3 * LOOKAHEAD_MS <= untilMs) {
+                runSites(coordinators.timeline.nowMs() + LOOKAHEAD_MS);
+                coordinators.runUntil(coordinators.timeline.nowMs() + 2 * LOOKAHEAD_MS);
+              }
+            })
+        .join();
+  }
+
+  private void runSites(long untilMs) {
+    coordinators.flush();
+    due.clear();
+    for (Partition site : sites) {
+      if (site.timeline.nextMs() < untilMs) {
+        due.add(site);
+      }
+    }
+    boolean shared = pool.getParallelism() > 1 && due.size() >= LEAST_SHARED;
+    (shared ? due.parallelStream() : due.stream()).forEach(site -> site.runUntil(untilMs));
+    due.forEach(Partition::flush);
+  }
+
+  @Override
+  public void close() {
+    pool.shutdown();
+  }
+}
