@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
@@ -30,7 +31,7 @@ final class Answers {
   private record PageQuestion(Listing.Page page, long sinceMs) {}
 
   private final Docket docket;
-  private final Ledger ledger;
+  private final AlertLogStateMachine alertLog;
   private final Uplinks uplinks;
   private final BiConsumer<String, Message> send;
   private final Map<Asker, KeyQuestion> keys = new LinkedHashMap<>();
@@ -41,9 +42,13 @@ final class Answers {
 
   private List<Asker> readers = List.of();
 
-  Answers(Docket docket, Ledger ledger, Uplinks uplinks, BiConsumer<String, Message> send) {
+  Answers(
+      Docket docket,
+      AlertLogStateMachine alertLog,
+      Uplinks uplinks,
+      BiConsumer<String, Message> send) {
     this.docket = docket;
-    this.ledger = ledger;
+    this.alertLog = alertLog;
     this.uplinks = uplinks;
     this.send = send;
   }
@@ -145,7 +150,7 @@ final class Answers {
             .map(Map.Entry::getKey)
             .toList();
     effort.spent += 1 + pages.size() / QUESTIONS_PER_EVENT;
-    return new Listing(page, docket, ledger, effort);
+    return new Listing(page, docket, alertLog, effort);
   }
 
   private void deliver(List<PendingWindow> windows) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A key with windows that are not decided yet, and what is being done about them. */
 final class Case {
   /** An alert on its way into the log. Until it is given up, it stands like one that is there. */
-  record Raised(String rule, long endMs, Proposals.Ticket ticket) {}
+  record Raised(String rule, long endMs, AlertProposer.Ticket ticket) {}
 
   final Dossier dossier;
   final List<Raised> raised = new ArrayList<>(0);

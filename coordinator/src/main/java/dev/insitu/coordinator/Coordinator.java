@@ -1,5 +1,8 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Pulse.Role;
@@ -9,7 +12,6 @@ import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,12 +19,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * One coordinator. Reports come in through the {@link Reception} and land on each lane's {@link
  * Board}; its {@link Judge} pulls through the {@link Uplinks} and proposes alerts to the {@link
- * Ledger}. Only the ledger is durable. All else can be had again from the sites.
+ * AlertLogStateMachine}. Only the alert log is durable. All else can be had again from the sites.
  *
  * <p>All calls must come from one thread.
  */
@@ -54,8 +55,8 @@ public final class Coordinator {
   private final Network network;
   private final List<SiteView> sites = new ArrayList<>();
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
-  private final Ledger ledger;
-  private final Proposals proposals;
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
   private final Roles roles;
   private final Uplinks uplinks;
   private final Gaps gaps;
@@ -89,7 +90,8 @@ public final class Coordinator {
       Plan plan,
       long budgetBytes,
       Network network,
-      Function<byte[], CompletableFuture<?>> log) {
+      AlertLogStateMachine alertLog,
+      AlertProposer proposer) {
     this.node = node;
     this.topology = topology;
     this.script = script;
@@ -100,12 +102,12 @@ public final class Coordinator {
       boolean own = topology.gateway(team, sites.size()).equals(node);
       sites.add(new SiteView(sites.size(), group.name(), own));
     }
-    ledger = new Ledger(topology, script.streams());
-    proposals = new Proposals(log);
+    this.alertLog = alertLog;
+    this.proposer = proposer;
     roles = new Roles(node, topology, network, sites);
-    uplinks = new Uplinks(node, topology, network, ledger, sites);
-    gaps = new Gaps(topology, ledger, proposals, sites);
-    hearsay = new Hearsay(ledger, proposals, sites);
+    uplinks = new Uplinks(node, topology, network, alertLog, sites);
+    gaps = new Gaps(topology, alertLog, proposer, sites);
+    hearsay = new Hearsay(alertLog, proposer, sites);
     docket =
         new Docket(
             node,
@@ -113,14 +115,14 @@ public final class Coordinator {
             script.streams(),
             (lane, earlier) ->
                 new Judge(
-                    new Board(lane, sites, hearsay), ledger, uplinks, proposals, gaps, earlier));
-    planner = new Planner(topology, ledger, proposals);
+                    new Board(lane, sites, hearsay), alertLog, uplinks, proposer, gaps, earlier));
+    planner = new Planner(topology, alertLog, proposer);
     reception =
-        new Reception(node, topology, network, ledger, sites, docket, uplinks, gaps, planner);
+        new Reception(node, topology, network, alertLog, sites, docket, uplinks, gaps, planner);
     attendance = new Attendance(topology, sites, roles, docket);
-    revisions = new Revisions(topology, ledger, docket, uplinks, proposals, gaps);
+    revisions = new Revisions(topology, alertLog, docket, uplinks, proposer, gaps);
     queries = new Queries(topology, this::send);
-    answers = new Answers(docket, ledger, uplinks, this::send);
+    answers = new Answers(docket, alertLog, uplinks, this::send);
     budget = new Budget(budgetBytes, sites, docket, uplinks);
     router = new Router(node, topology, network, sites, reception, uplinks);
     passes = new Passes(topology, sites, docket, reception, revisions, answers);
@@ -128,8 +130,8 @@ public final class Coordinator {
 
   // Clients.
 
-  public Ledger ledger() {
-    return ledger;
+  public AlertLogStateMachine alertLog() {
+    return alertLog;
   }
 
   public boolean isActive() {
@@ -138,7 +140,7 @@ public final class Coordinator {
 
   /** Whether there are rules, some team judges by them, and this one has what its role needs. */
   public boolean isReady() {
-    return ledger.isFounded()
+    return docket.version() > 0
         && roles.knowsActive(polledMs)
         && (!isActive() || docket.isOpenAtReachable(sites));
   }
@@ -154,8 +156,8 @@ public final class Coordinator {
       return Optional.empty();
     }
     return Optional.of(
-        ledger.rules().stream()
-            .map(Ledger.Versioned::rule)
+        alertLog.rules().stream()
+            .map(RuleVersion::rule)
             .map(
                 rule ->
                     new RuleStatus(
@@ -196,20 +198,13 @@ public final class Coordinator {
         budget.heldBytes());
   }
 
-  // The log.
-
-  /** Takes the next committed entry. */
-  public void apply(byte[] entry) {
-    CommandCodec.decode(entry).forEach(ledger::apply);
-    docket.adopt(ledger.catalog());
-  }
-
   // Links.
 
   public void receive(String from, Message message, long nowMs) {
     if (polledMs == Time.DAWN) {
       return;
     }
+    docket.adopt(alertLog.catalog());
     idleMs = Math.max(idleMs, nowMs - busyMs);
     busyMs = nowMs;
     roles.hear(from, nowMs);
@@ -243,6 +238,7 @@ public final class Coordinator {
 
   /** Lets cluster time pass. Call it every few milliseconds, once the log has caught up. */
   public void poll(long nowMs) {
+    docket.adopt(alertLog.catalog());
     long elapsedMs = nowMs - polledMs;
     // What has arrived since the last poll may still be queued, so silence counts only up to it.
     long listenedMs = polledMs;
@@ -278,7 +274,7 @@ public final class Coordinator {
       budget.poll(nowMs);
     }
     uplinks.flushUrgent();
-    proposals.flush(nowMs);
+    proposer.flush();
     docket
         .judges()
         .forEach(judge -> judge.board().sweep(Math.max(0, Math.min(elapsedMs, PAUSE_MS)), nowMs));
@@ -301,7 +297,7 @@ public final class Coordinator {
     } else if (role == Role.SPARE && nowMs - roleSinceMs > FORGET_AS_SPARE_MS) {
       roleSinceMs = Time.FOREVER;
       sites.forEach(SiteView::forget);
-      docket.clear(ledger.catalog());
+      docket.clear(alertLog.catalog());
     }
   }
 
@@ -311,8 +307,8 @@ public final class Coordinator {
   }
 
   private void plan(long nowMs) {
-    if (!ledger.isFounded()) {
-      planner.found(script, plan, nowMs);
+    if (!alertLog.isFounded()) {
+      planner.found(script, plan);
     } else if (roles.isLead()) {
       planner.poll(sites, docket, gaps, nowMs);
       if (Math.abs(nowMs - talliedMs) >= TALLY_EVERY_MS) {

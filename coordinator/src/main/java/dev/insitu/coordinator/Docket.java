@@ -44,6 +44,11 @@ final class Docket {
     return (int) ((key.hashCode() * 0x9E3779B97F4A7C15L >>> 33) % shards);
   }
 
+  /** The version of the catalog that it has adopted. */
+  int version() {
+    return version;
+  }
+
   boolean owns(String key) {
     return shardOf(key, shards) == shard;
   }

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Sees to it that the log tells of every span in which matches grew too old to judge.
  *
  * <p>While a site is away, any window that changes may need it. The oldest such window is kept in
- * the ledger, since the team that sees the site return may not be the one that saw it leave.
+ * the alert log, since the team that sees the site return may not be the one that saw it leave.
  */
 final class Gaps {
   private static final long MINUTE_MS = 60_000;
@@ -23,12 +25,12 @@ final class Gaps {
     long fromMs = Time.FOREVER;
     long notedMs;
     Command.@Nullable Gap gap;
-    Proposals.@Nullable Ticket ticket;
+    AlertProposer.@Nullable Ticket ticket;
   }
 
   private final Topology topology;
-  private final Ledger ledger;
-  private final Proposals proposals;
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
   private final List<SiteView> sites;
 
   /** For each site, the oldest window that may be undecided, until the site has caught up. */
@@ -40,16 +42,20 @@ final class Gaps {
   private long oldestBeforeMs = Time.FOREVER;
   private long minute;
 
-  Gaps(Topology topology, Ledger ledger, Proposals proposals, List<SiteView> sites) {
+  Gaps(
+      Topology topology,
+      AlertLogStateMachine alertLog,
+      AlertProposer proposer,
+      List<SiteView> sites) {
     this.topology = topology;
-    this.ledger = ledger;
-    this.proposals = proposals;
+    this.alertLog = alertLog;
+    this.proposer = proposer;
     this.sites = sites;
   }
 
   /** Notes the oldest event that some reports account for. */
   void note(SiteView site, Message.Reports reports, long nowMs) {
-    if (reports.closedBeat() > ledger.settledBeat(site.name)) {
+    if (reports.closedBeat() > alertLog.settledBeat(site.name)) {
       long eventMs =
           topology.timeOf(reports.closedBeat()) - (reports.lateMinutes() + 1L) * MINUTE_MS;
       oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.JUDGED_MS));
@@ -81,11 +87,11 @@ final class Gaps {
       if (active && (!site.reachable || !site.hasCursor())) {
         note(
             site,
-            Math.min(ledger.owedFromMs(site.name), Math.min(oldestMs, oldestBeforeMs)),
+            Math.min(alertLog.owedFromMs(site.name), Math.min(oldestMs, oldestBeforeMs)),
             nowMs);
-      } else if (active && ledger.owedFromMs(site.name) < Time.FOREVER) {
+      } else if (active && alertLog.owedFromMs(site.name) < Time.FOREVER) {
         // It may have come back while this team only stood by.
-        note(site, ledger.owedFromMs(site.name), nowMs);
+        note(site, alertLog.owedFromMs(site.name), nowMs);
       }
     }
     debts
@@ -96,7 +102,7 @@ final class Gaps {
               Debt debt = entry.getValue();
               return active
                   ? settle(site, debt, nowMs)
-                  : topology.timeOf(ledger.settledBeat(site.name)) > debt.notedMs;
+                  : topology.timeOf(alertLog.settledBeat(site.name)) > debt.notedMs;
             });
   }
 
@@ -106,7 +112,7 @@ final class Gaps {
     if (!site.reachable || !site.hasCursor()) {
       boolean longAway = nowMs - site.returnedMs > MINUTE_MS / 4;
       due =
-          !site.reachable && longAway && debt.fromMs < ledger.owedFromMs(site.name)
+          !site.reachable && longAway && debt.fromMs < alertLog.owedFromMs(site.name)
               ? new Command.Owed(site.name, Math.floorDiv(debt.fromMs, MINUTE_MS) * MINUTE_MS)
               : null;
     } else if (!isTooOld(debt.fromMs, nowMs)) {
@@ -116,13 +122,13 @@ final class Gaps {
           Objects.requireNonNullElse(
               debt.gap,
               new Command.Gap(site.name, debt.fromMs, minute * MINUTE_MS - Time.LATEST_MS, nowMs));
-      if (ledger.hasGap(site.name, debt.gap.fromMs(), debt.gap.untilMs())) {
+      if (alertLog.hasGap(site.name, debt.gap.fromMs(), debt.gap.untilMs())) {
         return true;
       }
       due = debt.gap;
     }
-    if (due != null && (debt.ticket == null || debt.ticket.isSpent(nowMs))) {
-      debt.ticket = proposals.add(due, nowMs);
+    if (due != null && (debt.ticket == null || debt.ticket.isDone())) {
+      debt.ticket = proposer.propose(due);
     }
     return false;
   }

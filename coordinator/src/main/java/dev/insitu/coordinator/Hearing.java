@@ -1,5 +1,8 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.AlertedEnds;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Time;
@@ -32,10 +35,10 @@ final class Hearing {
   private final Standpoint standpoint;
   private final Windows all;
   private final Windows reachable;
-  private final NavigableSet<Long> alerted;
+  private final AlertedEnds alerted;
   private final NavigableSet<Long> raised = new TreeSet<>();
   private final List<Sighting> atUnreachable;
-  private final @Nullable Proposals proposals;
+  private final @Nullable AlertProposer proposer;
 
   /** The ends that are left open, and the pull that would decide the first of them. */
   @Nullable Span waiting;
@@ -48,15 +51,15 @@ final class Hearing {
   /** Whether its turn ended while it was raising alerts, so that another would raise more. */
   boolean cutShort;
 
-  /** Without proposals, the hearing only finds out what is open. */
+  /** Without a proposer, the hearing only finds out what is open. */
   Hearing(
       Lane lane,
       Lane.Member member,
       Case open,
       Windows windows,
       Standpoint standpoint,
-      Ledger ledger,
-      @Nullable Proposals proposals) {
+      AlertLogStateMachine alertLog,
+      @Nullable AlertProposer proposer) {
 
     this.member = member;
     this.rule = member.rule();
@@ -64,8 +67,8 @@ final class Hearing {
     this.standpoint = standpoint;
     this.all = windows;
     this.reachable = windows.amongReachable();
-    this.alerted = ledger.alertedEnds(rule.name(), open.dossier.key);
-    this.proposals = proposals;
+    this.alerted = alertLog.alertedEnds(rule.name(), open.dossier.key);
+    this.proposer = proposer;
     this.doubts = new Doubts(lane, rule, open, reachable, standpoint.nowMs());
     this.atUnreachable =
         standpoint.unreachable().isEmpty()
@@ -84,7 +87,7 @@ final class Hearing {
     boolean begun = false;
     for (Span found;
         (found = nextOpen(reachable, new Span(fromMs, ends.lastMs()), true)) != null; ) {
-      if (proposals == null || (begun && all.spent() > mostSpent)) {
+      if (proposer == null || proposer.isFull(rule.name()) || (begun && all.spent() > mostSpent)) {
         waiting = new Span(found.firstMs(), ends.lastMs()).hull(waiting);
         needsBeat = true;
         cutShort = raised.size() > raisedBefore;
@@ -99,7 +102,7 @@ final class Hearing {
       if (held && (complete || isCertain(endMs))) {
         return;
       }
-      if (!held && all.isKnownHit(endMs) && raise(proposals, endMs, complete)) {
+      if (!held && all.isKnownHit(endMs) && raise(proposer, endMs, complete)) {
         continue;
       }
       waiting = new Span(endMs, ends.lastMs()).hull(waiting);
@@ -182,18 +185,18 @@ final class Hearing {
     return logged == null || (proposed != null && proposed < logged) ? proposed : logged;
   }
 
-  private boolean raise(Proposals proposals, long endMs, boolean complete) {
+  private boolean raise(AlertProposer proposer, long endMs, boolean complete) {
     List<Sighting> window = all.window(endMs);
     for (List<Sighting> tail : Windows.tails(window)) {
-      if (raiseOn(tail, proposals, endMs, false)) {
+      if (raiseOn(tail, proposer, endMs, false)) {
         return true;
       }
     }
-    return raiseOn(window, proposals, endMs, complete);
+    return raiseOn(window, proposer, endMs, complete);
   }
 
   private boolean raiseOn(
-      List<Sighting> sightings, Proposals proposals, long endMs, boolean complete) {
+      List<Sighting> sightings, AlertProposer proposer, long endMs, boolean complete) {
     List<Sighting> counted = standpoint.counted(sightings);
     if (!Sighting.endsWindow(counted, endMs)
         || !member.evaluator().isHit(Standpoint.events(counted))) {
@@ -205,7 +208,7 @@ final class Hearing {
     }
     Command.Alert alert =
         standpoint.alert(false, member, open.dossier.key, endMs, probability, counted);
-    open.raised.add(new Case.Raised(rule.name(), endMs, proposals.add(alert, standpoint.nowMs())));
+    open.raised.add(new Case.Raised(rule.name(), endMs, proposer.propose(alert)));
     raised.add(endMs);
     return true;
   }

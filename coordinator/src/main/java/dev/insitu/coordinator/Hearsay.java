@@ -1,5 +1,9 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Statement;
@@ -31,17 +35,17 @@ final class Hearsay {
     long untilOffset;
   }
 
-  private final Ledger ledger;
-  private final Proposals proposals;
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
   private final List<SiteView> sites;
   private final Map<String, SiteView> away = new HashMap<>();
-  private final Map<Command.Known, Proposals.Ticket> unlogged = new LinkedHashMap<>();
+  private final Map<Command.Known, AlertProposer.Ticket> unlogged = new LinkedHashMap<>();
   private final Map<Subject, Shown> shown = new HashMap<>();
   private long nowMs;
 
-  Hearsay(Ledger ledger, Proposals proposals, List<SiteView> sites) {
-    this.ledger = ledger;
-    this.proposals = proposals;
+  Hearsay(AlertLogStateMachine alertLog, AlertProposer proposer, List<SiteView> sites) {
+    this.alertLog = alertLog;
+    this.proposer = proposer;
     this.sites = sites;
   }
 
@@ -50,7 +54,7 @@ final class Hearsay {
     away.clear();
     shown.clear();
     sites.stream().filter(site -> !site.reachable).forEach(site -> away.put(site.name, site));
-    for (Command.Known known : ledger.knownEvents().all()) {
+    for (Command.Known known : alertLog.knownEvents().all()) {
       if (away.containsKey(known.event().site()) && docket.owns(known.key())) {
         docket.recall(known);
       }
@@ -63,7 +67,7 @@ final class Hearsay {
       return List.of();
     }
     List<Event> told = new ArrayList<>();
-    ledger.knownEvents().of(lane.id(), dossier.key).forEach(known -> told.add(known.event()));
+    alertLog.knownEvents().of(lane.id(), dossier.key).forEach(known -> told.add(known.event()));
     lane.members().forEach(member -> told.addAll(shown(member, dossier.key)));
     List<Sighting> lacking = new ArrayList<>();
     Set<List<?>> places = new HashSet<>();
@@ -84,21 +88,25 @@ final class Hearsay {
 
   private Set<Event> shown(Lane.Member member, String key) {
     Rule rule = member.rule();
-    if (ledger.alertedEnds(rule.name(), key).isEmpty()) {
+    if (alertLog.alertedEnds(rule.name(), key).isEmpty()) {
       return Set.of();
     }
     Shown own =
         shown.computeIfAbsent(
             new Subject(rule.name(), member.version(), key), unused -> new Shown());
-    ledger
-        .alertsFrom(rule.name(), key, own.untilOffset)
-        .takeWhile(alert -> alert.raisedAtMs() > nowMs - Time.KEPT_MS - rule.withinMs())
-        .filter(alert -> alert.version() == member.version())
-        .flatMap(alert -> alert.evidence().stream())
-        .map(Command.Exhibit::event)
-        .filter(event -> away.containsKey(event.site()))
-        .forEach(own.events::add);
-    own.untilOffset = ledger.size();
+    AlertFilter recent =
+        new AlertFilter(rule.name(), key, nowMs - Time.KEPT_MS - rule.withinMs(), Time.FOREVER);
+    for (long end = alertLog.records().nextOffset(); own.untilOffset < end; ) {
+      AlertPage page = alertLog.records().read(recent, own.untilOffset, Integer.MAX_VALUE);
+      page.items().stream()
+          .map(item -> (Command.Alert) item.record())
+          .filter(alert -> alert.version() == member.version())
+          .flatMap(alert -> alert.evidence().stream())
+          .map(Command.Exhibit::event)
+          .filter(event -> away.containsKey(event.site()))
+          .forEach(own.events::add);
+      own.untilOffset = page.next();
+    }
     return own.events;
   }
 
@@ -109,8 +117,8 @@ final class Hearsay {
             dossier.sightings(), ends.firstMs() - lane.withinMs() + 1, ends.lastMs())) {
       if (!sighting.site().reachable) {
         Command.Known known = new Command.Known(lane.id(), dossier.key, sighting.event());
-        if (!ledger.knownEvents().has(known)) {
-          unlogged.computeIfAbsent(known, unused -> proposals.add(known, nowMs));
+        if (!alertLog.knownEvents().has(known)) {
+          unlogged.computeIfAbsent(known, unused -> proposer.propose(known));
         }
       }
     }
@@ -122,8 +130,7 @@ final class Hearsay {
     unlogged
         .keySet()
         .removeIf(
-            known -> !away.containsKey(known.event().site()) || ledger.knownEvents().has(known));
-    unlogged.replaceAll(
-        (known, ticket) -> ticket.isSpent(nowMs) ? proposals.add(known, nowMs) : ticket);
+            known -> !away.containsKey(known.event().site()) || alertLog.knownEvents().has(known));
+    unlogged.replaceAll((known, ticket) -> ticket.isDone() ? proposer.propose(known) : ticket);
   }
 }

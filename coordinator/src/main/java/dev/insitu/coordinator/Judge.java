@@ -1,5 +1,7 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
@@ -32,9 +34,9 @@ final class Judge {
   private static final long BLOCKED_SLACK_MS = 120_000;
 
   private final Board board;
-  private final Ledger ledger;
+  private final AlertLogStateMachine alertLog;
   private final Uplinks uplinks;
-  private final Proposals proposals;
+  private final AlertProposer proposer;
   private final Gaps gaps;
   private final List<Judge> earlier;
 
@@ -50,15 +52,15 @@ final class Judge {
   /** The earlier judges are those of the lanes that this one may have taken rules over from. */
   Judge(
       Board board,
-      Ledger ledger,
+      AlertLogStateMachine alertLog,
       Uplinks uplinks,
-      Proposals proposals,
+      AlertProposer proposer,
       Gaps gaps,
       List<Judge> earlier) {
     this.board = board;
-    this.ledger = ledger;
+    this.alertLog = alertLog;
     this.uplinks = uplinks;
-    this.proposals = proposals;
+    this.proposer = proposer;
     this.gaps = gaps;
     this.earlier = new ArrayList<>(earlier);
   }
@@ -97,10 +99,10 @@ final class Judge {
   }
 
   /** Closes the books on alerts that reached the log, and has those that were lost raised again. */
-  void wakeRaised(long nowMs) {
+  void wakeRaised() {
     raising.removeIf(open -> open.raised.isEmpty());
     for (Case open : raising) {
-      if (open.raised.stream().anyMatch(raised -> raised.ticket().isSpent(nowMs))) {
+      if (open.raised.stream().anyMatch(raised -> raised.ticket().isDone())) {
         board.wake(open);
       }
     }
@@ -148,7 +150,13 @@ final class Judge {
       Windows windows = Windows.of(board, position, open.dossier, own, effort);
       Hearing hearing =
           new Hearing(
-              lane, member, open, windows, standpoint, ledger, active && inTurn ? proposals : null);
+              lane,
+              member,
+              open,
+              windows,
+              standpoint,
+              alertLog,
+              active && inTurn ? proposer : null);
       hearing.hear(own);
       if (hearing.cutShort) {
         board.wake(open);
@@ -202,10 +210,7 @@ final class Judge {
     open.needsBeat = false;
     open.waiting = null;
     open.parked = null;
-    open.raised.removeIf(
-        raised ->
-            raised.ticket().isSpent(standpoint.nowMs())
-                || ledger.alertedEnds(raised.rule(), open.dossier.key).contains(raised.endMs()));
+    open.raised.removeIf(raised -> raised.ticket().isDone());
     return ends.within(
         Math.max(standpoint.horizonMs(), board.lane().spec().fromMs()),
         board.lane().spec().untilMs() - 1);

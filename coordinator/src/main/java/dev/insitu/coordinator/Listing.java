@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.PendingWindow.Cursor;
@@ -33,13 +34,13 @@ final class Listing {
   }
 
   private final Page page;
-  private final Ledger ledger;
+  private final AlertLogStateMachine alertLog;
   private final PriorityQueue<Place> places;
   private final List<PendingWindow> found = new ArrayList<>();
 
-  Listing(Page page, Docket docket, Ledger ledger, Windows.Effort effort) {
+  Listing(Page page, Docket docket, AlertLogStateMachine alertLog, Windows.Effort effort) {
     this.page = page;
-    this.ledger = ledger;
+    this.alertLog = alertLog;
     List<Place> parked = new ArrayList<>();
     for (Judge judge : docket.judges()) {
       Board board = judge.board();
@@ -92,7 +93,7 @@ final class Listing {
     Windows windows =
         Windows.of(place.board(), place.position(), place.open().dossier, ends, effort);
     effort.spent += 1 + windows.known().size();
-    Hearing hearing = new Hearing(lane, member, place.open(), windows, standpoint, ledger, null);
+    Hearing hearing = new Hearing(lane, member, place.open(), windows, standpoint, alertLog, null);
     for (long endMs : hearing.openEnds(ends, page.limit() - found.size())) {
       List<String> awaited = awaited(member.rule(), windows, endMs, standpoint);
       if (!awaited.isEmpty()) {

@@ -84,7 +84,7 @@ final class Passes {
       if (news && (active || beat % STANDBY_WAKES_EVERY_BEATS == 0)) {
         judge.wakeWaiting(nowMs);
       }
-      judge.wakeRaised(nowMs);
+      judge.wakeRaised();
       if (judge.board().hasDue()) {
         judge.work(
             standpointOf.apply(judge.board()),

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
@@ -43,23 +45,23 @@ final class Planner {
   private static final long LEAST_LIFE_MS = 1_800_000;
 
   private final Topology topology;
-  private final Ledger ledger;
-  private final Proposals proposals;
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
   private final Map<Integer, Map<SiteView, List<Integer>>> surveys = new HashMap<>();
   private long settledMs = Time.DAWN;
-  private Proposals.@Nullable Ticket founding;
+  private AlertProposer.@Nullable Ticket founding;
 
-  Planner(Topology topology, Ledger ledger, Proposals proposals) {
+  Planner(Topology topology, AlertLogStateMachine alertLog, AlertProposer proposer) {
     this.topology = topology;
-    this.ledger = ledger;
-    this.proposals = proposals;
+    this.alertLog = alertLog;
+    this.proposer = proposer;
   }
 
-  void found(Script script, Plan plan, long nowMs) {
-    if (founding == null || founding.isSpent(nowMs)) {
+  void found(Script script, Plan plan) {
+    if (founding == null || founding.isDone()) {
       founding =
-          proposals.add(
-              new Command.Found(plan, script.rules().stream().map(Rule::text).toList()), nowMs);
+          proposer.propose(
+              new Command.Found(plan, script.rules().stream().map(Rule::text).toList()));
     }
   }
 
@@ -80,11 +82,11 @@ final class Planner {
       if (!site.reachable
           || site.closedBeat < beat
           || gaps.isOwed(site)
-          || ledger.settledBeat(site.name) < beat && nowMs - site.returnedMs < SETTLE_MARGIN_MS) {
-        laggards.put(site.name, ledger.settledBeat(site.name));
+          || alertLog.settledBeat(site.name) < beat && nowMs - site.returnedMs < SETTLE_MARGIN_MS) {
+        laggards.put(site.name, alertLog.settledBeat(site.name));
       }
     }
-    proposals.add(new Command.Settled(beat, laggards), nowMs);
+    proposer.propose(new Command.Settled(beat, laggards));
     surveys
         .keySet()
         .retainAll(docket.judges().stream().map(judge -> judge.board().lane().id()).toList());
@@ -126,11 +128,11 @@ final class Planner {
       offset += member.filters().size();
     }
     if (then < WORTHWHILE * now && now > HEAVY * Statement.Survey.EVENTS * levels.size()) {
-      proposals.add(new Command.Refilter(lane.id(), chosen, nowMs + NOTICE_MS), nowMs);
+      proposer.propose(new Command.Refilter(lane.id(), chosen, nowMs + NOTICE_MS));
     }
   }
 
   private boolean isSuccessor(Lane lane) {
-    return ledger.rules().stream().noneMatch(rule -> rule.fromMs() == lane.spec().fromMs());
+    return alertLog.rules().stream().noneMatch(rule -> rule.fromMs() == lane.spec().fromMs());
   }
 }

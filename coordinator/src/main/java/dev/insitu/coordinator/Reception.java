@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Network;
@@ -20,7 +21,7 @@ final class Reception {
   private final Topology topology;
   private final List<String> team;
   private final Network network;
-  private final Ledger ledger;
+  private final AlertLogStateMachine alertLog;
   private final List<SiteView> sites;
   private final Docket docket;
   private final Uplinks uplinks;
@@ -35,7 +36,7 @@ final class Reception {
       String node,
       Topology topology,
       Network network,
-      Ledger ledger,
+      AlertLogStateMachine alertLog,
       List<SiteView> sites,
       Docket docket,
       Uplinks uplinks,
@@ -45,7 +46,7 @@ final class Reception {
     this.topology = topology;
     this.team = topology.teamOf(node).members();
     this.network = network;
-    this.ledger = ledger;
+    this.alertLog = alertLog;
     this.sites = sites;
     this.docket = docket;
     this.uplinks = uplinks;
@@ -87,7 +88,7 @@ final class Reception {
 
   private void drain(SiteView site, long nowMs) {
     while (!site.early.isEmpty()) {
-      if (((Reports) site.early.peek().message()).catalog() > ledger.catalog().version()
+      if (((Reports) site.early.peek().message()).catalog() > docket.version()
           || (site.isOwn && isTeamCongested())) {
         // The delay is this team's own.
         site.excuse(nowMs);

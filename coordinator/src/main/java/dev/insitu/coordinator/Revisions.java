@@ -1,5 +1,7 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
@@ -20,7 +22,7 @@ final class Revisions {
   private static final class Task {
     final Inspection inspection;
     final Set<String> unheard;
-    Proposals.@Nullable Ticket ticket;
+    AlertProposer.@Nullable Ticket ticket;
 
     Task(Inspection inspection, List<String> unheard) {
       this.inspection = inspection;
@@ -29,26 +31,26 @@ final class Revisions {
   }
 
   private final Topology topology;
-  private final Ledger ledger;
+  private final AlertLogStateMachine alertLog;
   private final Docket docket;
   private final Uplinks uplinks;
-  private final Proposals proposals;
+  private final AlertProposer proposer;
   private final Gaps gaps;
   private Map<Command.Alert, Task> tasks = new IdentityHashMap<>();
 
   Revisions(
       Topology topology,
-      Ledger ledger,
+      AlertLogStateMachine alertLog,
       Docket docket,
       Uplinks uplinks,
-      Proposals proposals,
+      AlertProposer proposer,
       Gaps gaps) {
     this.topology = topology;
     this.gaps = gaps;
-    this.ledger = ledger;
+    this.alertLog = alertLog;
     this.docket = docket;
     this.uplinks = uplinks;
-    this.proposals = proposals;
+    this.proposer = proposer;
   }
 
   /** Drops the work in hand, which may rest on boards that are about to be dropped too. */
@@ -58,8 +60,8 @@ final class Revisions {
 
   void poll(Function<Board, Standpoint> standpoints) {
     Map<Command.Alert, Task> before = tasks;
-    tasks = ledger.unrevised().isEmpty() && before.isEmpty() ? before : new IdentityHashMap<>();
-    for (Command.Alert alert : ledger.unrevised()) {
+    tasks = alertLog.unrevised().isEmpty() && before.isEmpty() ? before : new IdentityHashMap<>();
+    for (Command.Alert alert : alertLog.unrevised()) {
       Task task = before.get(alert);
       if (task == null && docket.owns(alert.key())) {
         task =
@@ -83,7 +85,7 @@ final class Revisions {
     if (back.isEmpty()
         || standpoint.asOfMs() < Math.max(alert.asOfMs(), returnedMs(task, back))
         || alert.endMs() < standpoint.horizonMs()
-        || (task.ticket != null && !task.ticket.isSpent(standpoint.nowMs()))) {
+        || (task.ticket != null && !task.ticket.isDone())) {
       return;
     }
     if (task.inspection.board.covered().stream()
@@ -135,15 +137,14 @@ final class Revisions {
     }
     if (finding.counted().stream().anyMatch(sighting -> back.contains(sighting.site().name))) {
       task.ticket =
-          proposals.add(
+          proposer.propose(
               standpoint.alert(
                   true,
                   task.inspection.member,
                   alert.key(),
                   alert.endMs(),
                   finding.probability(),
-                  finding.counted()),
-              standpoint.nowMs());
+                  finding.counted()));
     } else if (!task.inspection.awaitsBeat(standpoint)) {
       task.unheard.removeAll(back);
     }

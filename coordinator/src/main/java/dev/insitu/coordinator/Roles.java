@@ -5,6 +5,7 @@ import static dev.insitu.coordinator.Colleagues.FAST_SILENCE_MS;
 import static dev.insitu.coordinator.Colleagues.SLOW_PULSE_MS;
 import static dev.insitu.coordinator.Colleagues.SLOW_SILENCE_MS;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.protocol.Message.Pulse;
 import dev.insitu.protocol.Message.Pulse.Role;
 import dev.insitu.protocol.Network;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which team judges and which stands by. This is a failure detector, not consensus: if two
- * teams are active for a while, that costs bytes, and the {@link Ledger} refuses their duplicates.
- * Leads decide, and teammates follow theirs.
+ * teams are active for a while, that costs bytes, and the {@link AlertLogStateMachine} refuses
+ * their duplicates. Leads decide, and teammates follow theirs.
  */
 final class Roles {
 

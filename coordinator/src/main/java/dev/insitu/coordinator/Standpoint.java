@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.Evidence;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Time;
@@ -19,8 +20,6 @@ import java.util.Set;
  */
 record Standpoint(long nowMs, long asOfBeat, long asOfMs, Set<SiteView> unreachable) {
   static final long NOT_YET = Long.MIN_VALUE;
-
-  private static final int MOST_EVIDENCE = 8;
 
   static Standpoint of(Board board, Topology topology, long nowMs) {
     long asOfBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
@@ -76,13 +75,11 @@ record Standpoint(long nowMs, long asOfBeat, long asOfMs, Set<SiteView> unreacha
       double probability,
       List<Sighting> counted) {
     List<Command.Exhibit> evidence =
-        counted.stream()
-            .filter(sighting -> sighting.seq() >= 0)
-            .sorted(Comparator.comparingDouble(Sighting::weight).reversed())
-            .limit(MOST_EVIDENCE)
-            .sorted(Comparator.comparingLong(Sighting::timeMs))
-            .map(sighting -> new Command.Exhibit(sighting.seq(), sighting.event()))
-            .toList();
+        Evidence.select(
+            counted.stream()
+                .filter(sighting -> sighting.seq() >= 0)
+                .sorted(Comparator.comparingDouble(Sighting::weight).reversed())
+                .map(sighting -> new Command.Exhibit(sighting.seq(), sighting.event())));
     Rule rule = member.rule();
     return new Command.Alert(
         revision,

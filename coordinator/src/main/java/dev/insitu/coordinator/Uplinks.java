@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Subscribe;
 import dev.insitu.protocol.Network;
@@ -32,7 +33,7 @@ final class Uplinks {
   private final Topology topology;
   private final Topology.Group team;
   private final Network network;
-  private final Ledger ledger;
+  private final AlertLogStateMachine alertLog;
   private final List<Uplink> uplinks = new ArrayList<>();
   private final List<Uplink> urgent = new ArrayList<>();
   private Subscribe.Pace pace = Subscribe.Pace.OFF;
@@ -80,7 +81,10 @@ final class Uplinks {
       subscribedMs = nowMs;
       to.forEach(
           member ->
-              send(via, member, new Subscribe(pace, site.wanted(), ledger.settledBeat(site.name))));
+              send(
+                  via,
+                  member,
+                  new Subscribe(pace, site.wanted(), alertLog.settledBeat(site.name))));
     }
 
     /**
@@ -102,12 +106,17 @@ final class Uplinks {
     }
   }
 
-  Uplinks(String node, Topology topology, Network network, Ledger ledger, List<SiteView> sites) {
+  Uplinks(
+      String node,
+      Topology topology,
+      Network network,
+      AlertLogStateMachine alertLog,
+      List<SiteView> sites) {
     this.node = node;
     this.topology = topology;
     this.team = topology.teamOf(node);
     this.network = network;
-    this.ledger = ledger;
+    this.alertLog = alertLog;
     sites.forEach(site -> uplinks.add(new Uplink(site)));
   }
 
@@ -137,7 +146,7 @@ final class Uplinks {
   void greet(SiteView site, String leader) {
     uplinks
         .get(site.index)
-        .send(node, leader, new Subscribe(pace, site.wanted(), ledger.settledBeat(site.name)));
+        .send(node, leader, new Subscribe(pace, site.wanted(), alertLog.settledBeat(site.name)));
   }
 
   /** Asks for the reports from the site's cursor on, unless that was only just done. */
@@ -162,11 +171,11 @@ final class Uplinks {
     }
     if (uplink.site.isOwn
         && pace == Subscribe.Pace.LIVE
-        && site.catalog < ledger.catalog().version()
+        && site.catalog < alertLog.catalog().version()
         && Math.abs(nowMs - uplink.catalogSentMs) >= CATALOG_EVERY_MS) {
       uplink.catalogSentMs = nowMs;
       site.askedMs = Math.min(site.askedMs, nowMs);
-      uplink.send(uplink.path, uplink.leader, ledger.catalog());
+      uplink.send(uplink.path, uplink.leader, alertLog.catalog());
     }
   }
 

@@ -10,7 +10,7 @@
  *       {@link Windows}. Its {@link Doubts} become an {@link Inquiry}, which pulls what is missing.
  *   <li>Clients' questions: {@link Queries} puts them to all teams, and the active one gives its
  *       {@link Answers} in the time that judging leaves.
- *   <li>What is durable: {@link Proposals} go through the log into the {@link Ledger}.
+ *   <li>What is durable: the package {@code alertlog}.
  * </ul>
  */
 package dev.insitu.coordinator;

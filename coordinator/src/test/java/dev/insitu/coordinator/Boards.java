@@ -1,5 +1,8 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Plan;
@@ -16,9 +19,13 @@ final class Boards {
   static Board forFirstRule(Script script, List<SiteView> sites) {
     LaneSpec.Member member = new LaneSpec.Member(script.rules().get(0).text(), 1, 0, Time.FOREVER);
     LaneSpec spec = new LaneSpec(0, Plan.ADAPTIVE, Time.DAWN, Time.FOREVER, List.of(member));
-    Ledger ledger =
-        new Ledger(new Topology(List.of(), List.of(), Topology.DEFAULT_BEAT_MS), script.streams());
-    Hearsay hearsay = new Hearsay(ledger, new Proposals(entry -> new CompletableFuture<>()), sites);
+    AlertLogStateMachine alertLog =
+        new AlertLogStateMachine(
+            new Topology(List.of(), List.of(), Topology.DEFAULT_BEAT_MS),
+            script.streams(),
+            new InMemoryStore());
+    Hearsay hearsay =
+        new Hearsay(alertLog, new AlertProposer(entry -> new CompletableFuture<>()), sites);
     return new Board(new Lane(spec, script.streams()), sites, hearsay);
   }
 }

@@ -7,7 +7,9 @@ import java.util.Map;
 /** A proposed change to the coordinators' replicated log. One entry holds a list of them. */
 public sealed interface Command {
   /** A command that, once accepted, is a record of the alert log. */
-  sealed interface Published extends Command {}
+  sealed interface Published extends Command {
+    long raisedAtMs();
+  }
 
   /** An alert, or the revision of one. Its evidence has every column, in the stream's order. */
   record Alert(
@@ -27,6 +29,21 @@ public sealed interface Command {
     /** Names the match; a revision has the same. */
     public String id() {
       return rule + "/" + version + "/" + key + "/" + endMs;
+    }
+
+    public Alert withoutEvidence() {
+      return new Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          List.of());
     }
   }
 
@@ -54,6 +71,9 @@ public sealed interface Command {
 
   /** The webhook has accepted so many records of the alert log. */
   record Posted(long count) implements Command {}
+
+  /** Retention removes the records of the alert log before this offset. */
+  record Trim(long firstOffset) implements Command {}
 
   /** Every site's events are judged up to this beat, but for those listed with their own. */
   record Settled(long beat, Map<String, Long> laggards) implements Command {}

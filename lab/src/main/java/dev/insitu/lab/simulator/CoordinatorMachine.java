@@ -1,7 +1,12 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.protocol.Command;
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.protocol.Message;
 
 /** A simulated coordinator. */
@@ -9,9 +14,11 @@ final class CoordinatorMachine extends Machine {
   private static final long POLL_MS = 20;
 
   private Coordinator coordinator;
+  private AlertProposer proposer;
 
   CoordinatorMachine(String name, String location, World world, ModelLog log) {
     super(name, location, world, log);
+    this.proposer = newProposer();
     this.coordinator = newCoordinator();
   }
 
@@ -25,6 +32,7 @@ final class CoordinatorMachine extends Machine {
 
   @Override
   void boot() {
+    proposer = newProposer();
     coordinator = newCoordinator();
     poll();
   }
@@ -36,10 +44,14 @@ final class CoordinatorMachine extends Machine {
 
   @Override
   byte[] apply(long index, byte[] entry) {
-    long offset = coordinator.ledger().size();
-    coordinator.apply(entry);
-    for (Command.Published record : coordinator.ledger().read(offset, Integer.MAX_VALUE)) {
-      world.reader.read(name, offset++, record);
+    RecordLog records = coordinator.alertLog().records();
+    long offset = records.nextOffset();
+    coordinator.alertLog().apply(index, entry);
+    proposer.onApplied(entry);
+    while (offset < records.nextOffset()) {
+      AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);
+      page.items().forEach(item -> world.reader.read(name, item.offset(), item.record()));
+      offset = page.next();
     }
     return new byte[0];
   }
@@ -52,6 +64,10 @@ final class CoordinatorMachine extends Machine {
     after(POLL_MS, this::poll);
   }
 
+  private AlertProposer newProposer() {
+    return new AlertProposer(entry -> log.append(this, entry));
+  }
+
   private Coordinator newCoordinator() {
     return new Coordinator(
         name,
@@ -60,6 +76,7 @@ final class CoordinatorMachine extends Machine {
         world.plan,
         world.budgetBytes,
         this,
-        entry -> log.append(this, entry));
+        new AlertLogStateMachine(world.topology, world.script.streams(), new InMemoryStore()),
+        proposer);
   }
 }

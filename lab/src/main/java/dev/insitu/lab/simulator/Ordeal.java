@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.Ledger;
+import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.Command;
@@ -169,8 +169,8 @@ public final class Ordeal {
           status.name(), !status.unreachable().isEmpty(), status.unreachable(), askedMs, askedMs);
       if (random.nextInt(8) == 0) {
         Rule rule =
-            machine.coordinator().ledger().rules().stream()
-                .map(Ledger.Versioned::rule)
+            machine.coordinator().alertLog().rules().stream()
+                .map(RuleVersion::rule)
                 .filter(one -> one.name().equals(status.name()))
                 .findFirst()
                 .orElseThrow();
@@ -195,13 +195,15 @@ public final class Ordeal {
   }
 
   private void readBack() {
-    for (Ledger.Versioned added : world.coordinators.get(0).coordinator().ledger().rules()) {
+    for (RuleVersion added : world.coordinators.get(0).coordinator().alertLog().rules()) {
       if (added.fromMs() > Time.DAWN) {
         history.inForce(added.rule(), added.fromMs(), Time.FOREVER);
       }
     }
     world.coordinators.forEach(
-        machine -> history.logEnded(machine.name, machine.coordinator().ledger().size()));
+        machine ->
+            history.logEnded(
+                machine.name, machine.coordinator().alertLog().records().nextOffset()));
     String stream = world.script.streams().get(0).name();
     if (spanMs < Time.LATEST_MS) {
       world.sites.forEach(

@@ -2,14 +2,16 @@ package dev.insitu.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.http.Json;
+import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.Reply;
 import dev.insitu.node.http.Request;
 import dev.insitu.node.http.Route;
-import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Serves the alert log, as pages, long polls or server-sent events. */
@@ -23,6 +25,9 @@ final class AlertRoutes {
 
   /** Likewise for a chunk of events, which is all that a stalled reader holds. */
   private static final int CHUNK_BYTES = 32 << 10;
+
+  /** About as many ordinary records as fill a chunk. */
+  private static final int CHUNK_RECORDS = 48;
 
   /** An idle stream gets a comment this often, which finds readers that are gone. */
   private static final long HEARTBEAT_MS = 10_000;
@@ -38,67 +43,90 @@ final class AlertRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/v1/alerts", Route.Access.READ, this::read)
-            .withQuery("from", "limit", "wait", "rule"));
+            .withQuery("from", "limit", "wait", "rule", "key", "since", "until"));
   }
 
   private CompletableFuture<Reply> read(Request request) {
-    long offset = request.number("from", 0);
+    AlertFilter filter = filterOf(request);
+    long offset = request.number("from", coordinator.firstOffset());
     if (request.header("Accept").orElse("").contains(EVENT_STREAM)) {
       long resumed =
           request
               .header("Last-Event-ID")
               .map(id -> Request.number("Last-Event-ID", id) + 1)
               .orElse(offset);
-      // Reading first turns a coordinator that can't serve into a 503, not an empty stream.
+      // Reading first turns a refusal into a status, where there would be an empty stream.
       return coordinator
-          .records(resumed, 1, 0)
-          .thenApply(
-              unused -> new Reply.Endless(EVENT_STREAM, new Feed(resumed, request.thread())));
+          .records(filter, resumed, 1, 0)
+          .thenApply(unused -> new Reply.Endless(EVENT_STREAM, new EventStream(filter, resumed)));
     }
     long waitMs = Math.min(request.number("wait", 0), MAX_WAIT_MS);
     return coordinator
-        .records(offset, request.limit(MAX_PAGE, MAX_PAGE), waitMs)
-        .thenApplyAsync(records -> page(offset, records), request.thread());
+        .records(filter, offset, request.limit(MAX_PAGE, MAX_PAGE), waitMs)
+        .thenApply(this::reply);
   }
 
-  private Reply page(long offset, List<Command.Published> records) {
+  private static AlertFilter filterOf(Request request) {
+    long sinceMs = request.number("since", Time.DAWN);
+    long untilMs = request.number("until", Time.FOREVER);
+    if (sinceMs > untilMs) {
+      throw Problem.badRequest("since must not be later than until");
+    }
+    return new AlertFilter(
+        request.parameter("rule").orElse(null),
+        request.parameter("key").orElse(null),
+        sinceMs,
+        untilMs);
+  }
+
+  private Reply reply(AlertPage page) {
     return Reply.json(
         json -> {
           int count = 0;
           json.writeArrayFieldStart("records");
-          for (; count < records.size() && Json.written(json) < PAGE_BYTES; count++) {
+          for (; count < page.items().size() && Json.written(json) < PAGE_BYTES; count++) {
+            AlertPage.Item item = page.items().get(count);
             json.writeStartObject();
-            recordJson.writeFields(json, offset + count, records.get(count));
+            recordJson.writeFields(json, item.offset(), item.record());
             json.writeEndObject();
           }
           json.writeEndArray();
-          json.writeNumberField("next", offset + count);
+          json.writeNumberField("next", page.nextAfter(count));
         });
   }
 
-  /** One reader's place in the log. */
-  private final class Feed implements Supplier<CompletableFuture<byte[]>> {
-    private final Executor thread;
+  /** One reader's place in the log. It is asked for a chunk only once it has given the last. */
+  private final class EventStream implements Supplier<CompletableFuture<byte[]>> {
+    private final AlertFilter filter;
     private long offset;
 
-    Feed(long offset, Executor thread) {
+    EventStream(AlertFilter filter, long offset) {
+      this.filter = filter;
       this.offset = offset;
-      this.thread = thread;
     }
 
     @Override
     public CompletableFuture<byte[]> get() {
       return coordinator
-          .records(offset, MAX_PAGE, HEARTBEAT_MS)
-          .thenApplyAsync(this::chunk, thread);
+          .records(filter, offset, CHUNK_RECORDS, HEARTBEAT_MS)
+          .thenApply(this::chunk);
     }
 
-    private byte[] chunk(List<Command.Published> records) {
-      StringBuilder text = new StringBuilder(records.isEmpty() ? ": idle\n\n" : "");
-      for (int i = 0; i < records.size() && text.length() < CHUNK_BYTES; i++, offset++) {
-        text.append("id: ").append(offset);
-        text.append("\ndata: ").append(recordJson.render(offset, records.get(i))).append("\n\n");
+    private byte[] chunk(AlertPage page) {
+      StringBuilder text = new StringBuilder();
+      int count = 0;
+      for (; count < page.items().size() && text.length() < CHUNK_BYTES; count++) {
+        AlertPage.Item item = page.items().get(count);
+        text.append("id: ").append(item.offset());
+        text.append("\ndata: ")
+            .append(recordJson.render(item.offset(), item.record()))
+            .append("\n\n");
       }
+      if (count == 0) {
+        // An id without data is no event, but a reader who reconnects resumes after it.
+        text.append(page.next() > offset ? "id: " + (page.next() - 1) : ": idle").append("\n\n");
+      }
+      offset = page.nextAfter(count);
       return text.toString().getBytes(UTF_8);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.node.console.Asset;
 import dev.insitu.node.console.Observatory;
 import dev.insitu.node.console.Rise;
@@ -118,10 +119,11 @@ final class ConsoleRoutes {
 
   private CompletableFuture<Reply> rise(Request request) {
     return coordinator
-        .records(Request.number("the offset", request.arguments().get(0)), 1, 0)
+        .records(AlertFilter.ALL, Request.number("the offset", request.arguments().get(0)), 1, 0)
         .thenCompose(
-            records -> {
-              if (records.isEmpty() || !(records.get(0) instanceof Command.Alert alert)) {
+            page -> {
+              if (page.items().isEmpty()
+                  || !(page.items().get(0).record() instanceof Command.Alert alert)) {
                 throw Problem.notFound("there is no alert at this offset");
               }
               return coordinator

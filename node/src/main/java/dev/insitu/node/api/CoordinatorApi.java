@@ -1,5 +1,7 @@
 package dev.insitu.node.api;
 
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.Observatory;
 import dev.insitu.protocol.Command;
@@ -21,10 +23,13 @@ public interface CoordinatorApi extends NodeApi {
   record Standing(long records, Observatory.View view) {}
 
   /**
-   * The first records of the alert log from an offset on. If there are none, it waits up to so long
-   * for one.
+   * The first matching records of the alert log from an offset on. If there are none, it waits up
+   * to so long for one. It fails with a 410 if retention has removed the offset.
    */
-  CompletableFuture<List<Command.Published>> records(long offset, int limit, long waitMs);
+  CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
+
+  /** The oldest offset that retention has left. */
+  long firstOffset();
 
   CompletableFuture<List<RuleState>> rules();
 

@@ -15,12 +15,8 @@ import dev.insitu.node.link.Links;
 import dev.insitu.node.replication.LogSettings;
 import dev.insitu.node.replication.RatisLog;
 import dev.insitu.node.replication.ReplicatedLog;
-import dev.insitu.node.replication.mirror.MirrorFeed;
-import dev.insitu.node.replication.mirror.MirrorLog;
-import dev.insitu.node.replication.mirror.Mirroring;
 import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,7 +34,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("NullAway.Init") // The rest is made in start.
 public final class Chassis implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chassis.class);
-  private static final long POLL_MS = 10;
+  public static final long POLL_MS = 10;
   private static final long METRICS_MS = 500;
 
   /** How long a client's call may wait for the core, the log or other nodes. */
@@ -54,9 +50,9 @@ public final class Chassis implements AutoCloseable {
   private final ClusterClock clock;
   private final Timekeeper timekeeper;
   private final NodeMetrics metrics = new NodeMetrics();
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private volatile Role role;
   private volatile ReplicatedLog log;
-  private volatile Optional<Mirroring> mirroring = Optional.empty();
   private volatile HttpServer http;
   private volatile Crew crew;
 
@@ -75,11 +71,8 @@ public final class Chassis implements AutoCloseable {
 
   public void start(Role role) throws IOException {
     this.role = role;
-    // The log may call its replica before it is returned, and the replica may call the log.
-    CompletableFuture<Void> opened = new CompletableFuture<>();
-    core.execute(opened::join);
     try {
-      log = openLog(new GuardedReplica(role, core));
+      log = role.openLog();
     } finally {
       opened.complete(null);
     }
@@ -100,21 +93,26 @@ public final class Chassis implements AutoCloseable {
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
   }
 
-  private ReplicatedLog openLog(ReplicatedLog.Replica replica) throws IOException {
-    Topology topology = config.topology();
-    if (config.isCoordinator() && !topology.voters().contains(config.name())) {
-      MirrorLog mirror =
-          new MirrorLog(topology.leadOf(config.name()), links, replica, this::steadyMs);
-      mirroring = Optional.of(mirror);
-      return mirror;
-    }
-    List<String> mirrors = topology.mirrorsOf(config.name());
-    if (mirrors.isEmpty()) {
-      return RatisLog.open(logSettings(), replica, core);
-    }
-    MirrorFeed feed = new MirrorFeed(mirrors, links, replica, this::log, core, this::steadyMs);
-    mirroring = Optional.of(feed);
-    return RatisLog.open(logSettings(), feed, core);
+  /** Joins this node's group as a voter. The replica is called on the given thread. */
+  public ReplicatedLog joinGroup(ReplicatedLog.Replica replica, CoreThread thread)
+      throws IOException {
+    // The log may call its replica before it is returned, and the replica may call the log.
+    thread.execute(opened::join);
+    return RatisLog.open(logSettings(), new GuardedReplica(replica, thread), thread);
+  }
+
+  /** A further thread, on which a bug stops the node as one on the core thread does. */
+  public CoreThread newThread(String name) {
+    CoreThread thread = new CoreThread(name);
+    thread
+        .end()
+        .whenComplete(
+            (closed, bug) -> {
+              if (bug != null) {
+                core.end().completeExceptionally(bug);
+              }
+            });
+    return thread;
   }
 
   private LogSettings logSettings() {
@@ -134,9 +132,7 @@ public final class Chassis implements AutoCloseable {
   }
 
   private void receive(String from, Message message) {
-    if (message instanceof Message.OfLog ofLog) {
-      mirroring.ifPresent(end -> end.receive(from, ofLog));
-    } else if (!clock.receive(from, message, steadyMs())) {
+    if (!clock.receive(from, message, steadyMs())) {
       role.receive(from, message);
     }
   }
@@ -148,7 +144,6 @@ public final class Chassis implements AutoCloseable {
   private void poll() {
     vigil.onPoll();
     clock.poll(steadyMs());
-    mirroring.ifPresent(Mirroring::poll);
     role.poll();
   }
 

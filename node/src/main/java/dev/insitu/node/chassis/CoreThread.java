@@ -25,11 +25,18 @@ public final class CoreThread implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoreThread.class);
   private static final int MAX_QUESTIONS = 4096;
 
-  private final DefaultEventExecutor thread =
-      new DefaultEventExecutor(new DefaultThreadFactory("core"));
+  private final DefaultEventExecutor thread;
   private final Semaphore questions = new Semaphore(MAX_QUESTIONS);
   private final CompletableFuture<Void> end = new CompletableFuture<>();
   private final AtomicLong tasksDone = new AtomicLong();
+
+  public CoreThread() {
+    this("core");
+  }
+
+  CoreThread(String name) {
+    thread = new DefaultEventExecutor(new DefaultThreadFactory(name));
+  }
 
   @Override
   public void execute(Runnable task) {
@@ -40,7 +47,7 @@ public final class CoreThread implements Executor, AutoCloseable {
     }
   }
 
-  void repeat(long periodMs, Runnable task) {
+  public void repeat(long periodMs, Runnable task) {
     thread.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
   }
 

@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.util.List;
 
 /** What makes a {@link Chassis} a site's member or a coordinator. It runs on the core thread. */
-public interface Role extends ReplicatedLog.Replica {
+public interface Role {
+  /** Called once, on the thread that starts the node. */
+  ReplicatedLog openLog() throws IOException;
+
   /** Called once, on the thread that starts the node. */
   HttpServer serve(HttpServer.Settings settings) throws IOException;
 

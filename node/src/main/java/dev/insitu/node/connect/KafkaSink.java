@@ -2,6 +2,7 @@ package dev.insitu.node.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.RecordJson;
 import dev.insitu.node.config.KafkaSettings;
@@ -23,7 +24,6 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class KafkaSink implements Connector {
   private static final int RECORDS_PER_TRANSACTION = 500;
-  private static final long WAIT_MS = 500;
 
   /** A broker forgets an offset that nobody commits, by default after a week. */
   private static final long RENEW_EVERY_MS = 600_000;
@@ -55,16 +55,15 @@ public final class KafkaSink implements Connector {
       clients.producer().initTransactions();
       long offset = position(clients);
       // Written before any record, so that a topic with records and no position is never normal.
-      commit(clients, offset, List.of());
+      commit(clients, new AlertPage(List.of(), offset));
       long committedMs = coordinator.steadyMs();
       while (shift.lasts()) {
-        List<Command.Published> records =
-            coordinator.records(offset, RECORDS_PER_TRANSACTION, WAIT_MS).get();
-        if (!records.isEmpty() || coordinator.steadyMs() - committedMs > RENEW_EVERY_MS) {
-          commit(clients, offset, records);
+        AlertPage page = AlertTail.read(coordinator, this, offset, RECORDS_PER_TRANSACTION);
+        if (page.next() > offset || coordinator.steadyMs() - committedMs > RENEW_EVERY_MS) {
+          commit(clients, page);
           committedMs = coordinator.steadyMs();
-          offset += records.size();
-          shift.carried(records.size());
+          offset = page.next();
+          shift.carried(page.items().size());
         }
       }
     }
@@ -85,18 +84,21 @@ public final class KafkaSink implements Connector {
     return 0;
   }
 
-  private void commit(KafkaClients clients, long offset, List<Command.Published> records) {
+  private void commit(KafkaClients clients, AlertPage page) {
     Producer<byte[], byte[]> producer = clients.producer();
     producer.beginTransaction();
-    long next = offset;
-    for (Command.Published record : records) {
-      String key = record instanceof Command.Alert alert ? alert.id() : "gap/" + next;
+    for (AlertPage.Item item : page.items()) {
+      String key =
+          item.record() instanceof Command.Alert alert ? alert.id() : "gap/" + item.offset();
       producer.send(
           new ProducerRecord<>(
-              topic, key.getBytes(UTF_8), json.render(next++, record).getBytes(UTF_8)));
+              topic,
+              key.getBytes(UTF_8),
+              json.render(item.offset(), item.record()).getBytes(UTF_8)));
     }
     producer.sendOffsetsToTransaction(
-        Map.of(positionKey, new OffsetAndMetadata(next)), clients.consumer().groupMetadata());
+        Map.of(positionKey, new OffsetAndMetadata(page.next())),
+        clients.consumer().groupMetadata());
     producer.commitTransaction();
   }
 }

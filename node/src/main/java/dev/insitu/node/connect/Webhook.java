@@ -3,6 +3,7 @@ package dev.insitu.node.connect;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.RecordJson;
 import dev.insitu.node.config.WebhookSettings;
@@ -22,7 +23,6 @@ import java.util.concurrent.ExecutionException;
  */
 public final class Webhook implements Connector {
   private static final int PAGE = 100;
-  private static final long WAIT_MS = 500;
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
 
   /** Each note is an entry that crosses between the coordinators' locations. */
@@ -69,14 +69,17 @@ public final class Webhook implements Connector {
         noted = offset;
         notedMs = coordinator.steadyMs();
       }
-      for (Command.Published record : coordinator.records(offset, PAGE, WAIT_MS).get()) {
+      AlertPage page = AlertTail.read(coordinator, this, offset, PAGE);
+      for (AlertPage.Item item : page.items()) {
         if (!shift.lasts()) {
           return;
         }
-        post(cloudEvent(record));
+        offset = item.offset();
+        post(cloudEvent(item.record()));
         offset++;
         shift.carried(1);
       }
+      offset = page.next();
     }
   }
 

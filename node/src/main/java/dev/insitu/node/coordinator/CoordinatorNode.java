@@ -3,7 +3,11 @@ package dev.insitu.node.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.Ledger;
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.RuleVersion;
+import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.CoordinatorApi.RuleChange;
@@ -19,12 +23,12 @@ import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.Observatory;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
+import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.node.replication.election.Standing;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -39,19 +43,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Joins a {@link Coordinator} to the alert log, its links and its clients. */
-public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Progress {
+public final class CoordinatorNode implements Role, CoordinatorApi {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
-  private static final byte[] NO_RESULT = {};
   private static final String NO_ACTIVE_TEAM = "no team of coordinators is known to be judging";
 
   /** Sites within their share may take as much again. The rest is for alerts and the collector. */
   private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   private final Chassis chassis;
-  private final LongPolls longPolls = new LongPolls();
+  private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final Observatory observatory;
-  private Coordinator coordinator;
+  private final Coordinator coordinator;
   private boolean active;
   private List<String> unreachable = List.of();
 
@@ -62,8 +65,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
 
   public CoordinatorNode(Chassis chassis) {
     this.chassis = chassis;
+    logService = new AlertLogService(chassis);
     coordinator = newCoordinator();
-    ruleChanges = new RuleChanges(chassis, this::ledger);
+    ruleChanges = new RuleChanges(chassis, this::alertLog);
     observatory =
         new Observatory(
             chassis.config().name(),
@@ -73,8 +77,6 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
             () -> coordinator.contacts());
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge("insitu_coordinator_active", "1 if its team judges", () -> active ? 1 : 0);
-    metrics.coreCounter(
-        "insitu_alert_records_total", "Records in the log", () -> coordinator.ledger().size());
     metrics.coreGauge("insitu_coordinator_keys", "Keys known", () -> coordinator.stats().keys());
     metrics.coreGauge(
         "insitu_coordinator_held_bytes",
@@ -96,15 +98,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
         config.plan(),
         BUDGET_BYTES,
         chassis.pacemaker(),
-        entry -> chassis.log().append(entry));
+        logService.state(),
+        logService.proposer());
   }
 
-  /** The ledger, for a question about rules. */
-  private Ledger ledger() {
+  /** The alert log, for a question about rules. */
+  private AlertLogStateMachine alertLog() {
     if (!begun) {
       throw Problem.unavailable(hindrance().orElse(NO_ACTIVE_TEAM));
     }
-    return coordinator.ledger();
+    return coordinator.alertLog();
   }
 
   @Override
@@ -120,44 +123,28 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
         .kafka()
         .ifPresent(
             kafka -> connectors.add(new KafkaSink(kafka, kafka.alerts().orElseThrow(), this)));
-    connections.webhook().ifPresent(webhook -> connectors.add(new Webhook(webhook, this, this)));
+    connections
+        .webhook()
+        .ifPresent(webhook -> connectors.add(new Webhook(webhook, this, logService)));
     return connectors;
   }
 
   @Override
-  public CompletableFuture<Long> posted() {
-    return chassis.askUpToDate(() -> coordinator.ledger().posted());
+  public ReplicatedLog openLog() throws IOException {
+    return logService.openLog();
   }
 
   @Override
-  public CompletableFuture<?> notePosted(long count) {
-    return chassis.forClient(
-        chassis.log().append(CommandCodec.encode(List.of(new Command.Posted(count)))),
-        "the coordinators' log did not confirm an entry");
+  public void close() {
+    logService.close();
   }
-
-  @Override
-  public byte[] apply(long index, byte[] entry) {
-    coordinator.apply(entry);
-    longPolls.wake(coordinator.ledger().size(), steadyMs());
-    return NO_RESULT;
-  }
-
-  @Override
-  public void reset() {
-    begun = false;
-    ready = false;
-    coordinator = newCoordinator();
-  }
-
-  /** Which team judges has nothing to do with who leads the log. */
-  @Override
-  public void onLeadership(boolean leading) {}
 
   @Override
   public void receive(String from, Message message) {
     if (message instanceof Message.ForPeople shown) {
       observatory.receive(from, shown, chassis.nowMs());
+    } else if (message instanceof Message.OfLog ofLog) {
+      logService.receive(from, ofLog);
     } else {
       coordinator.receive(from, message, chassis.nowMs());
     }
@@ -176,7 +163,6 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
     observatory.poll(chassis.nowMs());
-    longPolls.wake(coordinator.ledger().size(), steadyMs());
   }
 
   private void noteChanges(boolean activeNow, List<String> unreachableNow) {
@@ -195,15 +181,15 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
     return chassis.hindrance().or(() -> ready ? Optional.empty() : Optional.of(NO_ACTIVE_TEAM));
   }
 
-  /** Needs only the log, so that past alerts can be read even while no team judges. */
   @Override
-  public CompletableFuture<List<Command.Published>> records(long offset, int limit, long waitMs) {
-    return askAndWait(
-        () -> {
-          boolean waits = waitMs > 0 && offset >= coordinator.ledger().size();
-          return (waits ? longPolls.await(offset, steadyMs() + waitMs) : completedFuture(null))
-              .thenApply(due -> coordinator.ledger().read(offset, limit));
-        });
+  public CompletableFuture<AlertPage> records(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    return logService.read(filter, offset, limit, waitMs);
+  }
+
+  @Override
+  public long firstOffset() {
+    return logService.state().records().firstOffset();
   }
 
   @Override
@@ -212,14 +198,14 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
   }
 
   private List<RuleState> ruleStates() {
-    Ledger ledger = ledger();
+    AlertLogStateMachine alertLog = alertLog();
     return coordinator
         .ruleStatuses(chassis.nowMs())
         .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_TEAM))
         .stream()
         .map(
             status -> {
-              Ledger.Versioned known = RuleChanges.find(ledger, status.name());
+              RuleVersion known = RuleChanges.find(alertLog, status.name());
               return new RuleState(
                   status.name(), known.version(), known.rule().text(), status.unreachable());
             })
@@ -240,7 +226,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
     return askActiveTeam(
         () -> {
-          RuleChanges.find(ledger(), rule);
+          RuleChanges.find(alertLog(), rule);
           return coordinator.keyStatus(rule, key, chassis.nowMs());
         });
   }
@@ -257,12 +243,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi, Webhook.Prog
         () ->
             observatory
                 .ask(sinceMs, chassis.nowMs())
-                .thenApply(view -> new Standing(coordinator.ledger().size(), view)));
+                .thenApply(
+                    view -> new Standing(coordinator.alertLog().records().nextOffset(), view)));
   }
 
   @Override
   public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
-    return askAndWait(() -> completedFuture(coordinator.ledger().ruleOf(alert)));
+    return completedFuture(logService.state().ruleOf(alert));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.insitu.node.coordinator;
 
-import dev.insitu.coordinator.Ledger;
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.http.Problem;
@@ -22,16 +23,16 @@ final class RuleChanges {
       "the coordinators did not confirm the change in time; it is safe to send it again";
 
   private final Chassis chassis;
-  private final Supplier<Ledger> ledger;
+  private final Supplier<AlertLogStateMachine> alertLog;
 
-  /** The ledger is fetched on the core thread, and may be refused with a {@link Problem}. */
-  RuleChanges(Chassis chassis, Supplier<Ledger> ledger) {
+  /** The alert log is fetched on the core thread, and may be refused with a {@link Problem}. */
+  RuleChanges(Chassis chassis, Supplier<AlertLogStateMachine> alertLog) {
     this.chassis = chassis;
-    this.ledger = ledger;
+    this.alertLog = alertLog;
   }
 
-  static Ledger.Versioned find(Ledger ledger, String name) {
-    return ledger.rules().stream()
+  static RuleVersion find(AlertLogStateMachine alertLog, String name) {
+    return alertLog.rules().stream()
         .filter(known -> known.rule().name().equals(name))
         .findFirst()
         .orElseThrow(() -> Problem.notFound("there is no rule named " + name));
@@ -72,7 +73,7 @@ final class RuleChanges {
         chassis.log().append(CommandCodec.encode(List.of(command))), UNCONFIRMED);
   }
 
-  private <T> CompletableFuture<T> readLatest(Function<Ledger, T> question) {
-    return chassis.askUpToDate(() -> question.apply(ledger.get()));
+  private <T> CompletableFuture<T> readLatest(Function<AlertLogStateMachine, T> question) {
+    return chassis.askUpToDate(() -> question.apply(alertLog.get()));
   }
 }

@@ -15,6 +15,7 @@ import dev.insitu.node.console.Stethoscope;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.replication.RatisLog;
+import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /** Joins a {@link Site} to its log, its links and its clients. */
 @SuppressWarnings("NullAway.Init") // No client is served before the first poll.
-public final class SiteNode implements Role, SiteApi {
+public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
 
   /** Leaves room in an entry for its header. */
@@ -93,6 +94,11 @@ public final class SiteNode implements Role, SiteApi {
         "insitu_site_throttled", "1 while a coordinator is full", () -> site.isThrottled() ? 1 : 0);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
+  }
+
+  @Override
+  public ReplicatedLog openLog() throws IOException {
+    return chassis.joinGroup(this, chassis.core());
   }
 
   @Override

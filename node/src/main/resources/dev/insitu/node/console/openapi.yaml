@@ -70,13 +70,21 @@ paths:
   /v1/alerts:
     get:
       summary: Read or follow the alert log
+      description: >
+        Without `from`, reading starts at the oldest record. An offset that retention has removed
+        gets 410, and the problem's `first` is the oldest that is left. `next` passes over the
+        records that don't match. A gap matches only without `rule` and `key`, if its span overlaps
+        `since` and `until`.
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
-        - {name: rule, in: query, schema: {type: string}}
+        - {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
+        - {name: key, in: query, schema: {type: string}, description: Only this key's records.}
+        - {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
+        - {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
         - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
       responses:
         "200":

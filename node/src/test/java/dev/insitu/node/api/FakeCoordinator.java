@@ -3,6 +3,8 @@ package dev.insitu.node.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.Observatory;
 import dev.insitu.node.http.Problem;
@@ -15,6 +17,7 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,14 +39,29 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public synchronized CompletableFuture<List<Command.Published>> records(
-      long offset, int limit, long waitMs) {
+  public synchronized CompletableFuture<AlertPage> records(
+      AlertFilter filter, long offset, int limit, long waitMs) {
     HealthRoutes.requireServing(this);
     readOffsets.add(offset);
     return grown
         .copy()
         .completeOnTimeout(null, offset < log.size() ? 0 : waitMs, MILLISECONDS)
-        .thenApply(unused -> log.stream().skip(offset).limit(limit).toList());
+        .thenApply(unused -> page(filter, offset, limit));
+  }
+
+  private AlertPage page(AlertFilter filter, long offset, int limit) {
+    List<AlertPage.Item> items = new ArrayList<>();
+    for (; offset < log.size() && items.size() < limit; offset++) {
+      if (filter.matches(log.get((int) offset))) {
+        items.add(new AlertPage.Item(offset, log.get((int) offset)));
+      }
+    }
+    return new AlertPage(items, offset);
+  }
+
+  @Override
+  public long firstOffset() {
+    return 0;
   }
 
   @Override

@@ -31,6 +31,7 @@ public final class CommandCodec {
   private static final int OWED = 8;
   private static final int POSTED = 9;
   private static final int KNOWN = 10;
+  private static final int TRIM = 20;
 
   private CommandCodec() {}
 
@@ -93,6 +94,9 @@ public final class CommandCodec {
       } else if (command instanceof Command.Posted posted) {
         out.writeByte(POSTED);
         out.writeVarLong(posted.count());
+      } else if (command instanceof Command.Trim trim) {
+        out.writeByte(TRIM);
+        out.writeVarLong(trim.firstOffset());
       } else {
         out.writeByte(SETTLED);
         settled((Command.Settled) command);
@@ -171,6 +175,7 @@ public final class CommandCodec {
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
         case REFILTER -> new Command.Refilter(in.readVarInt(), in.readList(in::readVarInt), time());
         case POSTED -> new Command.Posted(in.readVarLong());
+        case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();
         case OWED -> new Command.Owed(name(), time());
         case KNOWN -> known();

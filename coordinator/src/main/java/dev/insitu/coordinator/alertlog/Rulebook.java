@@ -1,4 +1,4 @@
-package dev.insitu.coordinator;
+package dev.insitu.coordinator.alertlog;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
@@ -14,13 +14,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** The cluster's rules and the lanes that filter for them, as the replicated log has them. */
 final class Rulebook {
   private final List<Schema> streams;
-  private final Map<String, Ledger.Versioned> current = new LinkedHashMap<>();
+  private final Map<String, RuleVersion> current = new LinkedHashMap<>();
   private final Map<String, List<Rule>> versions = new HashMap<>();
   private final Map<String, Long> changedMs = new HashMap<>();
   private final Map<Integer, LaneSpec> lanes = new TreeMap<>();
@@ -40,12 +39,10 @@ final class Rulebook {
     return catalog;
   }
 
-  List<Ledger.Versioned> rules() {
-    return List.copyOf(current.values());
-  }
-
-  Rule rule(String name, int version) {
-    return Objects.requireNonNull(versions.get(name)).get(version - 1);
+  RuleSet ruleSet() {
+    Map<String, List<Rule>> histories = new HashMap<>();
+    versions.forEach((name, history) -> histories.put(name, List.copyOf(history)));
+    return new RuleSet(catalog, List.copyOf(current.values()), histories);
   }
 
   void found(Command.Found found) {
@@ -63,7 +60,7 @@ final class Rulebook {
   /** A new rule gets a lane of its own, so that the others' filters run on undisturbed. */
   void put(Command.PutRule put) {
     Rule rule = Script.parseRule(put.text(), streams);
-    Ledger.Versioned old = current.get(rule.name());
+    RuleVersion old = current.get(rule.name());
     if (old == null || !old.rule().equals(rule)) {
       long fromMs = inTurn(rule.name(), put.fromMs());
       retire(rule.name(), fromMs);
@@ -114,7 +111,7 @@ final class Rulebook {
   private LaneSpec.Member enter(Rule rule, long fromMs) {
     List<Rule> history = versions.computeIfAbsent(rule.name(), name -> new ArrayList<>());
     history.add(rule);
-    current.put(rule.name(), new Ledger.Versioned(rule, history.size(), fromMs));
+    current.put(rule.name(), new RuleVersion(rule, history.size(), fromMs));
     return new LaneSpec.Member(rule.text(), history.size(), 0, Time.FOREVER);
   }
 
@@ -124,7 +121,7 @@ final class Rulebook {
   }
 
   private void retire(String name, long untilMs) {
-    Ledger.Versioned old = current.remove(name);
+    RuleVersion old = current.remove(name);
     if (old == null) {
       return;
     }

@@ -1,4 +1,4 @@
-package dev.insitu.coordinator;
+package dev.insitu.coordinator.alertlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,12 +7,13 @@ import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LedgerTest {
+class AlertLogStateMachineTest {
   private static final Script SCRIPT =
       Script.parse(
           """
@@ -21,17 +22,21 @@ class LedgerTest {
       CREATE RULE loud ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;
       CREATE RULE dialed ON calls PARTITION BY callee WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;""");
 
-  private final Ledger ledger =
-      new Ledger(new Topology(List.of(), List.of(), 500), SCRIPT.streams());
+  private final AlertLogStateMachine state =
+      new AlertLogStateMachine(
+          new Topology(List.of(), List.of(), 500), SCRIPT.streams(), new InMemoryStore());
 
-  LedgerTest() {
-    ledger.apply(
-        new Command.Found(Plan.ADAPTIVE, SCRIPT.rules().stream().map(Rule::text).toList()));
+  AlertLogStateMachineTest() {
+    apply(new Command.Found(Plan.ADAPTIVE, SCRIPT.rules().stream().map(Rule::text).toList()));
+  }
+
+  private void apply(Command... commands) {
+    state.apply(state.appliedIndex() + 1, CommandCodec.encode(List.of(commands)));
   }
 
   private boolean accepts(boolean revision, String rule, long endMs, String... unheard) {
-    long before = ledger.size();
-    ledger.apply(
+    long before = state.records().nextOffset();
+    apply(
         new Command.Alert(
             revision,
             rule,
@@ -44,7 +49,7 @@ class LedgerTest {
             endMs,
             List.of(unheard),
             List.of()));
-    return ledger.size() > before;
+    return state.records().nextOffset() > before;
   }
 
   @Test
@@ -70,12 +75,12 @@ class LedgerTest {
     assertThat(accepts(true, "loud", 100, "s2")).isTrue();
     assertThat(accepts(true, "loud", 100, "s2")).isFalse();
     assertThat(accepts(true, "loud", 100)).isTrue();
-    assertThat(ledger.unrevised()).isEmpty();
+    assertThat(state.unrevised()).isEmpty();
   }
 
   @Test
   void rulesWithTheSameKeyShareALane() {
-    assertThat(ledger.catalog().lanes())
+    assertThat(state.catalog().lanes())
         .extracting(lane -> lane.members().size())
         .containsExactly(2, 1);
   }
@@ -84,23 +89,23 @@ class LedgerTest {
   void aReplacedRuleEndsWhereItsSuccessorBegins() {
     Command.PutRule put =
         new Command.PutRule(SCRIPT.rules().get(2).text().replace(">= 3", ">= 4"), 7_000);
-    ledger.apply(put);
-    ledger.apply(put);
+    apply(put);
+    apply(put);
 
-    assertThat(ledger.rules()).extracting(Ledger.Versioned::version).containsExactly(1, 1, 2);
-    assertThat(ledger.catalog().lanes())
+    assertThat(state.rules()).extracting(RuleVersion::version).containsExactly(1, 1, 2);
+    assertThat(state.catalog().lanes())
         .extracting(LaneSpec::untilMs)
         .containsExactly(Time.FOREVER, 7_000L, Time.FOREVER);
-    assertThat(ledger.catalog().lanes().get(2).fromMs()).isEqualTo(7_000);
+    assertThat(state.catalog().lanes().get(2).fromMs()).isEqualTo(7_000);
   }
 
   @Test
   void changesThatCrossOnTheirWayToTheLogLeaveOneVersionForEachWindow() {
     String text = SCRIPT.rules().get(2).text();
-    ledger.apply(new Command.PutRule(text.replace(">= 3", ">= 4"), 7_000));
-    ledger.apply(new Command.PutRule(text.replace(">= 3", ">= 5"), 6_000));
+    apply(new Command.PutRule(text.replace(">= 3", ">= 4"), 7_000));
+    apply(new Command.PutRule(text.replace(">= 3", ">= 5"), 6_000));
 
-    List<LaneSpec> lanes = ledger.catalog().lanes();
+    List<LaneSpec> lanes = state.catalog().lanes();
     assertThat(lanes.get(3).fromMs()).isEqualTo(lanes.get(1).untilMs());
   }
 }

@@ -1,0 +1,318 @@
+package dev.insitu.coordinator.alertlog;
+
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.STATE;
+
+import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The state of the coordinators' replicated log: the alerts and the rules. It refuses a second
+ * alert for a match, so any number of coordinators may propose the same one, any number of times.
+ *
+ * <p>One thread calls {@link #apply} and {@link #load}. Any thread may call the rest, and none of
+ * those calls waits for the writer. To learn of a change, poll.
+ *
+ * <p>Each command is one atomic write that also says how far the log is applied. So any consistent
+ * copy of the store is a snapshot, and taking one need not stop the writer. To add state, add a
+ * {@link CommandMap} and a branch in {@link #execute}.
+ */
+public final class AlertLogStateMachine {
+  private static final byte[] POSITION_ROW = Rows.of("position");
+
+  /** The id in a map that holds only the latest command. */
+  private static final String LATEST = "";
+
+  /** Alerts pay for the sweep of their index as they come, at two rows each. */
+  private static final int ALERTS_PER_SWEEP = 256;
+
+  /** The rows swept with each {@code Settled}, so that an idle log shrinks too. */
+  private static final int IDLE_SWEEP_ROWS = 8192;
+
+  private final Topology topology;
+  private final List<Schema> streams;
+  private final KeyValueStore store;
+  private final RecordLog records;
+  private final AlertedEndsIndex alerted;
+
+  private final List<CommandMap<?>> maps = new ArrayList<>();
+  private final CommandMap<Command> ruleChanges = map("rules", Command.class);
+  private final CommandMap<Command.Alert> unrevised = map("unrevised", Command.Alert.class);
+  private final CommandMap<Command.Gap> lastGaps = map("gaps", Command.Gap.class);
+  private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
+  private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
+  private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
+  private final KnownEvents knownEvents = new KnownEvents(map("known", Command.Known.class));
+
+  private Rulebook rulebook;
+  private volatile RuleSet ruleSet;
+  private volatile long appliedIndex;
+
+  /** How many commands of the next entry the store already has. */
+  private long appliedCommands;
+
+  /** Starts from what the store holds. */
+  public AlertLogStateMachine(Topology topology, List<Schema> streams, KeyValueStore store) {
+    this.topology = topology;
+    this.streams = streams;
+    this.store = store;
+    this.records = new RecordLog(store);
+    this.alerted = new AlertedEndsIndex(store);
+    load();
+  }
+
+  private <C extends Command> CommandMap<C> map(String name, Class<C> type) {
+    CommandMap<C> map = new CommandMap<>(name, type);
+    maps.add(map);
+    return map;
+  }
+
+  // Reading.
+
+  public RecordLog records() {
+    return records;
+  }
+
+  /** The index of the last entry that is wholly applied, or -1. */
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** How many records the webhook has accepted. */
+  public long posted() {
+    Command.Posted last = posted.get(LATEST);
+    return last == null ? 0 : last.count();
+  }
+
+  /** The lanes. Its version rises with every change of the rules. */
+  public Message.Catalog catalog() {
+    return ruleSet.catalog();
+  }
+
+  public boolean isFounded() {
+    return catalog().version() > 0;
+  }
+
+  /** The rules in force. */
+  public List<RuleVersion> rules() {
+    return ruleSet.current();
+  }
+
+  /** Whether a rule has this name, or once had it. */
+  public boolean hasHadRule(String name) {
+    return ruleSet.versions().containsKey(name);
+  }
+
+  /** The version that raised an alert, even if it has since been replaced or deleted. */
+  public Rule ruleOf(Command.Alert alert) {
+    return ruleSet.versionsOf(alert.rule()).get(alert.version() - 1);
+  }
+
+  /** The ends of the key's alerts. It costs one point lookup in the store. */
+  public AlertedEnds alertedEnds(String rule, String key) {
+    return alerted.of(rule, key);
+  }
+
+  public KnownEvents knownEvents() {
+    return knownEvents;
+  }
+
+  /**
+   * The latest record of each recent alert that leaves a site unheard, without its evidence. This
+   * is a live view, in the order of window ends.
+   */
+  public Collection<Command.Alert> unrevised() {
+    return unrevised.values();
+  }
+
+  /** The beat up to which the site's events are known to have been evaluated, or put in a gap. */
+  public long settledBeat(String site) {
+    Command.Settled last = lastSettled();
+    return last.laggards().getOrDefault(site, last.beat());
+  }
+
+  /** The oldest window that is known to wait for the site. */
+  public long owedFromMs(String site) {
+    Command.Owed debt = owed.get(site);
+    return debt == null ? Time.FOREVER : debt.fromMs();
+  }
+
+  public boolean hasGap(String site, long fromMs, long untilMs) {
+    Command.Gap last = lastGaps.get(site);
+    return last != null && last.fromMs() <= fromMs && last.untilMs() >= untilMs;
+  }
+
+  private Command.Settled lastSettled() {
+    return Objects.requireNonNullElseGet(
+        settled.get(LATEST), () -> new Command.Settled(topology.beatOf(-Time.KEPT_MS), Map.of()));
+  }
+
+  // Writing.
+
+  /** Reads the state anew, after the store's contents were replaced by a snapshot. */
+  public void load() {
+    maps.forEach(map -> map.load(store));
+    records.load();
+    alerted.load();
+    rulebook = new Rulebook(streams);
+    ruleChanges.values().forEach(this::changeRulebook);
+    ruleSet = rulebook.ruleSet();
+    byte[] position = store.get(STATE, POSITION_ROW);
+    appliedCommands = position == null ? 0 : Rows.number(position, 1);
+    appliedIndex = position == null ? -1 : Rows.number(position, 2);
+  }
+
+  /** Takes the next committed entry, and skips whatever of it a snapshot has already brought. */
+  public void apply(long index, byte[] entry) {
+    if (index <= appliedIndex) {
+      return;
+    }
+    List<Command> commands = CommandCodec.decode(entry);
+    for (int done = (int) appliedCommands + 1; done <= commands.size(); done++) {
+      Batch batch = new Batch();
+      execute(batch, commands.get(done - 1));
+      batch.put(
+          STATE,
+          POSITION_ROW,
+          done == commands.size() ? Rows.of(index, 0) : Rows.of(appliedIndex, done));
+      store.write(batch);
+    }
+    records.publish();
+    appliedCommands = 0;
+    appliedIndex = index;
+  }
+
+  private void execute(Batch batch, Command command) {
+    if (command instanceof Command.Alert alert) {
+      if (alert.revision() ? revises(alert) : addIfNew(batch, alert)) {
+        publish(batch, alert);
+      }
+    } else if (command instanceof Command.Gap gap) {
+      publish(batch, gap);
+    } else if (command instanceof Command.Owed debt) {
+      if (debt.fromMs() < owedFromMs(debt.site())) {
+        owed.put(batch, debt.site(), debt);
+      }
+    } else if (command instanceof Command.Known known) {
+      knownEvents.add(batch, known);
+    } else if (command instanceof Command.Posted progress) {
+      if (progress.count() > posted()) {
+        posted.put(batch, LATEST, progress);
+      }
+    } else if (command instanceof Command.Trim trim) {
+      records.trimBefore(batch, trim.firstOffset());
+    } else if (command instanceof Command.Settled later) {
+      settle(batch, later);
+    } else {
+      changeRules(batch, command);
+    }
+  }
+
+  /** The rulebook is rebuilt from the commands that changed it, so it has no stored form. */
+  private void changeRules(Batch batch, Command command) {
+    changeRulebook(command);
+    if (rulebook.catalog().version() != catalog().version()) {
+      ruleChanges.append(batch, command);
+      ruleSet = rulebook.ruleSet();
+    }
+  }
+
+  private void changeRulebook(Command command) {
+    if (command instanceof Command.Found found) {
+      rulebook.found(found);
+    } else if (command instanceof Command.PutRule put) {
+      rulebook.put(put);
+    } else if (command instanceof Command.DeleteRule delete) {
+      rulebook.delete(delete);
+    } else if (command instanceof Command.Refilter change) {
+      rulebook.refilter(change);
+    } else if (command instanceof Command.Settled later) {
+      rulebook.expire(topology.timeOf(later.beat()));
+    }
+  }
+
+  private void settle(Batch batch, Command.Settled later) {
+    Command.Settled before = lastSettled();
+    if (later.beat() <= before.beat()) {
+      return;
+    }
+    // A site may have left since this was proposed, so it must be absent from two in a row.
+    Set<String> lagging = new HashSet<>(before.laggards().keySet());
+    lagging.addAll(later.laggards().keySet());
+    knownEvents.retainSites(batch, lagging);
+    settled.put(batch, LATEST, later);
+    owed.removeIf(batch, debt -> !later.laggards().containsKey(debt.site()));
+    changeRules(batch, later);
+    unrevised.removeBefore(batch, CommandMap.sortable(horizonMs()));
+    sweep(batch, IDLE_SWEEP_ROWS);
+  }
+
+  /** No coordinator evaluates a window that ends before this instant. */
+  private long horizonMs() {
+    return topology.timeOf(lastSettled().beat()) - Time.KEPT_MS;
+  }
+
+  private void sweep(Batch batch, int rows) {
+    alerted.sweep(batch, rows, horizonMs(), ruleSet::longestQuietMs);
+  }
+
+  private boolean addIfNew(Batch batch, Command.Alert alert) {
+    long quietMs = ruleOf(alert).quietMs();
+    AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
+    Long near = ends.higher(alert.endMs() - quietMs);
+    if (alert.endMs() < alerted.completeFromMs()
+        || (near != null && near - alert.endMs() < quietMs)) {
+      return false;
+    }
+    if (records.written() % ALERTS_PER_SWEEP == 0) {
+      sweep(batch, 2 * ALERTS_PER_SWEEP);
+    }
+    alerted.add(batch, ends, alert.endMs());
+    return true;
+  }
+
+  /** A revision must have heard a site that the last record had not. */
+  private boolean revises(Command.Alert revision) {
+    Command.Alert last = unrevised.get(unrevisedId(revision));
+    return last != null
+        && revision.asOfMs() >= last.asOfMs()
+        && !revision.unheard().containsAll(last.unheard());
+  }
+
+  private void publish(Batch batch, Command.Alert alert) {
+    records.append(batch, alert);
+    if (!alert.unheard().isEmpty()) {
+      unrevised.put(batch, unrevisedId(alert), alert.withoutEvidence());
+    } else if (alert.revision()) {
+      unrevised.remove(batch, unrevisedId(alert));
+    }
+  }
+
+  private static String unrevisedId(Command.Alert alert) {
+    return CommandMap.sortable(alert.endMs()) + alert.id();
+  }
+
+  private void publish(Batch batch, Command.Gap gap) {
+    if (hasGap(gap.site(), gap.fromMs(), gap.untilMs())) {
+      return;
+    }
+    records.append(batch, gap);
+    lastGaps.put(batch, gap.site(), gap);
+    long owedMs = owedFromMs(gap.site());
+    if (owedMs >= gap.fromMs() && owedMs < gap.untilMs()) {
+      owed.put(batch, gap.site(), new Command.Owed(gap.site(), gap.untilMs()));
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.insitu.coordinator.alertlog;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Gathers commands into entries of the replicated log. Safe for concurrent use.
+ *
+ * <p>The log is first in, first out, so a flood must wait here and not in it. Each rule's alerts
+ * are a flow, and so is each other kind of command. A flow may have an equal share of a small
+ * window in flight, from the append until this coordinator has applied the entry. So an alert of a
+ * quiet rule goes out with the next flush, behind little more than one window.
+ *
+ * <p>Nothing is retried and nothing times out. Whoever proposed a command looks at the state again
+ * once its {@link Ticket} is done, and proposes what is then still due.
+ */
+public final class AlertProposer {
+  /** At 150 bytes an alert and 300 ms from append to apply, this carries 11,000 alerts a second. */
+  static final int WINDOW_BYTES = 512 << 10;
+
+  /** What the flows may have waiting between them before they are reported as full. */
+  static final int QUEUE_BYTES = 4 * WINDOW_BYTES;
+
+  /** A window is several entries, so that sending, syncing and applying overlap. */
+  private static final int ENTRY_BYTES = WINDOW_BYTES / 8;
+
+  /** Follows one command. */
+  public static final class Ticket {
+    private volatile boolean done;
+
+    /**
+     * Whether the command has been applied here, or its append has failed. Ask this before reading
+     * the state machine: if the command then shows no effect, it was refused or may be lost.
+     */
+    public boolean isDone() {
+      return done;
+    }
+  }
+
+  private static final class Flow {
+    final Queue<Proposal> queued = new ArrayDeque<>();
+    long queuedBytes;
+    long bytesInFlight;
+  }
+
+  private record Proposal(Flow flow, Command command, int bytes, Ticket ticket) {}
+
+  private record Entry(byte[] bytes, List<Proposal> proposals) {}
+
+  private final Function<byte[], CompletableFuture<?>> log;
+
+  /** The flows that have commands queued or in flight, by rule name or by class of command. */
+  private final Map<Object, Flow> flows = new LinkedHashMap<>();
+
+  private final List<Entry> inFlight = new ArrayList<>();
+
+  /** The function appends an entry. Its result must fail if the entry may never be committed. */
+  public AlertProposer(Function<byte[], CompletableFuture<?>> log) {
+    this.log = log;
+  }
+
+  /** Queues a command, even if its flow is full. */
+  public Ticket propose(Command command) {
+    int bytes = CommandCodec.encode(List.of(command)).length;
+    Object name = command instanceof Command.Alert alert ? alert.rule() : command.getClass();
+    Ticket ticket = new Ticket();
+    synchronized (this) {
+      Flow flow = flows.computeIfAbsent(name, unused -> new Flow());
+      flow.queued.add(new Proposal(flow, command, bytes, ticket));
+      flow.queuedBytes += bytes;
+    }
+    return ticket;
+  }
+
+  /** Whether evaluators should put off this rule's alerts. That is what bounds the queues. */
+  public synchronized boolean isFull(String rule) {
+    Flow flow = flows.get(rule);
+    return flow != null && flow.queuedBytes * flows.size() >= QUEUE_BYTES;
+  }
+
+  /** The encoded size of all that is queued or in flight. */
+  public synchronized long backlogBytes() {
+    return flows.values().stream().mapToLong(flow -> flow.queuedBytes + flow.bytesInFlight).sum();
+  }
+
+  /** Appends what the flows' shares allow. Call it every few milliseconds. */
+  public void flush() {
+    for (List<Proposal> proposals : takeSendable()) {
+      byte[] bytes = CommandCodec.encode(proposals.stream().map(Proposal::command).toList());
+      Entry entry = new Entry(bytes, proposals);
+      synchronized (this) {
+        inFlight.add(entry);
+      }
+      log.apply(bytes)
+          .whenComplete(
+              (result, failure) -> {
+                if (failure != null) {
+                  finish(sent -> sent == entry);
+                }
+              });
+    }
+  }
+
+  /**
+   * Call it after the state machine has applied any entry. An entry is recognized by its bytes,
+   * which saves sending an id between coordinators.
+   */
+  public void onApplied(byte[] entry) {
+    finish(sent -> Arrays.equals(sent.bytes, entry));
+  }
+
+  /** Call it after the state machine has loaded a snapshot, which may cover entries in flight. */
+  public void onSnapshotLoaded() {
+    finish(sent -> true);
+  }
+
+  /** The commands to send now, entry by entry. The shortest queues go first. */
+  private synchronized List<List<Proposal>> takeSendable() {
+    if (flows.isEmpty()) {
+      return List.of();
+    }
+    List<Flow> inOrder = new ArrayList<>(flows.values());
+    inOrder.sort(Comparator.comparingLong(flow -> flow.queuedBytes));
+    List<List<Proposal>> entries = new ArrayList<>();
+    int entryBytes = ENTRY_BYTES;
+    for (Flow flow : inOrder) {
+      while (!flow.queued.isEmpty() && flow.bytesInFlight * flows.size() < WINDOW_BYTES) {
+        if (entryBytes >= ENTRY_BYTES) {
+          entries.add(new ArrayList<>());
+          entryBytes = 0;
+        }
+        Proposal next = flow.queued.remove();
+        entries.get(entries.size() - 1).add(next);
+        entryBytes += next.bytes;
+        flow.queuedBytes -= next.bytes;
+        flow.bytesInFlight += next.bytes;
+      }
+    }
+    return entries;
+  }
+
+  private synchronized void finish(Predicate<Entry> isOver) {
+    for (var entries = inFlight.iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      if (isOver.test(entry)) {
+        entries.remove();
+        for (Proposal proposal : entry.proposals) {
+          proposal.flow.bytesInFlight -= proposal.bytes;
+          proposal.ticket.done = true;
+        }
+      }
+    }
+    flows.values().removeIf(flow -> flow.queuedBytes + flow.bytesInFlight == 0);
+  }
+}

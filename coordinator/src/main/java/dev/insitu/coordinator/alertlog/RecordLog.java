@@ -1,0 +1,182 @@
+package dev.insitu.coordinator.alertlog;
+
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.RECORDS;
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.STATE;
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.TERM_INDEX;
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.TIME_INDEX;
+
+import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The records that clients read, with their indexes. Any thread may read it.
+ *
+ * <p>Every table is ordered by offset first, so writes go to its end and retention is one range
+ * deletion. The term index is cut into segments of offsets for that purpose, and a search seeks
+ * once in each. The time index has only the range of window ends in each block of records.
+ */
+public final class RecordLog {
+  static final int BLOCK_RECORDS = 1 << 10;
+  static final int SEGMENT_RECORDS = 1 << 18;
+
+  /** What a record's indexes take on disk, at most. */
+  private static final int INDEX_BYTES = 48;
+
+  private static final byte[] BOUNDS_ROW = Rows.of("records");
+
+  /**
+   * The extent of the log. It counts the bytes of all records since offset 0, and has the range of
+   * window ends in the last block, which the time index lacks until that block is full.
+   */
+  private record Bounds(long first, long next, long bytes, long leastMs, long mostMs) {}
+
+  private final KeyValueStore store;
+  private Bounds written = new Bounds(0, 0, 0, Time.FOREVER, Time.DAWN);
+  private volatile Bounds visible = written;
+
+  RecordLog(KeyValueStore store) {
+    this.store = store;
+  }
+
+  /** The oldest offset that retention has left. */
+  public long firstOffset() {
+    return visible.first;
+  }
+
+  /** The offset that the next record will get. */
+  public long nextOffset() {
+    return visible.next;
+  }
+
+  /**
+   * Reads from an offset on, with bounded effort. The page can therefore be empty before the end of
+   * the log, but its {@code next} always advances. Records that retention has removed are passed
+   * over, so a caller who must not miss any checks {@link #firstOffset} afterwards.
+   */
+  public AlertPage read(AlertFilter filter, long offset, int limit) {
+    Bounds bounds = visible;
+    return new RecordSearch(store, filter, limit).run(Math.max(offset, bounds.first), bounds.next);
+  }
+
+  /** The first offset to keep, if records are kept from this instant on and up to this size. */
+  public long firstToKeep(long raisedFromMs, long mostBytes) {
+    Bounds bounds = visible;
+    long low = bounds.first;
+    for (long high = bounds.next; low < high; ) {
+      long middle = (low + high) >>> 1;
+      byte[] row = store.get(RECORDS, Rows.of(middle));
+      if (row == null
+          || bounds.bytes - Rows.number(row, 1) > mostBytes
+          || decode(row).raisedAtMs() < raisedFromMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The size that retention counts: the encoded records that are left, and their indexes. */
+  public long bytes() {
+    Bounds bounds = visible;
+    byte[] row = store.get(RECORDS, Rows.of(bounds.first));
+    return row == null ? 0 : Math.max(0, bounds.bytes - Rows.number(row, 1));
+  }
+
+  void load() {
+    byte[] row = store.get(STATE, BOUNDS_ROW);
+    written =
+        row == null
+            ? new Bounds(0, 0, 0, Time.FOREVER, Time.DAWN)
+            : new Bounds(
+                Rows.number(row, 5),
+                Rows.number(row, 4),
+                Rows.number(row, 3),
+                Rows.number(row, 2),
+                Rows.number(row, 1));
+    publish();
+  }
+
+  void append(Batch batch, Command.Published record) {
+    long offset = written.next;
+    byte[] encoded = CommandCodec.encode(List.of(record));
+    batch.put(RECORDS, Rows.of(offset), Rows.of(encoded, written.bytes));
+    long leastMs = written.leastMs;
+    long mostMs = written.mostMs;
+    if (record instanceof Command.Alert alert) {
+      byte[] end = Rows.of(alert.endMs());
+      batch.put(TERM_INDEX, termRow(ruleTerm(alert.rule()), offset, offset), end);
+      batch.put(TERM_INDEX, termRow(keyTerm(alert.key()), offset, offset), end);
+      leastMs = Math.min(leastMs, alert.endMs());
+      mostMs = Math.max(mostMs, alert.endMs());
+    } else if (record instanceof Command.Gap gap) {
+      leastMs = Math.min(leastMs, gap.fromMs());
+      mostMs = Math.max(mostMs, gap.untilMs());
+    }
+    if ((offset + 1) % BLOCK_RECORDS == 0) {
+      batch.put(TIME_INDEX, Rows.of(offset / BLOCK_RECORDS), Rows.of(leastMs, mostMs));
+      leastMs = Time.FOREVER;
+      mostMs = Time.DAWN;
+    }
+    long bytes = written.bytes + encoded.length + INDEX_BYTES;
+    write(batch, new Bounds(written.first, offset + 1, bytes, leastMs, mostMs));
+  }
+
+  void trimBefore(Batch batch, long offset) {
+    Bounds old = written;
+    long first = Math.min(offset, old.next);
+    if (first > old.first) {
+      write(batch, new Bounds(first, old.next, old.bytes, old.leastMs, old.mostMs));
+      // Readers must learn of the new start before the rows go. Earlier batches are in the store.
+      publish();
+      deleteRange(batch, RECORDS, old.first, first);
+      deleteRange(batch, TIME_INDEX, old.first / BLOCK_RECORDS, first / BLOCK_RECORDS);
+      deleteRange(batch, TERM_INDEX, old.first / SEGMENT_RECORDS, first / SEGMENT_RECORDS);
+    }
+  }
+
+  /** How many records have been appended, including those that readers can't see yet. */
+  long written() {
+    return written.next;
+  }
+
+  /** Shows readers what has been appended. Call it once the store has the batch. */
+  void publish() {
+    visible = written;
+  }
+
+  private static void deleteRange(Batch batch, KeyValueStore.Table table, long from, long until) {
+    if (from < until) {
+      batch.deleteRange(table, Rows.of(from), Rows.of(until));
+    }
+  }
+
+  private void write(Batch batch, Bounds to) {
+    written = to;
+    batch.put(STATE, BOUNDS_ROW, Rows.of(to.first, to.next, to.bytes, to.leastMs, to.mostMs));
+  }
+
+  static Command.Published decode(byte[] row) {
+    byte[] encoded = Arrays.copyOf(row, row.length - Long.BYTES);
+    return (Command.Published) CommandCodec.decode(encoded).get(0);
+  }
+
+  // A term is a hash, so that long keys cost no more than short ones. A search checks each record.
+
+  static long ruleTerm(String rule) {
+    return 2L * rule.hashCode();
+  }
+
+  static long keyTerm(String key) {
+    return 2L * key.hashCode() + 1;
+  }
+
+  /** The row for an offset under a term, in the segment that holds another offset. */
+  static byte[] termRow(long term, long inSegmentOf, long offset) {
+    return Rows.of(inSegmentOf / SEGMENT_RECORDS, term, offset);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.insitu.coordinator.alertlog;
+
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.RECORDS;
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.TERM_INDEX;
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.TIME_INDEX;
+import static dev.insitu.coordinator.alertlog.RecordLog.BLOCK_RECORDS;
+import static dev.insitu.coordinator.alertlog.RecordLog.SEGMENT_RECORDS;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One read of the {@link RecordLog}, by the most selective index that its filter allows. */
+final class RecordSearch {
+  /** A search ends with the record that takes the bytes it has read past this number. */
+  private static final int MOST_BYTES_READ = 1 << 20;
+
+  /** What one row or seek counts for, so that a search of the indexes alone is bounded too. */
+  private static final int ROW_BYTES = 32;
+
+  private final KeyValueStore store;
+  private final AlertFilter filter;
+  private final int limit;
+  private final List<AlertPage.Item> items = new ArrayList<>();
+  private long bytesRead;
+  private long next;
+
+  RecordSearch(KeyValueStore store, AlertFilter filter, int limit) {
+    this.store = store;
+    this.filter = filter;
+    this.limit = limit;
+  }
+
+  AlertPage run(long from, long until) {
+    boolean byTime = filter.sinceMs() > Time.DAWN || filter.untilMs() < Time.FOREVER;
+    next = from;
+    while (next < until && hasRoom()) {
+      if (filter.key() != null) {
+        scanTerm(RecordLog.keyTerm(filter.key()), until);
+        continue;
+      }
+      long stop = byTime ? Math.min(until, skipBlocks(until)) : until;
+      if (filter.rule() != null) {
+        scanTerm(RecordLog.ruleTerm(filter.rule()), stop);
+      } else {
+        scanRecords(stop);
+      }
+    }
+    return new AlertPage(items, next);
+  }
+
+  /** Passes over the full blocks whose times can't match, and returns the end of the next block. */
+  private long skipBlocks(long until) {
+    store.scan(
+        TIME_INDEX,
+        Rows.of(next / BLOCK_RECORDS),
+        Rows.of(until / BLOCK_RECORDS),
+        (block, range) -> {
+          if (filter.overlaps(Rows.number(range, 2), Rows.number(range, 1))) {
+            return false;
+          }
+          next = (Rows.number(block, 1) + 1) * BLOCK_RECORDS;
+          bytesRead += ROW_BYTES;
+          return hasRoom();
+        });
+    return (next / BLOCK_RECORDS + 1) * BLOCK_RECORDS;
+  }
+
+  private void scanTerm(long term, long until) {
+    long stop = Math.min(until, (next / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS);
+    store.scan(
+        TERM_INDEX,
+        RecordLog.termRow(term, next, next),
+        RecordLog.termRow(term, next, stop),
+        (key, end) -> {
+          long offset = Rows.number(key, 1);
+          long endMs = Rows.number(end, 1);
+          return take(
+              offset, filter.overlaps(endMs, endMs) ? store.get(RECORDS, Rows.of(offset)) : null);
+        });
+    reach(stop);
+  }
+
+  private void scanRecords(long stop) {
+    store.scan(RECORDS, Rows.of(next), Rows.of(stop), (key, row) -> take(Rows.number(key, 1), row));
+    reach(stop);
+  }
+
+  /** Passes one offset, and returns whether to go on. The row is null if it can't match. */
+  private boolean take(long offset, byte @Nullable [] row) {
+    next = offset + 1;
+    bytesRead += ROW_BYTES;
+    if (row != null) {
+      bytesRead += row.length;
+      Command.Published record = RecordLog.decode(row);
+      if (filter.matches(record)) {
+        items.add(new AlertPage.Item(offset, record));
+      }
+    }
+    return hasRoom();
+  }
+
+  /** Moves to the end of a scan, unless it was cut short. */
+  private void reach(long stop) {
+    if (hasRoom()) {
+      next = stop;
+      bytesRead += ROW_BYTES;
+    }
+  }
+
+  private boolean hasRoom() {
+    return items.size() < limit && bytesRead < MOST_BYTES_READ;
+  }
+}

@@ -1,0 +1,6 @@
+package dev.insitu.coordinator.alertlog;
+
+import dev.insitu.rules.Rule;
+
+/** A version of a rule, which answers for the windows that end from {@code fromMs} on. */
+public record RuleVersion(Rule rule, int version, long fromMs) {}

@@ -1,0 +1,32 @@
+package dev.insitu.node.connect;
+
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.node.api.CoordinatorApi;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the alert log for a connector. Retention does not wait for one that has fallen behind. */
+final class AlertTail {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertTail.class);
+
+  /** A read returns after this long, so that the connector notices the end of its shift. */
+  private static final long WAIT_MS = 500;
+
+  private AlertTail() {}
+
+  /** The next records from an offset on, or from the oldest that is left. */
+  static AlertPage read(CoordinatorApi coordinator, Connector connector, long offset, int limit)
+      throws ExecutionException, InterruptedException {
+    long first = coordinator.firstOffset();
+    if (offset < first) {
+      LOG.error(
+          "Retention removed the records from offset {} to {} before {} had delivered them",
+          offset,
+          first - 1,
+          connector.name());
+    }
+    return coordinator.records(AlertFilter.ALL, Math.max(offset, first), limit, WAIT_MS).get();
+  }
+}
