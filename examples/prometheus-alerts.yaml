@@ -32,11 +32,17 @@ groups:
           summary: "{{ $labels.group }} has no leader, and saves nothing."
 
       - alert: InsituNodeDown
-        expr: up{job="insitu"} == 0 or insitu_log_caught_up == 0
+        expr: up{job="insitu"} == 0 or insitu_ready == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not serve. Its group may not survive another failure."
+
+      - alert: InsituCertificateExpires
+        expr: insitu_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days, or has expired."
 
       - alert: InsituLogFailed
         expr: insitu_log_failed == 1

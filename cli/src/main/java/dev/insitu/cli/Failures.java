@@ -21,7 +21,7 @@ public final class Failures {
   /** The arguments, or a file that they name, are at fault. */
   static final int BAD_INPUT = 2;
 
-  /** The command did its work, and found a site unreachable or a test failing. */
+  /** The command did its work, and found a node or a site out of order, or a test failing. */
   public static final int FOUND_WANTING = 3;
 
   static final String OUT_OF_MEMORY =

@@ -70,6 +70,14 @@ class MisreadInputTest {
   }
 
   @Test
+  void noClusterStartsWithARuleForASiteThatItLacks() throws IOException {
+    Path dir = folder.resolve("cluster");
+    Run run = insitu("cluster", "up", "--dir", dir, "--sites", 1, "--rules", rules("AT SITES (so)"));
+    assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(run.err()).contains("twice is AT SITES [so]");
+  }
+
+  @Test
   void aFileWithoutTestsDoesNotPass() throws IOException {
     Path tests = file("none.yaml", "rules: " + rules("") + "\ntests: []\n");
     assertThat(insitu("rules", "test", tests).exitCode()).isEqualTo(Failures.BAD_INPUT);

@@ -125,6 +125,20 @@ class RunningClusterTest {
   }
 
   @Test
+  void statusNamesTheNodesThatAreDead() throws Exception {
+    List<String> victims = List.of("s1b", "c2");
+    for (String victim : victims) {
+      cluster.processes().kill(victim);
+    }
+    Run status = cluster.attempt("status");
+    for (String victim : victims) {
+      cluster.processes().start(victim);
+    }
+    assertThat(status.exitCode()).isEqualTo(Failures.FOUND_WANTING);
+    assertThat(status.out()).contains("Bring back s1b.", "Bring back c2.");
+  }
+
+  @Test
   void aFileOfRulesCanBePutAgainButNotOnAnotherStream() {
     assertThat(cluster.run("rules", "put", TestCluster.RULES).out())
         .contains("version 1 of hot_number applies from the start");

@@ -19,6 +19,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +111,22 @@ class NodeTest {
     assertThat(call("x", "DELETE", path, "").get("status").asInt()).isEqualTo(404);
   }
 
+  @Test
+  void aNodeThatHasLostItsMajorityOrItsCertificateSaysSo() throws Exception {
+    nodes.remove("a").close();
+    nodes.remove("b").close();
+    while (attempt("c", "GET", "/ready", "").statusCode() == 200) {
+      Thread.sleep(50);
+    }
+    assertThat(call("x", "GET", "/v1/nodes", "").findValuesAsText("state"))
+        .endsWith("no_answer", "no_answer", "not_ready");
+
+    Clock inTwentyYears = Clock.offset(Clock.systemUTC(), Duration.ofDays(20 * 365));
+    nodes.remove("c").close();
+    nodes.put("a", Node.start(NodeConfig.read(folder.nodeFile("a")), inTwentyYears));
+    assertThat(attempt("a", "GET", "/ready", "").body()).contains("503", "a.pem expired");
+  }
+
   private void start(String name) throws IOException {
     nodes.put(name, Node.start(NodeConfig.read(folder.nodeFile(name))));
   }
@@ -119,6 +137,17 @@ class NodeTest {
 
   /** Repeats the call for as long as the node answers 503. The body is its own idempotency key. */
   private JsonNode call(String node, String method, String path, String body) throws Exception {
+    while (true) {
+      HttpResponse<String> response = attempt(node, method, path, body);
+      if (response.statusCode() != 503) {
+        return new ObjectMapper().readTree(response.body());
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  private HttpResponse<String> attempt(String node, String method, String path, String body)
+      throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(
                 URI.create("http://" + deployment.addresses().get(node).http() + path))
@@ -127,13 +156,7 @@ class NodeTest {
             .header("Idempotency-Key", Integer.toString(body.hashCode()))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
-    while (true) {
-      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
-      if (response.statusCode() != 503) {
-        return new ObjectMapper().readTree(response.body());
-      }
-      Thread.sleep(50);
-    }
+    return http.send(request, HttpResponse.BodyHandlers.ofString());
   }
 
   private static Map<String, Endpoints> freeAddresses() throws IOException {

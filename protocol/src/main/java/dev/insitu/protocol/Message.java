@@ -180,6 +180,12 @@ public sealed interface Message {
 
   record OverviewAnswer(long id, Overview part) implements ForPeople {}
 
+  /** Asks a node how it is. A coordinator passes it on if it is for one of its peers. */
+  record HealthQuery(long id, String asker, String node) implements ForPeople {}
+
+  /** Returns to the asker by the way that the query came. */
+  record HealthAnswer(long id, String asker, NodeStatus status) implements ForPeople {}
+
   // Between any two nodes.
 
   /** Asks for cluster time. It carries a reading of the sender's own steady clock. */

@@ -76,7 +76,7 @@ public final class Nodes {
       try {
         return send((headers.length == 0 ? request : request.headers(headers)).build());
       } catch (IOException failure) {
-        preferred = (preferred + 1) % urls.size();
+        preferNext();
         if (attempt >= urls.size() && System.nanoTime() - startNanos > GIVE_UP.toNanos()) {
           String reason = failure.getMessage() == null ? "can't connect" : failure.getMessage();
           throw new IOException("no node serves; the last was %s: %s".formatted(url, reason));
@@ -84,6 +84,10 @@ public final class Nodes {
         Thread.sleep(RETRY_PAUSE_MS);
       }
     }
+  }
+
+  void preferNext() {
+    preferred = (preferred + 1) % urls.size();
   }
 
   private JsonNode send(HttpRequest request) throws IOException, InterruptedException {

@@ -13,7 +13,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "status",
-    description = "Shows the sites and rules of a cluster. Exits with 3 if a site is unreachable.")
+    description =
+        "Shows the nodes, sites and rules of a cluster. Exits with 3 unless all are well.")
 public final class StatusCommand implements Callable<Integer> {
   @Mixin Target target;
 
@@ -22,27 +23,35 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    ObjectNode status = (ObjectNode) coordinators.get("/v1/overview");
+    NodeReport nodes = NodeReport.fetch(coordinators);
+    ObjectNode status = Output.JSON.valueToTree(nodes);
+    if (!nodes.isFromReadyNode()) {
+      output.result(status, () -> nodes.print(output));
+      return Failures.FOUND_WANTING;
+    }
+    status.setAll((ObjectNode) coordinators.get("/v1/overview"));
     status.remove("traffic");
     status.set("rules", coordinators.get("/v1/rules").get("rules"));
     long reachable =
         status.get("sites").valueStream().filter(site -> site.get("reachable").asBoolean()).count();
-    output.result(status, () -> print(status, reachable));
-    return reachable == status.get("sites").size() ? 0 : Failures.FOUND_WANTING;
+    output.result(status, () -> print(status, nodes, reachable));
+    return nodes.isWell() && reachable == status.get("sites").size() ? 0 : Failures.FOUND_WANTING;
   }
 
-  private void print(JsonNode status, long reachable) {
+  private void print(JsonNode status, NodeReport nodes, long reachable) {
+    nodes.print(output);
     output.line(
-        "%d of %d sites are reachable. The coordinators at %s judge."
+        "%d of %d sites are reachable. The coordinators at %s are active."
             .formatted(reachable, status.get("sites").size(), status.get("active").asText()));
     output.line("");
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("SITE", "STATE", "LAG", "CLOCK", "EVENTS", "BYTES", "IF CENTRAL"));
+    rows.add(List.of("SITE", "STATE", "READY", "LAG", "CLOCK", "EVENTS", "BYTES", "IF CENTRAL"));
     for (JsonNode site : status.get("sites")) {
       rows.add(
           List.of(
               site.get("name").asText(),
               site.get("reachable").asBoolean() ? "reachable" : "unreachable",
+              nodes.readyIn(site.get("name").asText()),
               figure(site, "lag_ms", "%,d ms"),
               figure(site, "clock_offset_ms", "%+,d ms"),
               figure(site, "events_per_minute", "%,d/min"),

@@ -20,6 +20,7 @@ public final class Api {
     routes.addAll(new RuleRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
+    routes.add(HealthRoutes.allNodes(coordinator));
     return serve(settings, coordinator, routes);
   }
 

@@ -4,6 +4,7 @@ import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.Observatory;
+import dev.insitu.node.health.HealthCollector;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
@@ -44,6 +45,9 @@ public interface CoordinatorApi extends NodeApi {
 
   /** Has the samples of traffic after this instant. */
   CompletableFuture<Standing> overview(long sinceMs);
+
+  /** Asks every node how it is. This works even while this coordinator is not ready. */
+  CompletableFuture<HealthCollector.Report> nodes();
 
   CompletableFuture<KeyStatus> keyStatus(String rule, String key);
 

@@ -2,16 +2,20 @@ package dev.insitu.node.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.Reply;
 import dev.insitu.node.http.Request;
 import dev.insitu.node.http.Route;
+import dev.insitu.protocol.NodeStatus;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What every node tells about itself. */
@@ -30,15 +34,46 @@ final class HealthRoutes {
   }
 
   static void requireServing(NodeApi node) {
-    node.hindrance()
-        .ifPresent(
-            reason -> {
-              throw Problem.unavailable(reason);
-            });
+    Optional<String> hindrance = node.hindrance();
+    if (hindrance.isPresent()) {
+      throw Problem.unavailable(node.whyNotReady().orElse(hindrance.get()));
+    }
+  }
+
+  /** The route by which a coordinator tells about all nodes. */
+  static Route allNodes(CoordinatorApi coordinator) {
+    return new Route(
+        "GET",
+        "/v1/nodes",
+        Route.Access.READ,
+        request -> coordinator.nodes().thenApplyAsync(HealthRoutes::listing, request.thread()));
+  }
+
+  private static Reply listing(HealthCollector.Report report) {
+    return Reply.json(
+        json -> {
+          json.writeStringField("seen_by", report.seenBy());
+          json.writeArrayFieldStart("nodes");
+          for (HealthCollector.Group group : report.groups()) {
+            for (NodeStatus status : group.nodes()) {
+              json.writeStartObject();
+              json.writeStringField("name", status.node());
+              json.writeStringField("role", group.role());
+              json.writeStringField("group", group.name());
+              json.writeStringField("state", status.state().name().toLowerCase(Locale.ROOT));
+              json.writeStringField("detail", status.detail());
+              json.writeEndObject();
+            }
+          }
+          json.writeEndArray();
+        });
   }
 
   private CompletableFuture<Reply> ready(Request request) {
-    requireServing(node);
+    Optional<String> reason = node.whyNotReady();
+    if (reason.isPresent()) {
+      throw Problem.unavailable(reason.get());
+    }
     return completedFuture(Reply.json(json -> json.writeBooleanField("ready", true)));
   }
 

@@ -14,6 +14,11 @@ public interface NodeApi {
   /** Why the node does not serve now, if it doesn't. */
   Optional<String> hindrance();
 
+  /** What {@code /ready} says: the cause of a hindrance, or that the node's group can't commit. */
+  default Optional<String> whyNotReady() {
+    return hindrance();
+  }
+
   List<Schema> streams();
 
   /** A clock that never steps, counted from any origin. */

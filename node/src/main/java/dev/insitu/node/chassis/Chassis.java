@@ -8,6 +8,9 @@ import dev.insitu.node.clock.MachineClocks;
 import dev.insitu.node.clock.Timekeeper;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.Crew;
+import dev.insitu.node.health.CertificateCheck;
+import dev.insitu.node.health.HealthCollector;
+import dev.insitu.node.health.NodeHealth;
 import dev.insitu.node.http.HttpLimits;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
@@ -51,6 +54,8 @@ public final class Chassis implements AutoCloseable {
   private final Timekeeper timekeeper;
   private final NodeMetrics metrics = new NodeMetrics();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private final NodeHealth health;
+  private final HealthCollector healthCollector;
   private volatile Role role;
   private volatile ReplicatedLog log;
   private volatile HttpServer http;
@@ -67,6 +72,17 @@ public final class Chassis implements AutoCloseable {
     this.clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());
     this.timekeeper = new Timekeeper(machine, clock, file);
+    CertificateCheck certificate = new CertificateCheck(config.name(), config.tls());
+    this.health =
+        new NodeHealth(
+            config.name(),
+            certificate,
+            wall,
+            () -> log.unavailability().or(role::hindrance),
+            () -> role.warning());
+    this.healthCollector =
+        new HealthCollector(config.name(), config::topology, links, health::status);
+    metrics.describe(health, certificate);
   }
 
   public void start(Role role) throws IOException {
@@ -88,6 +104,7 @@ public final class Chassis implements AutoCloseable {
     crew = new Crew(role.connectors(), this::leadsLog, metrics.registry());
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
+    core.repeat(METRICS_MS, health::logChange);
     vigil.start();
     timekeeper.start();
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
@@ -132,7 +149,7 @@ public final class Chassis implements AutoCloseable {
   }
 
   private void receive(String from, Message message) {
-    if (!clock.receive(from, message, steadyMs())) {
+    if (!clock.receive(from, message, steadyMs()) && !healthCollector.receive(from, message)) {
       role.receive(from, message);
     }
   }
@@ -144,6 +161,7 @@ public final class Chassis implements AutoCloseable {
   private void poll() {
     vigil.onPoll();
     clock.poll(steadyMs());
+    healthCollector.poll(steadyMs());
     role.poll();
   }
 
@@ -151,11 +169,18 @@ public final class Chassis implements AutoCloseable {
   public Optional<String> hindrance() {
     return log.failure()
         .or(vigil::hindrance)
-        .or(
-            () ->
-                log.isCaughtUp()
-                    ? Optional.empty()
-                    : Optional.of("this node is catching up with the others of its group"));
+        .or(() -> log.isCaughtUp() ? Optional.empty() : log.unavailability());
+  }
+
+  /** Also covers a group without a majority, in which a node may still serve some calls. */
+  public Optional<String> whyNotReady() {
+    return health.whyNotReady();
+  }
+
+  public CompletableFuture<HealthCollector.Report> askAllNodes() {
+    return forClient(
+        core.ask(() -> healthCollector.ask(steadyMs())).thenCompose(report -> report),
+        "this node is too busy to ask the others");
   }
 
   /** Asks the core once it has applied all that was committed before this call. */
@@ -176,7 +201,7 @@ public final class Chassis implements AutoCloseable {
                   failure instanceof CompletionException ? failure.getCause() : failure;
               throw cause instanceof Problem problem
                   ? problem
-                  : Problem.unavailable(log.failure().orElse(excuse));
+                  : Problem.unavailable(log.unavailability().orElse(excuse));
             });
   }
 

@@ -1,5 +1,7 @@
 package dev.insitu.node.chassis;
 
+import dev.insitu.node.health.CertificateCheck;
+import dev.insitu.node.health.NodeHealth;
 import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.link.Links;
 import dev.insitu.node.replication.ReplicatedLog;
@@ -23,6 +25,15 @@ public final class NodeMetrics {
 
   public PrometheusRegistry registry() {
     return registry;
+  }
+
+  void describe(NodeHealth health, CertificateCheck certificate) {
+    gauge(
+        "insitu_ready", "1 while /ready answers 200", () -> health.whyNotReady().isEmpty() ? 1 : 0);
+    gauge(
+        "insitu_certificate_expiry_timestamp_seconds",
+        "When the certificate of this node's links expires",
+        () -> certificate.expiry().getEpochSecond());
   }
 
   void describe(String self, Links links, ReplicatedLog log) {

@@ -6,6 +6,7 @@ import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** What makes a {@link Chassis} a site's member or a coordinator. It runs on the core thread. */
 public interface Role {
@@ -21,6 +22,14 @@ public interface Role {
   void receive(String from, Message message);
 
   void poll();
+
+  /** Why the node does not serve now, if it doesn't. Any thread may ask. */
+  Optional<String> hindrance();
+
+  /** What an operator should attend to although the node serves. */
+  default Optional<String> warning() {
+    return Optional.empty();
+  }
 
   /** Called once the core thread has ended. */
   default void close() {}

@@ -1,5 +1,7 @@
 package dev.insitu.node.config;
 
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Rule;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -70,6 +72,7 @@ public record DeploymentFolder(Path root) {
   public Deployment create(
       Path rules, Plan plan, Topology topology, Map<String, Endpoints> addresses)
       throws IOException {
+    checkSites(rules, topology);
     Files.deleteIfExists(httpsAuthority());
     return write(rules, plan, topology, addresses);
   }
@@ -78,8 +81,21 @@ public record DeploymentFolder(Path root) {
   public Deployment createGuarded(
       Path rules, Plan plan, Topology topology, Map<String, Endpoints> addresses)
       throws IOException {
+    checkSites(rules, topology);
     vault().newAuthority(httpsAuthority());
     return write(rules, plan, topology, addresses);
+  }
+
+  /** A rule for a misspelt site would be listed as live, and would never see that site's events. */
+  private static void checkSites(Path rules, Topology topology) throws IOException {
+    List<String> sites = topology.sites().stream().map(Topology.Group::name).toList();
+    for (Rule rule : Script.parse(Files.readString(rules)).rules()) {
+      List<String> unknown = rule.sites().stream().filter(site -> !sites.contains(site)).toList();
+      if (!unknown.isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s: %s is AT SITES %s, which the cluster lacks".formatted(rules, rule.name(), unknown));
+      }
+    }
   }
 
   private Deployment write(

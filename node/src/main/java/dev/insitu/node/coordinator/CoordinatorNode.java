@@ -21,6 +21,7 @@ import dev.insitu.node.connect.KafkaSink;
 import dev.insitu.node.connect.Webhook;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.Observatory;
+import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.replication.ReplicatedLog;
@@ -174,6 +175,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       unreachable = unreachableNow;
       LOG.info("The sites that can't be heard are now {}", unreachable);
     }
+  }
+
+  @Override
+  public Optional<String> whyNotReady() {
+    return chassis.whyNotReady();
+  }
+
+  @Override
+  public CompletableFuture<HealthCollector.Report> nodes() {
+    return chassis.askAllNodes();
   }
 
   @Override

@@ -187,6 +187,18 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
+  public Optional<String> whyNotReady() {
+    return chassis.whyNotReady();
+  }
+
+  @Override
+  public Optional<String> warning() {
+    return isFull() || site.isThrottled()
+        ? Optional.of("it refuses events, as its own memory or a coordinator's is full")
+        : Optional.empty();
+  }
+
+  @Override
   public Optional<String> hindrance() {
     if (!chassis.clock().isSet()) {
       return Optional.of("this member is asking the coordinators for the time");

@@ -12,7 +12,7 @@ tags: [{name: site}, {name: coordinator}]
 paths:
   /ready:
     get:
-      summary: Whether the node has caught up and serves
+      summary: Whether the node has caught up, and its group has a majority
       tags: [site, coordinator]
       security: []
       responses:
@@ -179,6 +179,16 @@ paths:
         "200":
           description: What the active team knows. A figure that is not known yet is left out.
           content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes:
+    get:
+      summary: Asks every node of the cluster whether it is ready
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: What this coordinator heard within two seconds. It need not be ready itself.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}
         default: {$ref: "#/components/responses/Problem"}
   /:
     get:
@@ -362,6 +372,22 @@ components:
               end: {type: integer}
               at_least: {type: number}
               waiting_for: {$ref: "#/components/schemas/Names"}
+    Nodes:
+      type: object
+      required: [seen_by, nodes]
+      properties:
+        seen_by: {type: string}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, role, group, state, detail]
+            properties:
+              name: {type: string}
+              role: {enum: [site, coordinator]}
+              group: {type: string, description: "The node's site, or coordinators."}
+              state: {enum: [ready, not_ready, no_answer]}
+              detail: {type: string, description: Why it is not ready or needs attention.}
     Overview:
       type: object
       required: [active, records, sites, traffic]

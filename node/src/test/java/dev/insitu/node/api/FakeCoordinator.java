@@ -7,10 +7,12 @@ import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.Observatory;
+import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
@@ -99,6 +101,14 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
                 new Overview.Site("s1", false, Overview.UNKNOWN, Message.Vitals.NONE)),
             List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)));
     return completedFuture(new Standing(log.size(), new Observatory.View("west", overview)));
+  }
+
+  @Override
+  public CompletableFuture<HealthCollector.Report> nodes() {
+    List<NodeStatus> members = List.of(new NodeStatus("s0a", NodeStatus.State.NOT_READY, "why"));
+    return completedFuture(
+        new HealthCollector.Report(
+            "c0", List.of(new HealthCollector.Group("s0", "site", members))));
   }
 
   @Override

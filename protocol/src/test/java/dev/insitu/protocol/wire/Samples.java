@@ -5,6 +5,7 @@ import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
@@ -38,8 +39,14 @@ final class Samples {
   private Message forPeople() {
     Supplier<Message.Vitals> vitals =
         () -> new Message.Vitals(number(), number(), number(), time());
-    return switch (random.nextInt(3)) {
+    return switch (random.nextInt(5)) {
       case 0 -> vitals.get();
+      case 2 -> new Message.HealthQuery(number(), text(), text());
+      case 3 ->
+          new Message.HealthAnswer(
+              number(),
+              text(),
+              new NodeStatus(text(), NodeStatus.State.values()[random.nextInt(3)], text()));
       case 1 -> new Message.OverviewQuery(number(), time());
       default ->
           new Message.OverviewAnswer(

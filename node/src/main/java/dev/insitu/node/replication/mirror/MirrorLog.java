@@ -208,6 +208,14 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
         : Optional.empty();
   }
 
+  /** A mirror knows no leader. Its voter says whether the group has a majority. */
+  @Override
+  public Optional<String> unavailability() {
+    return isCaughtUp()
+        ? Optional.empty()
+        : failure().or(() -> Optional.of("this node is catching up with " + voter));
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -11,7 +11,7 @@ import dev.insitu.protocol.wire.coding.RangeEncoder;
  */
 public final class LinkEncoder {
   /** Both ends must have the same. It changes whenever any model does. */
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   private final RangeEncoder coder = new RangeEncoder();
   private final RecordMeter meter;

@@ -4,6 +4,7 @@ import static dev.insitu.protocol.wire.WireException.require;
 
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.wire.coding.Coder;
@@ -33,6 +34,8 @@ final class MessageModel {
           Message.Vitals.NONE,
           new Message.OverviewQuery(0, 0),
           new Message.OverviewAnswer(0, new Overview(List.of(), List.of())),
+          new Message.HealthQuery(0, "", ""),
+          new Message.HealthAnswer(0, "", new NodeStatus("", NodeStatus.State.READY, "")),
           new Message.Follow(0),
           new Message.Entries(0, List.of(), 0, false),
           new Message.Append(0, MirrorModel.BLANK_ENTRY),

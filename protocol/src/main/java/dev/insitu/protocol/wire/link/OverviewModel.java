@@ -4,7 +4,9 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.OverviewAnswer;
 import dev.insitu.protocol.Message.OverviewQuery;
 import dev.insitu.protocol.Message.Vitals;
+import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Overview;
+import dev.insitu.protocol.wire.WireException;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
@@ -22,7 +24,8 @@ final class OverviewModel {
     EVENTS,
     BYTES,
     CENTRAL_BYTES,
-    CLOCK_OFFSET
+    CLOCK_OFFSET,
+    STATE
   }
 
   private final long[] last = new long[Field.values().length];
@@ -43,6 +46,12 @@ final class OverviewModel {
       return vitals(vitals);
     } else if (given instanceof OverviewQuery query) {
       return new OverviewQuery(number(Field.ID, query.id()), number(Field.TIME, query.sinceMs()));
+    } else if (given instanceof Message.HealthQuery query) {
+      return new Message.HealthQuery(
+          number(Field.ID, query.id()), text(query.asker()), text(query.node()));
+    } else if (given instanceof Message.HealthAnswer answer) {
+      return new Message.HealthAnswer(
+          number(Field.ID, answer.id()), text(answer.asker()), status(answer.status()));
     }
     OverviewAnswer answer = (OverviewAnswer) given;
     return new OverviewAnswer(
@@ -50,6 +59,17 @@ final class OverviewModel {
         new Overview(
             counts.list(0, answer.part().sites(), BLANK_SITE, this::site),
             counts.list(0, answer.part().traffic(), BLANK_SAMPLE, this::sample)));
+  }
+
+  private NodeStatus status(NodeStatus given) {
+    String node = text(given.node());
+    long state = number(Field.STATE, given.state().ordinal());
+    WireException.require(state >= 0 && state < NodeStatus.State.values().length, "unknown state");
+    return new NodeStatus(node, NodeStatus.State.values()[(int) state], text(given.detail()));
+  }
+
+  private String text(String given) {
+    return names.get().code(0, given);
   }
 
   private Vitals vitals(Vitals given) {
@@ -62,7 +82,7 @@ final class OverviewModel {
 
   private Overview.Site site(Overview.Site given) {
     return new Overview.Site(
-        names.get().code(0, given.name()),
+        text(given.name()),
         flags.code(0, given.reachable()),
         number(Field.LAG, given.lagMs()),
         vitals(given.vitals()));

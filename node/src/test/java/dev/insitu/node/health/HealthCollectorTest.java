@@ -1,0 +1,74 @@
+package dev.insitu.node.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.NodeStatus;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.Topology.Group;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HealthCollectorTest {
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Group("s0", List.of("s0a", "s0b")), new Group("s1", List.of("s1a"))),
+          List.of(new Group("west", List.of("c0", "c1")), new Group("east", List.of("c2"))),
+          Topology.DEFAULT_BEAT_MS);
+
+  private final Map<String, HealthCollector> running = new HashMap<>();
+
+  HealthCollectorTest() {
+    List.of("s0a", "s0b", "s1a", "c0", "c1", "c2").forEach(this::start);
+  }
+
+  @Test
+  void aWholeClusterAnswersAtOnce() {
+    CompletableFuture<HealthCollector.Report> report = running.get("c0").ask(0);
+    running.get("c0").poll(0);
+    assertThat(silentIn(report)).isEmpty();
+  }
+
+  @Test
+  void theSitesOfADeadGatewayAreAskedThroughAnotherTeam() {
+    running.remove("c1");
+    running.remove("s0b");
+    CompletableFuture<HealthCollector.Report> report = running.get("c0").ask(0);
+    running.get("c0").poll(HealthCollector.ATTEMPT_MS);
+    running.get("c0").poll(2 * HealthCollector.ATTEMPT_MS);
+    assertThat(silentIn(report)).containsExactly("c1", "s0b");
+  }
+
+  private static List<String> silentIn(CompletableFuture<HealthCollector.Report> report) {
+    assertThat(report).isCompleted();
+    return report.join().groups().stream()
+        .flatMap(group -> group.nodes().stream())
+        .filter(status -> status.state() == NodeStatus.State.NO_ANSWER)
+        .map(NodeStatus::node)
+        .toList();
+  }
+
+  private void start(String name) {
+    Network links =
+        new Network() {
+          @Override
+          public void send(String to, Message message) {
+            assertThat(TOPOLOGY.peersOf(name)).contains(to);
+            if (running.containsKey(to)) {
+              running.get(to).receive(name, message);
+            }
+          }
+
+          @Override
+          public boolean isCongested(String to) {
+            return false;
+          }
+        };
+    NodeStatus ready = new NodeStatus(name, NodeStatus.State.READY, "");
+    running.put(name, new HealthCollector(name, () -> TOPOLOGY, links, () -> ready));
+  }
+}
