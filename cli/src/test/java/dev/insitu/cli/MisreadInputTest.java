@@ -72,7 +72,8 @@ class MisreadInputTest {
   @Test
   void noClusterStartsWithARuleForASiteThatItLacks() throws IOException {
     Path dir = folder.resolve("cluster");
-    Run run = insitu("cluster", "up", "--dir", dir, "--sites", 1, "--rules", rules("AT SITES (so)"));
+    Run run =
+        insitu("cluster", "up", "--dir", dir, "--sites", 1, "--rules", rules("AT SITES (so)"));
     assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
     assertThat(run.err()).contains("twice is AT SITES [so]");
   }

@@ -1,7 +1,5 @@
 package dev.insitu.node.config;
 
-import dev.insitu.rules.Script;
-import dev.insitu.rules.Rule;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +7,8 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,7 +93,8 @@ public record DeploymentFolder(Path root) {
       List<String> unknown = rule.sites().stream().filter(site -> !sites.contains(site)).toList();
       if (!unknown.isEmpty()) {
         throw new IllegalArgumentException(
-            "%s: %s is AT SITES %s, which the cluster lacks".formatted(rules, rule.name(), unknown));
+            "%s: %s is AT SITES %s, which the cluster lacks"
+                .formatted(rules, rule.name(), unknown));
       }
     }
   }
