@@ -63,7 +63,6 @@ public final class Soak implements Network {
         new Site(
             "s0a",
             topology,
-            script.streams(),
             new ScratchPages(scratch, Runtime.getRuntime().maxMemory() / 16),
             this,
             entry -> CompletableFuture.completedFuture(log.add(entry)));
@@ -71,7 +70,7 @@ public final class Soak implements Network {
     site.onLeadership(true);
     run(() -> site.poll(1));
     List<LaneSpec> lanes = List.of(lane(0, rules.get(0), rules.get(2)), lane(1, rules.get(1)));
-    run(() -> site.receive("c0", new Message.Catalog(1, lanes)));
+    run(() -> site.receive("c0", new Message.Catalog(1, 0, script.streams(), lanes)));
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
   }
@@ -98,7 +97,7 @@ public final class Soak implements Network {
         batch.add(calls.next());
       }
       long nowMs = batch.get(batch.size() - 1).time() + 1;
-      byte[] encoded = Saves.encode(new Batch("calls", new Batch.Identity(index, 0, 0), 0, batch));
+      byte[] encoded = Saves.encode(new Batch(script.streams().get(0), new Batch.Identity(index, 0, 0), 0, batch));
       run(() -> site.poll(nowMs));
       run(() -> log.add(site.entryFor(List.of(encoded), nowMs)));
       events += batch.size();

@@ -5,6 +5,7 @@ import dev.insitu.cli.client.ExplainCommand;
 import dev.insitu.cli.client.RulesCommand;
 import dev.insitu.cli.client.SendCommand;
 import dev.insitu.cli.client.StatusCommand;
+import dev.insitu.cli.client.StreamsCommand;
 import dev.insitu.cli.lab.BenchCommand;
 import dev.insitu.cli.lab.DemoCommand;
 import dev.insitu.cli.lab.FieldCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       AlertsCommand.class,
       SendCommand.class,
       RulesCommand.class,
+      StreamsCommand.class,
       ExplainCommand.class,
       NodeCommand.class,
       ClusterCommand.class,

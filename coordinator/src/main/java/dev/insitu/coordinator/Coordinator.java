@@ -50,8 +50,7 @@ public final class Coordinator {
 
   private final String node;
   private final Topology topology;
-  private final Script script;
-  private final Plan plan;
+  private final CatalogBootstrap bootstrap;
   private final Network network;
   private final List<SiteView> sites = new ArrayList<>();
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
@@ -94,8 +93,7 @@ public final class Coordinator {
       AlertProposer proposer) {
     this.node = node;
     this.topology = topology;
-    this.script = script;
-    this.plan = plan;
+
     this.network = network;
     Topology.Group team = topology.teamOf(node);
     for (Topology.Group group : topology.sites()) {
@@ -104,6 +102,7 @@ public final class Coordinator {
     }
     this.alertLog = alertLog;
     this.proposer = proposer;
+    bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
     roles = new Roles(node, topology, network, sites);
     uplinks = new Uplinks(node, topology, network, alertLog, sites);
     gaps = new Gaps(topology, alertLog, proposer, sites);
@@ -112,13 +111,13 @@ public final class Coordinator {
         new Docket(
             node,
             topology,
-            script.streams(),
             (lane, earlier) ->
                 new Judge(
                     new Board(lane, sites, hearsay), alertLog, uplinks, proposer, gaps, earlier));
     planner = new Planner(topology, alertLog, proposer);
     reception =
-        new Reception(node, topology, network, alertLog, sites, docket, uplinks, gaps, planner);
+        new Reception(
+            node, topology, network, alertLog, sites, docket, uplinks, gaps, planner, bootstrap);
     attendance = new Attendance(topology, sites, roles, docket);
     revisions = new Revisions(topology, alertLog, docket, uplinks, proposer, gaps);
     queries = new Queries(topology, this::send);
@@ -263,6 +262,7 @@ public final class Coordinator {
     while (!toSelf.isEmpty()) {
       receive(node, toSelf.remove(), nowMs);
     }
+    bootstrap.poll(nowMs);
     hearsay.poll(nowMs);
     passes.poll(isActive(), nowMs);
     gaps.poll(isActive(), nowMs);
@@ -307,9 +307,7 @@ public final class Coordinator {
   }
 
   private void plan(long nowMs) {
-    if (!alertLog.isFounded()) {
-      planner.found(script, plan);
-    } else if (roles.isLead()) {
+    if (alertLog.isFounded() && roles.isLead()) {
       planner.poll(sites, docket, gaps, nowMs);
       if (Math.abs(nowMs - talliedMs) >= TALLY_EVERY_MS) {
         talliedMs = nowMs;

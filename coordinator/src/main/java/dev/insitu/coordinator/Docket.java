@@ -6,7 +6,6 @@ import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
-import dev.insitu.rules.Schema;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,22 +16,17 @@ import java.util.function.BiFunction;
 /** The lanes that this coordinator judges, each with its board and its judge. */
 final class Docket {
   private final Topology topology;
-  private final List<Schema> streams;
 
   private final int shard;
   private final int shards;
   private final BiFunction<Lane, List<Judge>, Judge> appoint;
   private final Map<Integer, Judge> judges = new TreeMap<>();
-  private int version;
+  private long version;
 
-  Docket(
-      String node,
-      Topology topology,
-      List<Schema> streams,
-      BiFunction<Lane, List<Judge>, Judge> appoint) {
+  Docket(String node, Topology topology, BiFunction<Lane, List<Judge>, Judge> appoint) {
+
     List<String> team = topology.teamOf(node).members();
     this.topology = topology;
-    this.streams = streams;
 
     this.shard = team.indexOf(node);
     this.shards = team.size();
@@ -45,7 +39,7 @@ final class Docket {
   }
 
   /** The version of the catalog that it has adopted. */
-  int version() {
+  long version() {
     return version;
   }
 
@@ -66,7 +60,7 @@ final class Docket {
     judges.keySet().retainAll(catalog.lanes().stream().map(LaneSpec::id).toList());
     judges().forEach(judge -> judge.retainEarlier(judges()));
     for (LaneSpec spec : catalog.lanes()) {
-      Lane lane = new Lane(spec, streams);
+      Lane lane = new Lane(spec, catalog.streams());
       Judge known = judges.get(spec.id());
       if (known == null) {
         List<Judge> earlier =

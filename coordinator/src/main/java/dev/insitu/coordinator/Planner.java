@@ -5,12 +5,9 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
-import dev.insitu.rules.Rule;
-import dev.insitu.rules.Script;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,7 +18,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The slow chores of the active team's lead: choosing filters, and noting how far all is settled.
@@ -49,20 +45,11 @@ final class Planner {
   private final AlertProposer proposer;
   private final Map<Integer, Map<SiteView, List<Integer>>> surveys = new HashMap<>();
   private long settledMs = Time.DAWN;
-  private AlertProposer.@Nullable Ticket founding;
 
   Planner(Topology topology, AlertLogStateMachine alertLog, AlertProposer proposer) {
     this.topology = topology;
     this.alertLog = alertLog;
     this.proposer = proposer;
-  }
-
-  void found(Script script, Plan plan) {
-    if (founding == null || founding.isDone()) {
-      founding =
-          proposer.propose(
-              new Command.Found(plan, script.rules().stream().map(Rule::text).toList()));
-    }
   }
 
   void take(SiteView site, Statement.Survey survey) {

@@ -27,6 +27,7 @@ final class Reception {
   private final Uplinks uplinks;
   private final Gaps gaps;
   private final Planner planner;
+  private final CatalogBootstrap bootstrap;
   private boolean reconnected;
 
   /** The sites with reports that wait, the longest waiting first. */
@@ -41,7 +42,8 @@ final class Reception {
       Docket docket,
       Uplinks uplinks,
       Gaps gaps,
-      Planner planner) {
+      Planner planner,
+      CatalogBootstrap bootstrap) {
     this.node = node;
     this.topology = topology;
     this.team = topology.teamOf(node).members();
@@ -52,6 +54,7 @@ final class Reception {
     this.uplinks = uplinks;
     this.gaps = gaps;
     this.planner = planner;
+    this.bootstrap = bootstrap;
   }
 
   /** Takes a message from the site's leader, which came by way of the given coordinator. */
@@ -69,6 +72,8 @@ final class Reception {
       team.stream()
           .filter(mate -> !mate.equals(node))
           .forEach(mate -> network.send(mate, new Message.Relay(leader, mate, message)));
+    } else if (message instanceof Message.Catalog catalog) {
+      bootstrap.receive(site.name, catalog, nowMs);
     } else if (message instanceof Reports && site.early.size() < MOST_EARLY) {
       site.early.add(new Message.Relay(leader, node, message));
       if (site.early.size() == 1) {
@@ -88,8 +93,12 @@ final class Reception {
 
   private void drain(SiteView site, long nowMs) {
     while (!site.early.isEmpty()) {
-      if (((Reports) site.early.peek().message()).catalog() > docket.version()
-          || (site.isOwn && isTeamCongested())) {
+      long readableSince =
+          alertLog.ruleSet().readableSince(((Reports) site.early.peek().message()).catalog());
+      if (readableSince == Long.MAX_VALUE) {
+        uplinks.requestCatalog(site, nowMs);
+      }
+      if (readableSince > docket.version() || (site.isOwn && isTeamCongested())) {
         // The delay is this team's own.
         site.excuse(nowMs);
         queued.add(site);

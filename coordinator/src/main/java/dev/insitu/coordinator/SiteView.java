@@ -43,7 +43,7 @@ final class SiteView {
   long cursor = NO_CURSOR;
 
   long closedBeat = Long.MIN_VALUE;
-  int catalog;
+  long catalog;
   boolean reachable = true;
   long progressMs;
 

@@ -179,6 +179,17 @@ final class Uplinks {
     }
   }
 
+  /** Asks the site for a catalog that the log may have lost, unless that was only just done. */
+  void requestCatalog(SiteView site, long nowMs) {
+    Uplink uplink = uplinks.get(site.index);
+    if (site.isOwn
+        && pace == Subscribe.Pace.LIVE
+        && Math.abs(nowMs - uplink.catalogSentMs) >= CATALOG_EVERY_MS) {
+      uplink.catalogSentMs = nowMs;
+      uplink.send(uplink.path, uplink.leader, new Message.CatalogRequest());
+    }
+  }
+
   void request(SiteView site, Request request, boolean isUrgent, long nowMs) {
     Uplink uplink = uplinks.get(site.index);
     if (uplink.requests.isEmpty()) {

@@ -21,9 +21,7 @@ final class Boards {
     LaneSpec spec = new LaneSpec(0, Plan.ADAPTIVE, Time.DAWN, Time.FOREVER, List.of(member));
     AlertLogStateMachine alertLog =
         new AlertLogStateMachine(
-            new Topology(List.of(), List.of(), Topology.DEFAULT_BEAT_MS),
-            script.streams(),
-            new InMemoryStore());
+            new Topology(List.of(), List.of(), Topology.DEFAULT_BEAT_MS), new InMemoryStore());
     Hearsay hearsay =
         new Hearsay(alertLog, new AlertProposer(entry -> new CompletableFuture<>()), sites);
     return new Board(new Lane(spec, script.streams()), sites, hearsay);

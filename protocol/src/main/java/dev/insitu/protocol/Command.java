@@ -1,6 +1,7 @@
 package dev.insitu.protocol;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
 import java.util.List;
 import java.util.Map;
 
@@ -50,10 +51,28 @@ public sealed interface Command {
   record Exhibit(long seq, Event event) {}
 
   /** Matches that end in this span and involve this site may have been missed. */
-  record Gap(String site, long fromMs, long untilMs, long raisedAtMs) implements Published {}
+  record Gap(String site, long fromMs, long untilMs, long raisedAtMs) implements Published {
+    /** In place of a site: the log itself was restored or emptied, and has lost its records. */
+    public static final String ALL_SITES = "*";
+  }
 
-  /** Starts the cluster's first rules. Every one but the first is ignored. */
-  record Found(Plan plan, List<String> rules) implements Command {}
+  /**
+   * A voter's rules file. The cluster starts with the first file that a quorum of voters has, and
+   * ignores all files after that.
+   */
+  record Found(
+      String voter, int quorum, Plan plan, List<Schema> streams, List<String> rules, long atMs)
+      implements Command {}
+
+  /** Creates a stream, or adds columns to it. Any other change is ignored. */
+  record PutStream(Schema stream, long atMs) implements Command {}
+
+  /**
+   * A site's catalog. If the log has never had its version, the log has gone back in time.
+   *
+   * @param lostFromMs the earliest end of an alert that the log may then have lost
+   */
+  record Recover(Message.Catalog catalog, long lostFromMs, long atMs) implements Command {}
 
   /** Creates or replaces a rule, for the windows that end from {@code fromMs} on. */
   record PutRule(String text, long fromMs) implements Command {}

@@ -1,5 +1,6 @@
 package dev.insitu.protocol;
 
+import dev.insitu.rules.Schema;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -34,7 +35,7 @@ public sealed interface Message {
       int edition,
       long closedBeat,
       int lateMinutes,
-      int catalog,
+      long catalog,
       boolean answers,
       List<Statement> statements)
       implements Message {
@@ -70,8 +71,23 @@ public sealed interface Message {
   /** Urgent requests are answered at once, and others with the next beat. */
   record Requests(boolean urgent, List<Request> requests) implements Message {}
 
-  /** The lanes that sites must filter for. */
-  record Catalog(int version, List<LaneSpec> lanes) implements Message {}
+  /**
+   * The cluster's streams, and the lanes that sites must filter for.
+   *
+   * @param version rises with each change. Its low half is a checksum of all changes so far, so a
+   *     log that was restored from a copy never gives an old number to a different catalog.
+   * @param changedMs when an operator last changed a stream or a rule
+   */
+  record Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes)
+      implements Message {
+    /** What a node has until the cluster is founded. */
+    public static final Catalog NONE = new Catalog(0, Time.DAWN, List.of(), List.of());
+  }
+
+  /**
+   * Asks a site to send its catalog back, because the coordinators' log doesn't know its version.
+   */
+  record CatalogRequest() implements Message {}
 
   /** To every member: a coordinator is short of memory, so save nothing new for a while. */
   record Throttle() implements Message {

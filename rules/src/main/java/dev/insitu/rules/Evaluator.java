@@ -16,7 +16,7 @@ public interface Evaluator {
         : new PatternEvaluator(rule, (Rule.Pattern) rule.body());
   }
 
-  /** Whether the event is at a covered site and may satisfy the WHERE or a step. */
+  /** Whether the event is at a covered site, has a key, and may satisfy the WHERE or a step. */
   boolean isRelevant(Event event);
 
   /** The declared columns that evaluation reads. The key is among them only if it is tested. */

@@ -2,7 +2,10 @@ package dev.insitu.rules;
 
 import java.util.List;
 
-/** A test on the columns of one event. */
+/**
+ * A test on the columns of one event. As in SQL, a test of a missing value is neither true nor
+ * false, and NOT leaves it so. Only {@link IsNull} always has an answer.
+ */
 public sealed interface Predicate {
   /** Stands for the event's site wherever a column's position is expected. */
   int SITE = -1;
@@ -18,6 +21,8 @@ public sealed interface Predicate {
   record In(int column, List<Value> values) implements Predicate {}
 
   record StartsWith(int column, String prefix) implements Predicate {}
+
+  record IsNull(int column) implements Predicate {}
 
   record Not(Predicate operand) implements Predicate {}
 

@@ -48,7 +48,12 @@ public record Rule(
     return sites.isEmpty() || sites.contains(site);
   }
 
-  /** The event's key, as alerts name it. */
+  /** An event whose key is missing is irrelevant to the rule. */
+  public boolean hasKey(Event event) {
+    return !(event.values().get(keyColumn) instanceof Value.Absent);
+  }
+
+  /** The key of a relevant event, as alerts name it. */
   public String keyOf(Event event) {
     Value key = event.values().get(keyColumn);
     return key instanceof Value.Int number

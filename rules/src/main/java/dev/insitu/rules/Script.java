@@ -10,6 +10,11 @@ public record Script(List<Schema> streams, List<Rule> rules) {
     return ScriptReader.script(text);
   }
 
+  /** Parses one CREATE STREAM, or throws a {@link RuleException}. */
+  public static Schema parseStream(String text) {
+    return ScriptReader.stream(text);
+  }
+
   /** Parses one CREATE RULE on one of the given streams, or throws a {@link RuleException}. */
   public static Rule parseRule(String text, List<Schema> streams) {
     return ScriptReader.rule(text, streams);

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** What one column of one event holds. */
 public sealed interface Value {
-  /** Stands for a column that stayed at its site. */
+  /** No value: it is missing, as NULL is in SQL, or else it stayed at its site unread. */
   Value ABSENT = new Absent();
 
   /** A TEXT, or an UNCERTAIN TEXT that was sent as a plain value. */

@@ -1,17 +1,19 @@
 package dev.insitu.site;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Events that a client wants saved, all or none. Their times are already in cluster time.
  *
+ * @param stream the version of the stream that the events follow. It is saved with them.
  * @param identity what makes a retry recognizable, if the client gave an idempotency key
  * @param bookmark how far the batch takes the reading of some other system, if it came from one
  */
 public record Batch(
-    String stream,
+    Schema stream,
     @Nullable Identity identity,
     @Nullable Bookmark bookmark,
     long shiftMs,
@@ -22,7 +24,7 @@ public record Batch(
   /** The batch is saved only if the bookmark of this name stands at {@code from}, and moves it. */
   public record Bookmark(String name, long from, long to) {}
 
-  public Batch(String stream, @Nullable Identity identity, long shiftMs, List<Event> events) {
+  public Batch(Schema stream, @Nullable Identity identity, long shiftMs, List<Event> events) {
     this(stream, identity, null, shiftMs, events);
   }
 }

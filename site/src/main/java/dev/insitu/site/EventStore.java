@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ final class EventStore {
 
   private final String site;
   private final Tape tape;
-  private final Map<String, Schema> streams = new HashMap<>();
+  private final StreamVersions versions = new StreamVersions();
   private final ArrayList<Stored> batches = new ArrayList<>();
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
   private long nextSeq;
@@ -42,10 +41,14 @@ final class EventStore {
       long savedAtMs,
       long oldestMs,
       int count,
-      Schema stream,
+      StreamVersions.Version version,
       byte[] head,
       int layoutOffset,
       long position) {
+    boolean isOf(String stream) {
+      return version.schema.name().equals(stream);
+    }
+
     long heldBytes() {
       return BATCH_OVERHEAD_BYTES + head.length;
     }
@@ -60,12 +63,17 @@ final class EventStore {
   }
 
   /** A store whose earlier events, the last saved at {@code savedAtMs}, have all expired. */
-  EventStore(String site, List<Schema> streams, Tape tape, long nextSeq, long savedAtMs) {
+  EventStore(String site, Tape tape, long nextSeq, long savedAtMs) {
     this.tape = tape;
     this.site = site;
-    streams.forEach(stream -> this.streams.put(stream.name(), stream));
+
     this.nextSeq = nextSeq;
     this.expiredThroughMs = savedAtMs;
+  }
+
+  /** From now on, events are given with the columns of these streams. */
+  void adopt(List<Schema> streams) {
+    versions.adopt(streams);
   }
 
   long firstSeq() {
@@ -83,9 +91,7 @@ final class EventStore {
   Receipt.Saved add(byte[] batch, long savedAtMs) {
     ByteReader in = new ByteReader(batch);
     Saves.Header header = Saves.Header.read(in);
-    Schema stream =
-        Objects.requireNonNull(
-            streams.get(header.stream()), "a stream of the log is missing from the rules file");
+
     int layoutOffset = in.position();
     RowLayout.read(in);
     byte[] head = Arrays.copyOf(batch, in.position());
@@ -96,7 +102,7 @@ final class EventStore {
             savedAtMs,
             header.oldestMs(),
             header.count(),
-            stream,
+            versions.of(in.readBytes()),
             head,
             layoutOffset,
             position);
@@ -136,9 +142,7 @@ final class EventStore {
   /** As {@link #get}, for an event that may be of another stream. */
   @Nullable Event eventOf(Schema stream, long seq) {
     SavedEvent saved = get(seq);
-    return saved != null && batches.get(batchOf(seq)).stream().name().equals(stream.name())
-        ? saved.event()
-        : null;
+    return saved != null && batches.get(batchOf(seq)).isOf(stream.name()) ? saved.event() : null;
   }
 
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
@@ -147,7 +151,7 @@ final class EventStore {
         i < batches.size() && batches.get(i).firstSeq() < untilSeq;
         i++) {
       Stored stored = batches.get(i);
-      if (!stored.stream().name().equals(stream.name())) {
+      if (!stored.isOf(stream.name())) {
         continue;
       }
       long seq = Math.max(fromSeq, stored.firstSeq());
@@ -161,6 +165,32 @@ final class EventStore {
         }
       }
     }
+  }
+
+  /** A stream's first events from a number on. The page ends where their columns change. */
+  EventPage page(String stream, long fromSeq, int limit) {
+    List<SavedEvent> events = new ArrayList<>();
+    Schema columns = new Schema(stream, List.of());
+    for (int i = batchOf(fromSeq); i < batches.size() && events.size() < limit; i++) {
+      Stored stored = batches.get(i);
+      long seq = Math.max(fromSeq, stored.firstSeq());
+      int count =
+          (int)
+              Math.max(
+                  0, Math.min(limit - events.size(), stored.firstSeq() + stored.count() - seq));
+      if (!stored.isOf(stream) || count == 0) {
+        continue;
+      }
+      if (!events.isEmpty() && !columns.equals(stored.version().schema)) {
+        break;
+      }
+      columns = stored.version().schema;
+      int row = (int) (seq - stored.firstSeq());
+      for (Event event : readAsSaved(stored, row, row + count)) {
+        events.add(new SavedEvent(seq++, stored.savedAtMs(), event));
+      }
+    }
+    return new EventPage(columns, events);
   }
 
   /** The number of the first event that was saved after this instant. */
@@ -195,6 +225,14 @@ final class EventStore {
   }
 
   private Event[] read(Stored stored, int fromRow, int untilRow) {
+    Event[] events = readAsSaved(stored, fromRow, untilRow);
+    for (int i = 0; i < events.length; i++) {
+      events[i] = stored.version().toCurrent(events[i]);
+    }
+    return events;
+  }
+
+  private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
     RowLayout.Body body = (offset, length) -> tape.read(stored.position() + offset, length);
     return stored.layout().events(body, fromRow, untilRow, site);
   }

@@ -57,6 +57,15 @@ final class Feeds {
     }
   }
 
+  /** Answers a gateway by the path that its request came. */
+  void reply(String via, Message request, Message answer) {
+    network.send(
+        via,
+        request instanceof Message.Relay relay
+            ? new Message.Relay(node, relay.from(), answer)
+            : answer);
+  }
+
   /** Hails whoever should subscribe anew, and sends what is due. */
   void pump(boolean standbyToo, long nowMs) {
     if (!announced) {

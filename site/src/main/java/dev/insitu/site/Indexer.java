@@ -10,11 +10,9 @@ final class Indexer {
   private static final int CATCH_UP_EVENTS = 16_384;
 
   private final SiteState state;
-  private final List<Schema> streams;
 
-  Indexer(SiteState state, List<Schema> streams) {
+  Indexer(SiteState state) {
     this.state = state;
-    this.streams = streams;
   }
 
   /** Takes one step for the lanes that are built. */
@@ -93,7 +91,7 @@ final class Indexer {
   }
 
   private void index(List<LaneCache> caches, long untilSeq) {
-    for (Schema stream : streams) {
+    for (Schema stream : state.catalog().streams()) {
       List<LaneCache> readers = new ArrayList<>(caches);
       readers.removeIf(
           cache ->

@@ -22,16 +22,17 @@ public final class Saves {
 
   private Saves() {}
 
-  /** The start of an encoded batch. Its events follow, in a {@link RowLayout}. */
+  /**
+   * The start of an encoded batch. Its events follow in a {@link RowLayout}, and then its stream.
+   */
   record Header(
-      String stream,
       Batch.@Nullable Identity identity,
       Batch.@Nullable Bookmark bookmark,
       long shiftMs,
       long oldestMs,
       int count) {
     static Header read(ByteReader in) {
-      String stream = in.readString();
+
       int parts = in.readByte();
       Batch.Identity identity =
           (parts & HAS_IDENTITY) != 0
@@ -42,19 +43,14 @@ public final class Saves {
               ? new Batch.Bookmark(in.readString(), in.readVarLong(), in.readVarLong())
               : null;
       return new Header(
-          stream,
-          identity,
-          bookmark,
-          in.readSignedLong(),
-          in.readSignedLong(),
-          (int) in.readVarLong());
+          identity, bookmark, in.readSignedLong(), in.readSignedLong(), (int) in.readVarLong());
     }
   }
 
   /** Encodes a batch once and for all: the log and the cache both keep these bytes. */
   public static byte[] encode(Batch batch) {
     ByteWriter out = new ByteWriter();
-    out.writeString(batch.stream());
+
     Batch.Identity identity = batch.identity();
     Batch.Bookmark bookmark = batch.bookmark();
     out.writeByte((identity == null ? 0 : HAS_IDENTITY) | (bookmark == null ? 0 : HAS_BOOKMARK));
@@ -73,6 +69,7 @@ public final class Saves {
     out.writeSignedLong(oldestMs);
     out.writeVarLong(batch.events().size());
     RowLayout.write(out, batch.events());
+    out.writeBytes(StreamVersions.encode(batch.stream()));
     return out.toByteArray();
   }
 

@@ -30,7 +30,7 @@ public final class Site {
 
   private final int position;
   private final Topology topology;
-  private final List<Schema> streams;
+
   private final Tape tape;
 
   private final Function<byte[], CompletableFuture<?>> log;
@@ -50,18 +50,14 @@ public final class Site {
 
   /** The log is given as a way to append to it that fails unless this member leads. */
   public Site(
-      String node,
-      Topology topology,
-      List<Schema> streams,
-      Network network,
-      Function<byte[], CompletableFuture<?>> log) {
-    this(node, topology, streams, new HeapPages(), network, log);
+      String node, Topology topology, Network network, Function<byte[], CompletableFuture<?>> log) {
+
+    this(node, topology, new HeapPages(), network, log);
   }
 
   public Site(
       String node,
       Topology topology,
-      List<Schema> streams,
       Pages pages,
       Network network,
       Function<byte[], CompletableFuture<?>> log) {
@@ -69,7 +65,7 @@ public final class Site {
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
-    this.streams = streams;
+
     this.feeds = new Feeds(node, topology, network);
     this.log = log;
   }
@@ -113,31 +109,23 @@ public final class Site {
     return state == null ? Map.of() : state.bookmarks();
   }
 
-  /** The first events of a stream from this number on. */
-  public List<SavedEvent> read(String stream, long fromSeq, int limit) {
-    List<SavedEvent> events = new ArrayList<>();
-    for (Schema schema : streams) {
-      if (state != null && limit > 0 && schema.name().equals(stream)) {
-        state
-            .store()
-            .scan(
-                schema,
-                fromSeq,
-                Long.MAX_VALUE,
-                saved -> events.add(saved) && events.size() < limit);
-      }
-    }
-    return events;
+  /** The streams and lanes that this site has last had from the coordinators. */
+  public Message.Catalog catalog() {
+    return state == null ? Message.Catalog.NONE : state.catalog();
   }
 
-  /**
-   * The columns of a stream that some rule sums, and that must therefore not be negative. The given
-   * rules count until the coordinators have sent theirs.
-   */
-  public BitSet summedColumns(String stream, List<Rule> firstRules) {
-    List<Rule> rules = state == null || state.catalogVersion() == 0 ? firstRules : rules();
+  /** The first events of a stream from this number on. There are none only at the end. */
+  public EventPage read(String stream, long fromSeq, int limit) {
+    return state == null
+        ? new EventPage(new Schema(stream, List.of()), List.of())
+        : state.store().page(stream, fromSeq, limit);
+  }
+
+  /** The columns of a stream that some rule sums, and that must therefore not be negative. */
+  public BitSet summedColumns(String stream) {
+
     BitSet columns = new BitSet();
-    for (Rule rule : rules) {
+    for (Rule rule : rules()) {
       if (rule.stream().name().equals(stream) && rule.body() instanceof Rule.Having having) {
         having.demands().stream()
             .filter(demand -> demand.aggregate() == Rule.Aggregate.SUM)
@@ -186,7 +174,7 @@ public final class Site {
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
       reset();
-      state = new SiteState(topology.sites().get(position).name(), topology, streams, tape, start);
+      state = new SiteState(topology.sites().get(position).name(), topology, tape, start);
       inTurn = true;
     } else {
       inTurn = state != null && state.apply(move);
@@ -252,6 +240,8 @@ public final class Site {
       reporter(state).receive(requests);
     } else if (content instanceof Message.Catalog catalog) {
       reporter(state).receive(catalog);
+    } else if (content instanceof Message.CatalogRequest) {
+      feeds.reply(from, message, state.catalog());
     }
     advance();
   }
@@ -303,7 +293,7 @@ public final class Site {
         Time.DAWN,
         topology.beatOf(nowMs) - 1,
         Math.max(0, nowMs),
-        new Message.Catalog(0, List.of()),
+        Message.Catalog.NONE,
         List.of(),
         Map.of());
   }

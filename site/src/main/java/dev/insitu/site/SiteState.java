@@ -7,7 +7,6 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.ByteReader;
-import dev.insitu.rules.Schema;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,7 @@ final class SiteState {
 
   private final String site;
   private final Topology topology;
-  private final List<Schema> streams;
+
   private final Tape tape;
   private final EventStore store;
   private final Indexer indexer;
@@ -47,14 +46,13 @@ final class SiteState {
   private long checkpointBeat;
   private int closes;
 
-  SiteState(
-      String site, Topology topology, List<Schema> streams, Tape tape, Entry.Checkpoint start) {
+  SiteState(String site, Topology topology, Tape tape, Entry.Checkpoint start) {
     this.tape = tape;
     this.site = site;
     this.topology = topology;
-    this.streams = streams;
-    this.store = new EventStore(site, streams, tape, start.nextSeq(), start.savedAtMs());
-    this.indexer = new Indexer(this, streams);
+
+    this.store = new EventStore(site, tape, start.nextSeq(), start.savedAtMs());
+    this.indexer = new Indexer(this);
     this.backlog = new Backlog(start.nextReport());
     this.bookmarks = new TreeMap<>(start.bookmarks());
     this.catalog = start.catalog();
@@ -97,7 +95,11 @@ final class SiteState {
     return lanes.get(id);
   }
 
-  int catalogVersion() {
+  Message.Catalog catalog() {
+    return catalog;
+  }
+
+  long catalogVersion() {
     return catalog.version();
   }
 
@@ -261,9 +263,10 @@ final class SiteState {
 
   private void adopt(Message.Catalog later) {
     catalog = later;
+    store.adopt(later.streams());
     lanes.keySet().retainAll(later.lanes().stream().map(LaneSpec::id).toList());
     for (LaneSpec spec : later.lanes()) {
-      Lane lane = new Lane(spec, streams);
+      Lane lane = new Lane(spec, later.streams());
       LaneCache known = lanes.get(spec.id());
       if (known != null) {
         known.update(lane);

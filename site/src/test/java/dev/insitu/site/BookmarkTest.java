@@ -45,7 +45,7 @@ class BookmarkTest {
   void itMovesWithoutEvents() {
     assertThat(save(leader, 0, 3, 0)).isInstanceOf(Receipt.Saved.class);
     assertThat(save(leader, 3, 4, 1)).isInstanceOf(Receipt.Saved.class);
-    assertThat(leader.read("s", 0, 10)).extracting(SavedEvent::seq).containsExactly(0L);
+    assertThat(leader.read("s", 0, 10).events()).extracting(SavedEvent::seq).containsExactly(0L);
   }
 
   @Test
@@ -68,7 +68,6 @@ class BookmarkTest {
     return new Site(
         name,
         TOPOLOGY,
-        STREAMS,
         Network.NOWHERE,
         entry -> CompletableFuture.completedFuture(log.add(entry)));
   }
@@ -87,7 +86,11 @@ class BookmarkTest {
     Event event = new Event(nowMs, "s0", List.of(new Value.Int(7)));
     Batch batch =
         new Batch(
-            "s", null, new Batch.Bookmark("p", from, to), 0, Collections.nCopies(count, event));
+            STREAMS.get(0),
+            null,
+            new Batch.Bookmark("p", from, to),
+            0,
+            Collections.nCopies(count, event));
     byte[] entry = member.entryFor(List.of(Saves.encode(batch)), nowMs);
     log.add(entry);
     return Saves.receipts(member.apply(applied++, entry)).get(0);

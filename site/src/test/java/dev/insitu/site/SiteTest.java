@@ -62,7 +62,6 @@ class SiteTest {
         new Site(
             "s0a",
             TOPOLOGY,
-            SCRIPT.streams(),
             this,
             entry -> {
               log.add(entry);
@@ -74,7 +73,7 @@ class SiteTest {
     Harness() {
       site.onLeadership(true);
       pass(0);
-      tell(new Message.Catalog(1, List.of(LANE)));
+      tell(new Message.Catalog(1, 0, SCRIPT.streams(), List.of(LANE)));
       tell(new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
     }
 
@@ -99,7 +98,8 @@ class SiteTest {
 
     byte[] entry(Batch.@Nullable Identity identity, Event... events) {
       return site.entryFor(
-          List.of(Saves.encode(new Batch("calls", identity, 0, List.of(events)))), nowMs);
+          List.of(Saves.encode(new Batch(SCRIPT.streams().get(0), identity, 0, List.of(events)))),
+          nowMs);
     }
 
     Receipt append(byte[] entry) {
@@ -271,7 +271,6 @@ class SiteTest {
         new Site(
             "s0a",
             TOPOLOGY,
-            SCRIPT.streams(),
             new Network() {
               @Override
               public void send(String node, Message message) {
@@ -294,9 +293,9 @@ class SiteTest {
     member.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
 
-    assertThat(member.read("calls", 1_200, 5_000))
+    assertThat(member.read("calls", 1_200, 5_000).events())
         .hasSize(801)
-        .isEqualTo(harness.site.read("calls", 1_200, 5_000));
+        .isEqualTo(harness.site.read("calls", 1_200, 5_000).events());
     assertThat(snapshot)
         .anyMatch(
             statement ->

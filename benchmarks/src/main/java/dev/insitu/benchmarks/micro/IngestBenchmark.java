@@ -61,6 +61,6 @@ public class IngestBenchmark {
   @Benchmark
   @OperationsPerInvocation(EVENTS)
   public byte[] decodeAndEncode() {
-    return Saves.encode(new Batch("calls", null, 0, format.decode(body, intake)));
+    return Saves.encode(new Batch(intake.stream(), null, 0, format.decode(body, intake)));
   }
 }

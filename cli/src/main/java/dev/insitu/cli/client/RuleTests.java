@@ -6,8 +6,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.reference.Match;
@@ -15,6 +13,7 @@ import dev.insitu.lab.reference.Reference;
 import dev.insitu.lab.traffic.Cells;
 import dev.insitu.lab.traffic.TimeColumn;
 import dev.insitu.node.config.ConfigException;
+import dev.insitu.node.ingest.CsvRow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -117,31 +116,34 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
 
   private static List<Event> events(String csv, Schema stream, TimeColumn times) {
     List<Event> events = new ArrayList<>();
-    for (NamedCsvRecord row : CsvReader.builder().ofNamedCsvRecord(csv)) {
+    for (NamedRow row :
+        NamedRow.afterHeader(CsvRow.reader().build(CsvRow.parser(), csv).iterator())) {
       try {
-        long copies = row.findField("copies").map(Cells::wholeNumber).orElse(1L);
+        long copies = row.find("copies").map(Cells::wholeNumber).orElse(1L);
         for (long copy = 0; copy < copies; copy++) {
           events.add(event(row, copy, stream, times));
         }
       } catch (IllegalArgumentException | NoSuchElementException mistake) {
         throw new IllegalArgumentException(
-            "line %d of its events: %s"
-                .formatted(row.getStartingLineNumber(), mistake.getMessage()));
+            "line %d of its events: %s".formatted(row.line(), mistake.getMessage()));
       }
     }
     events.sort(Comparator.comparingLong(Event::time));
     return events;
   }
 
-  private static Event event(NamedCsvRecord row, long copy, Schema stream, TimeColumn times) {
+  private static Event event(NamedRow row, long copy, Schema stream, TimeColumn times) {
     List<Value> values =
         stream.columns().stream()
-            .map(column -> Cells.parse(column.type(), cell(row, column.name(), copy)))
+            .map(
+                column ->
+                    Cells.parse(
+                        column, row.cell(column) == null ? null : cell(row, column.name(), copy)))
             .toList();
     return new Event(times.read(cell(row, "time", copy)), cell(row, "site", copy), values);
   }
 
-  private static String cell(NamedCsvRecord row, String column, long copy) {
-    return row.getField(column).replace("{n}", Long.toString(copy));
+  private static String cell(NamedRow row, String column, long copy) {
+    return row.get(column).replace("{n}", Long.toString(copy));
   }
 }

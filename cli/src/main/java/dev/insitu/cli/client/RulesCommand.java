@@ -6,6 +6,7 @@ import dev.insitu.cli.RulesFile;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,14 +38,16 @@ public final class RulesCommand {
           @Nullable String name)
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    List<Schema> streams = streams(coordinators);
+    List<Schema> streams = StreamsCommand.fetch(coordinators);
     List<Rule> all = RulesFile.rulesFor(streams, file);
     List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
     for (Rule rule : rules) {
-      if (!streams.contains(rule.stream())) {
+      if (Schema.named(rule.stream().name(), streams)
+          .filter(own -> SchemaEvolution.refusal(rule.stream(), own).isEmpty())
+          .isEmpty()) {
         throw new IllegalArgumentException(
             ("the cluster has no stream %s with the columns that %s declares;"
-                    + " streams are fixed when it starts")
+                    + "  run 'insitu streams put' first")
                 .formatted(rule.stream().name(), file));
       }
     }
@@ -76,11 +79,6 @@ public final class RulesCommand {
     }
     output.result(Map.of("rules", checked), () -> output.table(rows));
     output.note("no mistakes");
-  }
-
-  static List<Schema> streams(Nodes nodes) throws IOException, InterruptedException {
-    return List.of(
-        Output.JSON.treeToValue(nodes.get("/v1/streams").get("streams"), Schema[].class));
   }
 
   static List<List<String>> rows(JsonNode rules) {

@@ -2,13 +2,14 @@ package dev.insitu.cli.client;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.traffic.TimeColumn;
 import dev.insitu.node.ingest.BatchFormat;
+import dev.insitu.node.ingest.CsvRow;
 import dev.insitu.rules.Schema;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -77,7 +78,7 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private Schema stream() throws IOException, InterruptedException {
-    List<Schema> streams = RulesCommand.streams(target.nodesOf(site));
+    List<Schema> streams = StreamsCommand.fetch(target.nodesOf(site));
     List<Schema> meant =
         streams.stream().filter(it -> streamName == null || it.name().equals(streamName)).toList();
     if (meant.size() != 1) {
@@ -115,17 +116,17 @@ public final class SendCommand implements Callable<Integer> {
     try (Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
       eachRow(
           row -> {
-            if (onlySite != null && !onlySite.equals(row.getField("site"))) {
+            if (onlySite != null && !onlySite.equals(row.get("site"))) {
               return;
             }
             if (shipment.characters() == 0) {
-              checkLeftOut(row.getHeader(), header);
+              checkLeftOut(row.header(), header);
             }
-            List<String> cells = new ArrayList<>();
-            String time = row.findField("time").orElse("");
-            cells.add(time.isEmpty() ? "" : Long.toString(times.read(time) + shiftMs));
-            stream.columns().forEach(column -> cells.add(row.getField(column.name())));
-            shipment.add(siteOf(row), row.getStartingLineNumber(), line(cells));
+            List<@Nullable String> cells = new ArrayList<>();
+            String time = row.find("time").orElse("");
+            cells.add(time.isEmpty() ? null : Long.toString(times.read(time) + shiftMs));
+            stream.columns().forEach(column -> cells.add(row.cell(column)));
+            shipment.add(siteOf(row), row.line(), line(cells));
             progress.reach(shipment.characters() >> 20);
           });
     }
@@ -150,34 +151,34 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** Empty stands for whichever site is at the given addresses. */
-  private String siteOf(NamedCsvRecord row) {
-    if (site != null || !(target.isLocal() || row.findField("site").isPresent())) {
+  private String siteOf(NamedRow row) {
+    if (site != null || !(target.isLocal() || row.find("site").isPresent())) {
       return site == null ? "" : site;
     }
-    if (row.getField("site").isEmpty()) {
+    if (row.get("site").isEmpty()) {
       throw new IllegalArgumentException("the site is empty");
     }
-    return row.getField("site");
+    return row.get("site");
   }
 
   private long latestMs() throws IOException, InterruptedException {
     long[] latestMs = {0};
     TimeColumn times = timeUnit.newColumn();
     // Rows of other sites count, so that all parts of one file keep their distances in time.
-    eachRow(row -> latestMs[0] = Math.max(latestMs[0], times.read(row.getField("time"))));
+    eachRow(row -> latestMs[0] = Math.max(latestMs[0], times.read(row.get("time"))));
     return latestMs[0];
   }
 
   private interface RowAction {
-    void accept(NamedCsvRecord row) throws IOException, InterruptedException;
+    void accept(NamedRow row) throws IOException, InterruptedException;
   }
 
   private void eachRow(RowAction action) throws IOException, InterruptedException {
     long line = 1;
-    try (CsvReader<NamedCsvRecord> rows =
-        CsvReader.builder().detectBomHeader(true).ofNamedCsvRecord(file)) {
-      for (NamedCsvRecord row : rows) {
-        line = row.getStartingLineNumber();
+    try (CsvReader<CsvRow> rows =
+        CsvRow.reader().detectBomHeader(true).build(CsvRow.parser(), file)) {
+      for (NamedRow row : NamedRow.afterHeader(rows.iterator())) {
+        line = row.line();
         action.accept(row);
       }
     } catch (Shipment.Rejected placed) {
@@ -191,10 +192,12 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private static String line(List<String> cells) throws IOException {
+  /** An empty text is quoted, and a missing value is not. */
+  private static String line(List<? extends @Nullable String> cells) throws IOException {
     StringWriter text = new StringWriter();
-    try (CsvWriter csv = CsvWriter.builder().bufferSize(0).build(text)) {
-      csv.writeRecord(cells);
+    try (CsvWriter csv =
+        CsvWriter.builder().quoteStrategy(QuoteStrategies.EMPTY).bufferSize(0).build(text)) {
+      csv.writeRecord(cells.toArray(String[]::new));
     }
     return text.toString();
   }

@@ -44,7 +44,7 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Script script = rules.parse();
-    RecordJson json = new RecordJson(script.streams());
+    RecordJson json = new RecordJson(script::streams);
     Consumer<Match> print =
         match -> command.commandLine().getOut().println(json.render(alerts++, match.toAlert()));
     List<Matcher> matchers =

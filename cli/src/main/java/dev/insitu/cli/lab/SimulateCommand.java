@@ -79,7 +79,7 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Script script = rules.parse();
     Schema stream = RulesFile.onlyStream(script);
-    RecordJson json = new RecordJson(script.streams());
+    RecordJson json = new RecordJson(script::streams);
     List<String> sites = Trace.sites(traceFile);
     RulesFile.warnOfAbsentSites(script, sites, command.commandLine().getErr());
     Replay replay =

@@ -9,7 +9,6 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -42,7 +41,7 @@ public final class AlertLogStateMachine {
   private static final int IDLE_SWEEP_ROWS = 8192;
 
   private final Topology topology;
-  private final List<Schema> streams;
+
   private final KeyValueStore store;
   private final RecordLog records;
   private final AlertedEndsIndex alerted;
@@ -64,9 +63,9 @@ public final class AlertLogStateMachine {
   private long appliedCommands;
 
   /** Starts from what the store holds. */
-  public AlertLogStateMachine(Topology topology, List<Schema> streams, KeyValueStore store) {
+  public AlertLogStateMachine(Topology topology, KeyValueStore store) {
     this.topology = topology;
-    this.streams = streams;
+
     this.store = store;
     this.records = new RecordLog(store);
     this.alerted = new AlertedEndsIndex(store);
@@ -96,7 +95,11 @@ public final class AlertLogStateMachine {
     return last == null ? 0 : last.count();
   }
 
-  /** The lanes. Its version rises with every change of the rules. */
+  public RuleSet ruleSet() {
+    return ruleSet;
+  }
+
+  /** The streams and lanes. Its version rises with every change of either. */
   public Message.Catalog catalog() {
     return ruleSet.catalog();
   }
@@ -117,7 +120,7 @@ public final class AlertLogStateMachine {
 
   /** The version that raised an alert, even if it has since been replaced or deleted. */
   public Rule ruleOf(Command.Alert alert) {
-    return ruleSet.versionsOf(alert.rule()).get(alert.version() - 1);
+    return Objects.requireNonNull(ruleSet.versionsOf(alert.rule()).get(alert.version()));
   }
 
   /** The ends of the key's alerts. It costs one point lookup in the store. */
@@ -166,7 +169,7 @@ public final class AlertLogStateMachine {
     maps.forEach(map -> map.load(store));
     records.load();
     alerted.load();
-    rulebook = new Rulebook(streams);
+    rulebook = new Rulebook();
     ruleChanges.values().forEach(this::changeRulebook);
     ruleSet = rulebook.ruleSet();
     byte[] position = store.get(STATE, POSITION_ROW);
@@ -223,7 +226,15 @@ public final class AlertLogStateMachine {
   /** The rulebook is rebuilt from the commands that changed it, so it has no stored form. */
   private void changeRules(Batch batch, Command command) {
     changeRulebook(command);
-    if (rulebook.catalog().version() != catalog().version()) {
+    if (command instanceof Command.Recover recover
+        && !rulebook.lossFoundMs().equals(ruleSet.lossFoundMs())) {
+      publish(
+          batch,
+          new Command.Gap(
+              Command.Gap.ALL_SITES, recover.lostFromMs(), recover.atMs(), recover.atMs()));
+    }
+    if (rulebook.catalog().version() != catalog().version()
+        || (command instanceof Command.Found && !isFounded())) {
       ruleChanges.append(batch, command);
       ruleSet = rulebook.ruleSet();
     }
@@ -232,6 +243,10 @@ public final class AlertLogStateMachine {
   private void changeRulebook(Command command) {
     if (command instanceof Command.Found found) {
       rulebook.found(found);
+    } else if (command instanceof Command.PutStream put) {
+      rulebook.put(put);
+    } else if (command instanceof Command.Recover recover) {
+      rulebook.recover(recover);
     } else if (command instanceof Command.PutRule put) {
       rulebook.put(put);
     } else if (command instanceof Command.DeleteRule delete) {

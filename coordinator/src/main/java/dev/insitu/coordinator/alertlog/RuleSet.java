@@ -5,23 +5,39 @@ import dev.insitu.rules.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * An immutable copy of the {@link Rulebook}, for other threads to read.
  *
- * @param versions for each name that a rule has or had, every version from the first on
+ * @param versions for each name that a rule has or had, its versions by number
+ * @param catalogVersions for each version that a site may have, what {@link #readableSince} gives
+ * @param lossFoundMs when a site last showed that the log had gone back in time
  */
-record RuleSet(
-    Message.Catalog catalog, List<RuleVersion> current, Map<String, List<Rule>> versions) {
+public record RuleSet(
+    Message.Catalog catalog,
+    List<RuleVersion> current,
+    Map<String, Map<Integer, Rule>> versions,
+    Map<Long, Long> catalogVersions,
+    FoundingVotes votes,
+    OptionalLong lossFoundMs) {
 
-  List<Rule> versionsOf(String name) {
+  /**
+   * The first version of the catalog under which a site's reports can be read, given the version
+   * that the site has. It is {@link Long#MAX_VALUE} if the log doesn't know that one.
+   */
+  public long readableSince(long siteVersion) {
+    return catalogVersions.getOrDefault(siteVersion, Long.MAX_VALUE);
+  }
+
+  Map<Integer, Rule> versionsOf(String name) {
     return Objects.requireNonNull(versions.get(name), name);
   }
 
   /** An alert stands for the hits of every version of its rule. */
   long longestQuietMs(String name) {
     long quietMs = 0;
-    for (Rule version : versionsOf(name)) {
+    for (Rule version : versionsOf(name).values()) {
       quietMs = Math.max(quietMs, version.quietMs());
     }
     return quietMs;

@@ -23,11 +23,17 @@ class AlertLogStateMachineTest {
       CREATE RULE dialed ON calls PARTITION BY callee WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;""");
 
   private final AlertLogStateMachine state =
-      new AlertLogStateMachine(
-          new Topology(List.of(), List.of(), 500), SCRIPT.streams(), new InMemoryStore());
+      new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
 
   AlertLogStateMachineTest() {
-    apply(new Command.Found(Plan.ADAPTIVE, SCRIPT.rules().stream().map(Rule::text).toList()));
+    apply(
+        new Command.Found(
+            "c0",
+            1,
+            Plan.ADAPTIVE,
+            SCRIPT.streams(),
+            SCRIPT.rules().stream().map(Rule::text).toList(),
+            0));
   }
 
   private void apply(Command... commands) {

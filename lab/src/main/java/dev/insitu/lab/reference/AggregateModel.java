@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,12 @@ final class AggregateModel implements Model {
     demands = having.demands().stream().filter(it -> it.atLeast() > 0).toArray(Demand[]::new);
     distinct = with(Aggregate.COUNT_DISTINCT).stream().findAny().orElse(null);
     where =
-        new Worlds(having.where(), with(Aggregate.SUM).stream().mapToInt(Demand::column).toArray());
+        new Worlds(
+            having.where(),
+            Stream.of(demands)
+                .filter(AggregateModel::readsColumn)
+                .mapToInt(Demand::column)
+                .toArray());
     strides = new long[demands.length];
     long stride = 2;
     for (int i = 0; i < demands.length; i++) {
@@ -52,6 +58,10 @@ final class AggregateModel implements Model {
       stride = Math.multiplyExact(stride, demands[i].atLeast() + 1);
     }
     goal = stride - 2;
+  }
+
+  private static boolean readsColumn(Demand demand) {
+    return demand.aggregate() != Aggregate.COUNT && demand.column() != Predicate.SITE;
   }
 
   private List<Demand> with(Aggregate aggregate) {
@@ -124,13 +134,16 @@ final class AggregateModel implements Model {
     return groups.values();
   }
 
-  /** For each group, the chance that any of its events passes the WHERE. */
+  /** For each group, the chance that any of its events passes the WHERE, and is counted. */
   private double[] coins(Collection<List<Event>> groups) {
     double[] coins = new double[groups.size()];
     int i = 0;
     for (List<Event> group : groups) {
       for (Event event : group) {
-        coins[i] += (1 - coins[i]) * chance(event);
+        if (!readsColumn(demands[0])
+            || !Value.ABSENT.equals(event.values().get(demands[0].column()))) {
+          coins[i] += (1 - coins[i]) * chance(event);
+        }
       }
       i++;
     }
@@ -193,6 +206,9 @@ final class AggregateModel implements Model {
   }
 
   private static long amount(Demand demand, Value[] world) {
+    if (readsColumn(demand) && Value.ABSENT.equals(world[demand.column()])) {
+      return 0;
+    }
     if (demand.aggregate() != Aggregate.SUM) {
       return 1;
     }

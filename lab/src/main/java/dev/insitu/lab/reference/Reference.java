@@ -31,7 +31,7 @@ public final class Reference {
   }
 
   public boolean isRelevant(Event event) {
-    return rule.covers(event.site()) && model.chance(event) > 0;
+    return rule.covers(event.site()) && rule.hasKey(event) && model.chance(event) > 0;
   }
 
   /** The probability on one key's events, in any order. Their span is not checked. */

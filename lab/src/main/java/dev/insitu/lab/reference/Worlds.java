@@ -5,11 +5,14 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Value;
 import java.util.BitSet;
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.ToIntFunction;
 
 /** Lists the possible worlds of one event in which a predicate holds, by trying them all. */
 final class Worlds {
   private static final Value TRUE = new Value.Int(1);
   private static final Value FALSE = new Value.Int(0);
+  private static final int YES = 1;
+  private static final int UNKNOWN = 0;
 
   private final Predicate predicate;
   private final int[] columns;
@@ -43,7 +46,7 @@ final class Worlds {
       return;
     }
     if (settled == columns.length) {
-      if (holds(predicate, event, world)) {
+      if (truth(predicate, event, world) == YES) {
         action.accept(world, weight);
       }
       return;
@@ -66,31 +69,51 @@ final class Worlds {
     }
   }
 
-  private static boolean holds(Predicate predicate, Event event, Value[] world) {
-    if (predicate instanceof Predicate.IsTrue isTrue) {
-      return TRUE.equals(world[isTrue.column()]);
-    } else if (predicate instanceof Predicate.And and) {
-      return holds(and.left(), event, world) && holds(and.right(), event, world);
+  /** SQL's three truth values, in an order that makes AND the lower and OR the higher of two. */
+  private static int truth(Predicate predicate, Event event, Value[] world) {
+    if (predicate instanceof Predicate.And and) {
+      return Math.min(truth(and.left(), event, world), truth(and.right(), event, world));
     } else if (predicate instanceof Predicate.Or or) {
-      return holds(or.left(), event, world) || holds(or.right(), event, world);
+      return Math.max(truth(or.left(), event, world), truth(or.right(), event, world));
     } else if (predicate instanceof Predicate.Not not) {
-      return !holds(not.operand(), event, world);
+      return -truth(not.operand(), event, world);
+    } else if (predicate instanceof Predicate.IsNull isNull) {
+      return truth(Value.ABSENT.equals(read(isNull.column(), event, world)));
+    } else if (predicate instanceof Predicate.IsTrue isTrue) {
+      return test(world[isTrue.column()], value -> truth(TRUE.equals(value)));
     } else if (predicate instanceof Predicate.In in) {
-      return in.values().contains(read(in.column(), event, world));
+      return test(read(in.column(), event, world), value -> truth(in.values().contains(value)));
     } else if (predicate instanceof Predicate.StartsWith like) {
-      return ((Value.Text) read(like.column(), event, world)).text().startsWith(like.prefix());
+      return test(
+          read(like.column(), event, world),
+          value -> truth(((Value.Text) value).text().startsWith(like.prefix())));
     } else if (predicate instanceof Predicate.Compare compare) {
-      int order = order(read(compare.left(), event, world), read(compare.right(), event, world));
-      return switch (compare.operator()) {
-        case EQUAL -> order == 0;
-        case NOT_EQUAL -> order != 0;
-        case LESS -> order < 0;
-        case LESS_OR_EQUAL -> order <= 0;
-        case GREATER -> order > 0;
-        case GREATER_OR_EQUAL -> order >= 0;
-      };
+      Value right = read(compare.right(), event, world);
+      return test(
+          read(compare.left(), event, world),
+          left ->
+              test(right, present -> truth(compares(compare.operator(), order(left, present)))));
     }
-    return predicate instanceof Predicate.Always;
+    return truth(predicate instanceof Predicate.Always);
+  }
+
+  private static int truth(boolean holds) {
+    return holds ? YES : -YES;
+  }
+
+  private static int test(Value value, ToIntFunction<Value> ifPresent) {
+    return Value.ABSENT.equals(value) ? UNKNOWN : ifPresent.applyAsInt(value);
+  }
+
+  private static boolean compares(Predicate.Operator operator, int order) {
+    return switch (operator) {
+      case EQUAL -> order == 0;
+      case NOT_EQUAL -> order != 0;
+      case LESS -> order < 0;
+      case LESS_OR_EQUAL -> order <= 0;
+      case GREATER -> order > 0;
+      case GREATER_OR_EQUAL -> order >= 0;
+    };
   }
 
   private static int order(Value left, Value right) {
@@ -112,6 +135,8 @@ final class Worlds {
   private static void collect(Predicate predicate, BitSet read) {
     if (predicate instanceof Predicate.IsTrue isTrue) {
       collect(isTrue.column(), read);
+    } else if (predicate instanceof Predicate.IsNull isNull) {
+      collect(isNull.column(), read);
     } else if (predicate instanceof Predicate.And and) {
       collect(and.left(), read);
       collect(and.right(), read);

@@ -76,7 +76,7 @@ final class CoordinatorMachine extends Machine {
         world.plan,
         world.budgetBytes,
         this,
-        new AlertLogStateMachine(world.topology, world.script.streams(), new InMemoryStore()),
+        new AlertLogStateMachine(world.topology, new InMemoryStore()),
         proposer);
   }
 }

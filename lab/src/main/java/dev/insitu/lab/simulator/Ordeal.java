@@ -111,8 +111,7 @@ public final class Ordeal {
     List<Event> events = workload.batch(nowMs());
     if (!events.isEmpty()) {
       Batch batch =
-          new Batch(
-              world.script.streams().get(0).name(), new Batch.Identity(0, ++batches, 0), 0, events);
+          new Batch(world.script.streams().get(0), new Batch.Identity(0, ++batches, 0), 0, events);
       send(batch, nowMs(), new CompletableFuture<>());
     }
     if (world.timeline.nowMs() < spanMs) {
@@ -153,7 +152,7 @@ public final class Ordeal {
                     new SavedEvent(
                         receipt.firstSeq() + i, receipt.savedAtMs(), batch.events().get(i)))
             .toList();
-    history.saved(batch.stream(), saved, nowMs());
+    history.saved(batch.stream().name(), saved, nowMs());
     saved.forEach(event -> diary.accept("saved " + event));
   }
 
@@ -214,7 +213,8 @@ public final class Ordeal {
                   members
                       .get(random.nextInt(members.size()))
                       .site()
-                      .read(stream, 0, Integer.MAX_VALUE)));
+                      .read(stream, 0, Integer.MAX_VALUE)
+                      .events()));
     }
   }
 }

@@ -120,7 +120,7 @@ public final class Replay {
               atMs,
               () -> {
                 machine.partition.meter.now().events += events.size();
-                machine.save(Saves.encode(new Batch(stream.name(), null, 0, events)));
+                machine.save(Saves.encode(new Batch(stream, null, 0, events)));
               });
         });
     instant.clear();

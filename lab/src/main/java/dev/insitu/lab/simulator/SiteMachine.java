@@ -106,7 +106,6 @@ final class SiteMachine extends Machine {
     return new Site(
         name,
         world.topology,
-        world.script.streams(),
         this,
         entry ->
             log.appendAsLeader(this, entry)

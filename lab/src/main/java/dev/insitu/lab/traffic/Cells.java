@@ -9,6 +9,7 @@ import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Values as the text of CSV fields. A distribution is a JSON object. */
 public final class Cells {
@@ -16,8 +17,19 @@ public final class Cells {
 
   private Cells() {}
 
-  /** Throws an {@link IllegalArgumentException} that says what is wrong with the text. */
-  public static Value parse(Schema.Type type, String text) {
+  /**
+   * Reads a cell, which is null if it is missing. Throws an {@link IllegalArgumentException} that
+   * says what is wrong with it.
+   */
+  public static Value parse(Schema.Column column, @Nullable String text) {
+    if (text == null && column.isRequired()) {
+      throw new IllegalArgumentException(
+          "the value is missing, and the column is not declared NULL or with a DEFAULT");
+    }
+    return text == null ? column.whenMissing() : parse(column.type(), text);
+  }
+
+  private static Value parse(Schema.Type type, String text) {
     return switch (type) {
       case TEXT -> new Value.Text(text);
       case INT -> new Value.Int(wholeNumber(text));
@@ -36,12 +48,16 @@ public final class Cells {
       ObjectNode outcomes = JSON.createObjectNode();
       choice.outcomes().forEach(it -> outcomes.put(plain(it.value()), it.probability()));
       append(row, outcomes.toString());
-    } else {
-      append(row, plain(value));
+    } else if (value instanceof Value.Text text) {
+      append(row, text.text());
     }
   }
 
-  static void append(StringBuilder row, String text) {
+  /** An empty text is quoted, because an empty cell is a missing value. */
+  public static void append(StringBuilder row, String text) {
+    if (text.isEmpty()) {
+      row.append("\"\"");
+    }
     for (int i = 0; i < text.length(); i++) {
       char next = text.charAt(i);
       if (next == ',' || next == '"' || next == '\n' || next == '\r') {

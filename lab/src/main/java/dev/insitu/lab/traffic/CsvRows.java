@@ -2,36 +2,37 @@ package dev.insitu.lab.traffic;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.insitu.node.ingest.CsvRow;
+import dev.insitu.rules.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file after its header line, with mistakes placed by their line. */
 final class CsvRows implements Closeable {
   private final Path file;
-  private final CsvReader<CsvRecord> reader;
-  private final Iterator<CsvRecord> rows;
+  private final CsvReader<CsvRow> reader;
+  private final Iterator<CsvRow> rows;
   private final List<String> header;
-  private List<String> fields = List.of();
-  private long line;
+  private CsvRow row = new CsvRow(0, List.of());
+
   private long charactersRead;
 
   CsvRows(Path file) throws IOException {
     this.file = file;
-    this.reader =
-        CsvReader.builder()
-            .detectBomHeader(true)
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .allowUnclosedQuote(false)
-            .ofCsvRecord(file);
+    this.reader = CsvRow.reader().detectBomHeader(true).build(CsvRow.parser(), file);
     this.rows = reader.iterator();
     read();
-    header = fields.stream().map(String::strip).toList();
+    header = row.names().stream().map(String::strip).toList();
+  }
+
+  /** The position of a declared column, or -1 if the file leaves out one that it may. */
+  int positionOf(Schema.Column column) {
+    return column.isRequired() || header.contains(column.name()) ? positionOf(column.name()) : -1;
   }
 
   int positionOf(String column) {
@@ -47,14 +48,20 @@ final class CsvRows implements Closeable {
   /** Moves to the next row, if there is one. */
   boolean advance() {
     boolean found = read();
-    if (found && fields.size() != header.size()) {
-      throw mistake("%d fields, but the header has %d".formatted(fields.size(), header.size()));
+    if (found && row.cells().size() != header.size()) {
+      throw mistake(
+          "%d fields, but the header has %d".formatted(row.cells().size(), header.size()));
     }
     return found;
   }
 
   String field(int position) {
-    return fields.get(position);
+    return Objects.requireNonNullElse(cell(position), "");
+  }
+
+  /** Null if the value is missing. */
+  @Nullable String cell(int position) {
+    return position < 0 ? null : row.cells().get(position);
   }
 
   long charactersRead() {
@@ -62,7 +69,7 @@ final class CsvRows implements Closeable {
   }
 
   TraceException mistake(String reason) {
-    return new TraceException(file, line, reason);
+    return new TraceException(file, row.line(), reason);
   }
 
   private boolean read() {
@@ -71,12 +78,10 @@ final class CsvRows implements Closeable {
         return false;
       }
     } catch (CsvParseException malformed) {
-      throw new TraceException(file, line + 1, "a quote is never closed, or is out of place");
+      throw new TraceException(file, row.line() + 1, "a quote is never closed, or is out of place");
     }
-    CsvRecord row = rows.next();
-    line = row.getStartingLineNumber();
-    fields = row.getFields();
-    fields.forEach(field -> charactersRead += field.length() + 1);
+    row = rows.next();
+    row.cells().forEach(cell -> charactersRead += cell == null ? 1 : cell.length() + 1);
     return true;
   }
 

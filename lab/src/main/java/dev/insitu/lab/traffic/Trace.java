@@ -18,7 +18,8 @@ import java.util.Set;
 
 /**
  * Streams the events of a CSV file in time order that has a {@code time} and a {@code site} column
- * beside its stream's. Other columns are ignored. A mistake is a {@link TraceException}.
+ * beside its stream's. Those that are NULL or have a DEFAULT may be left out, and other columns are
+ * ignored. A mistake is a {@link TraceException}.
  */
 public final class Trace implements Iterator<Event>, Closeable {
   private final CsvRows rows;
@@ -37,7 +38,7 @@ public final class Trace implements Iterator<Event>, Closeable {
     this.columns = schema.columns();
     this.timeField = rows.positionOf("time");
     this.siteField = rows.positionOf("site");
-    this.valueFields = columns.stream().mapToInt(it -> rows.positionOf(it.name())).toArray();
+    this.valueFields = columns.stream().mapToInt(rows::positionOf).toArray();
     this.hasRow = rows.advance();
   }
 
@@ -122,7 +123,7 @@ public final class Trace implements Iterator<Event>, Closeable {
       Value[] values = new Value[valueFields.length];
       for (int i = 0; i < values.length; i++) {
         column = columns.get(i).name();
-        values[i] = Cells.parse(columns.get(i).type(), rows.field(valueFields[i]));
+        values[i] = Cells.parse(columns.get(i), rows.cell(valueFields[i]));
       }
       return new Event(timeMs, site, List.of(values));
     } catch (IllegalArgumentException e) {

@@ -126,7 +126,7 @@ class FloodTest {
             .map(values -> new Event(member.nowMs(), site, values))
             .toList();
     saved.addAll(calls);
-    member.save(Saves.encode(new Batch("calls", null, 0, calls)));
+    member.save(Saves.encode(new Batch(world.script.streams().get(0), null, 0, calls)));
   }
 
   /** How many of the site's members refuse batches. */

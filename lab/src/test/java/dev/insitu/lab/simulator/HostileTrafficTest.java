@@ -122,7 +122,7 @@ class HostileTrafficTest {
           .sites
           .get(calls.get(0).site())
           .get(0)
-          .save(Saves.encode(new Batch("calls", null, 0, calls)));
+          .save(Saves.encode(new Batch(world.script.streams().get(0), null, 0, calls)));
     }
 
     void pass(long spanMs) {

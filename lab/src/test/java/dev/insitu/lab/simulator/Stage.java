@@ -69,7 +69,11 @@ final class Stage {
                     new Event(
                         timeMs, site, List.of(new Value.Text(caller), new Value.Chance(premium))))
             .toList();
-    world.sites.get(site).get(0).save(Saves.encode(new Batch("calls", null, 0, events)));
+    world
+        .sites
+        .get(site)
+        .get(0)
+        .save(Saves.encode(new Batch(world.script.streams().get(0), null, 0, events)));
   }
 
   CoordinatorMachine judge() {

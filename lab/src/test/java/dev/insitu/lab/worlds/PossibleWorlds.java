@@ -6,6 +6,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a rule means, written out with no thought of speed: every world is visited. */
 final class PossibleWorlds {
@@ -24,6 +25,7 @@ final class PossibleWorlds {
             ? List.of(having.where())
             : ((Rule.Pattern) rule.body()).steps().stream().map(Rule.Step::predicate).toList();
     return rule.covers(event.site())
+        && !read(rule.keyColumn(), event).equals(Value.ABSENT)
         && settle(event).stream()
             .anyMatch(way -> predicates.stream().anyMatch(test -> holds(test, way.event())));
   }
@@ -87,10 +89,13 @@ final class PossibleWorlds {
   private static long total(Rule.Demand demand, List<Event> events) {
     return switch (demand.aggregate()) {
       case COUNT -> events.size();
-      case COUNT_DISTINCT -> events.stream().map(e -> read(demand.column(), e)).distinct().count();
-      case SUM ->
-          events.stream().mapToLong(e -> ((Value.Int) read(demand.column(), e)).number()).sum();
+      case COUNT_DISTINCT -> present(demand, events).distinct().count();
+      case SUM -> present(demand, events).mapToLong(value -> ((Value.Int) value).number()).sum();
     };
+  }
+
+  private static Stream<Value> present(Rule.Demand demand, List<Event> events) {
+    return events.stream().map(e -> read(demand.column(), e)).filter(v -> !v.equals(Value.ABSENT));
   }
 
   private static boolean matches(List<Rule.Step> steps, List<Event> world, long afterMs) {
@@ -101,7 +106,11 @@ final class PossibleWorlds {
   }
 
   private static boolean holds(Predicate predicate, Event event) {
-    if (predicate instanceof Predicate.IsTrue test) {
+    if (isUnknown(predicate, event)) {
+      return false;
+    } else if (predicate instanceof Predicate.IsNull test) {
+      return read(test.column(), event).equals(Value.ABSENT);
+    } else if (predicate instanceof Predicate.IsTrue test) {
       return read(test.column(), event).equals(new Value.Chance(1));
     } else if (predicate instanceof Predicate.Compare compare) {
       return holds(compare, event);
@@ -110,13 +119,39 @@ final class PossibleWorlds {
     } else if (predicate instanceof Predicate.StartsWith like) {
       return ((Value.Text) read(like.column(), event)).text().startsWith(like.prefix());
     } else if (predicate instanceof Predicate.Not not) {
-      return !holds(not.operand(), event);
+      return fails(not.operand(), event);
     } else if (predicate instanceof Predicate.And and) {
       return holds(and.left(), event) && holds(and.right(), event);
     } else if (predicate instanceof Predicate.Or or) {
       return holds(or.left(), event) || holds(or.right(), event);
     }
     return true;
+  }
+
+  private static boolean fails(Predicate predicate, Event event) {
+    if (predicate instanceof Predicate.Not not) {
+      return holds(not.operand(), event);
+    } else if (predicate instanceof Predicate.And and) {
+      return fails(and.left(), event) || fails(and.right(), event);
+    } else if (predicate instanceof Predicate.Or or) {
+      return fails(or.left(), event) && fails(or.right(), event);
+    }
+    return !isUnknown(predicate, event) && !holds(predicate, event);
+  }
+
+  /** Whether this is a single test of a missing value. */
+  private static boolean isUnknown(Predicate predicate, Event event) {
+    List<Value> tested = List.of();
+    if (predicate instanceof Predicate.IsTrue test) {
+      tested = List.of(read(test.column(), event));
+    } else if (predicate instanceof Predicate.Compare compare) {
+      tested = List.of(read(compare.left(), event), read(compare.right(), event));
+    } else if (predicate instanceof Predicate.In in) {
+      tested = List.of(read(in.column(), event));
+    } else if (predicate instanceof Predicate.StartsWith like) {
+      tested = List.of(read(like.column(), event));
+    }
+    return tested.contains(Value.ABSENT);
   }
 
   private static boolean holds(Predicate.Compare compare, Event event) {

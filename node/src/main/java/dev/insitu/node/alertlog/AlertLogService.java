@@ -39,9 +39,7 @@ public final class AlertLogService implements ReplicatedLog.Replica, Webhook.Pro
   public AlertLogService(Chassis chassis) {
     this.chassis = chassis;
     applyThread = chassis.newThread("alert-log");
-    state =
-        new AlertLogStateMachine(
-            chassis.config().topology(), chassis.script().streams(), new InMemoryStore());
+    state = new AlertLogStateMachine(chassis.config().topology(), new InMemoryStore());
     proposer = new AlertProposer(entry -> chassis.log().append(entry));
     reader = new AlertReader(state.records());
     chassis

@@ -37,7 +37,7 @@ final class AlertRoutes {
 
   AlertRoutes(CoordinatorApi coordinator) {
     this.coordinator = coordinator;
-    this.recordJson = new RecordJson(coordinator.streams());
+    this.recordJson = new RecordJson(coordinator::streams);
   }
 
   List<Route> routes() {

@@ -18,6 +18,7 @@ public final class Api {
       throws IOException {
     List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
     routes.addAll(new RuleRoutes(coordinator).routes());
+    routes.add(StreamRoutes.forChanging(coordinator));
     routes.addAll(new PendingRoutes(coordinator).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(HealthRoutes.allNodes(coordinator));
@@ -27,6 +28,7 @@ public final class Api {
   private static HttpServer serve(HttpServer.Settings settings, NodeApi node, List<Route> own)
       throws IOException {
     List<Route> routes = new ArrayList<>(own);
+    routes.addAll(StreamRoutes.forReading(node));
     routes.addAll(new HealthRoutes(node).routes());
     return new HttpServer(settings, routes, node::steadyMs, node.metrics());
   }

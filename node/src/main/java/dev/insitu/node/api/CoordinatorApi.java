@@ -9,6 +9,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,6 +34,9 @@ public interface CoordinatorApi extends NodeApi {
   long firstOffset();
 
   CompletableFuture<List<RuleState>> rules();
+
+  /** Creates a stream or adds columns to it, and gives the stream as it then is. */
+  CompletableFuture<Schema> putStream(Schema stream);
 
   CompletableFuture<RuleChange> putRule(Rule rule);
 

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** Saves a site's events, and reads them back. */
 final class EventRoutes {
@@ -62,7 +61,6 @@ final class EventRoutes {
     BatchFormat format =
         BatchFormat.of(request.mediaType())
             .orElseThrow(() -> new Problem(415, "send application/x-ndjson or text/csv"));
-    HealthRoutes.requireServing(site);
     Optional<Batch.Identity> identity =
         request.header("Idempotency-Key").map(key -> identify(key, stream, request.body()));
     long nowMs = site.clusterMs(request.arrival().steadyMs());
@@ -71,7 +69,7 @@ final class EventRoutes {
     Intake intake = new Intake(site.site(), stream, summed, nowMs, shiftMs);
     try {
       var events = format.decode(request.body(), intake);
-      return site.save(new Batch(stream.name(), identity.orElse(null), shiftMs, events))
+      return site.save(new Batch(stream, identity.orElse(null), shiftMs, events))
           .thenApply(this::answer);
     } catch (BadBatch bad) {
       Problem problem =
@@ -155,9 +153,8 @@ final class EventRoutes {
     Schema stream = stream(request);
     long fromSeq = request.number("from", 0);
     int limit = request.limit(DEFAULT_PAGE, MAX_PAGE);
-    HealthRoutes.requireServing(site);
     return site.read(stream.name(), fromSeq, limit)
-        .thenApplyAsync(events -> page(stream, fromSeq, events), request.thread());
+        .thenApplyAsync(saved -> page(saved.stream(), fromSeq, saved.events()), request.thread());
   }
 
   private static Reply page(Schema stream, long fromSeq, List<SavedEvent> events) {
@@ -180,12 +177,7 @@ final class EventRoutes {
   }
 
   private Schema stream(Request request) {
-    for (Schema stream : site.streams()) {
-      if (stream.name().equals(request.arguments().get(0))) {
-        return stream;
-      }
-    }
-    String known = site.streams().stream().map(Schema::name).collect(Collectors.joining(", "));
-    throw Problem.notFound("there is no such stream; this cluster has " + known);
+    HealthRoutes.requireServing(site);
+    return StreamRoutes.named(request, site.streams());
   }
 }

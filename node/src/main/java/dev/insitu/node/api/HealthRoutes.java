@@ -8,7 +8,6 @@ import dev.insitu.node.http.Reply;
 import dev.insitu.node.http.Request;
 import dev.insitu.node.http.Route;
 import dev.insitu.protocol.NodeStatus;
-import dev.insitu.rules.Schema;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,7 +28,6 @@ final class HealthRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/ready", Route.Access.ANYONE, this::ready),
-        new Route("GET", "/v1/streams", Route.Access.ANY_TOKEN, this::streams),
         new Route("GET", "/metrics", Route.Access.READ, this::metrics));
   }
 
@@ -75,11 +73,6 @@ final class HealthRoutes {
       throw Problem.unavailable(reason.get());
     }
     return completedFuture(Reply.json(json -> json.writeBooleanField("ready", true)));
-  }
-
-  private CompletableFuture<Reply> streams(Request request) {
-    record Declared(List<Schema> streams) {}
-    return completedFuture(Reply.of(new Declared(node.streams())));
   }
 
   private CompletableFuture<Reply> metrics(Request request) {

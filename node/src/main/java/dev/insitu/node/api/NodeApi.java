@@ -19,6 +19,7 @@ public interface NodeApi {
     return hindrance();
   }
 
+  /** The cluster's streams as this node last heard of them; none until it has. */
   List<Schema> streams();
 
   /** A clock that never steps, counted from any origin. */

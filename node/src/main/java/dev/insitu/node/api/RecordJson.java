@@ -8,16 +8,15 @@ import dev.insitu.protocol.Command;
 import dev.insitu.rules.Schema;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
 public final class RecordJson {
-  private final Map<String, Schema> streams;
+  private final Supplier<List<Schema>> streams;
 
-  public RecordJson(List<Schema> streams) {
-    this.streams = streams.stream().collect(Collectors.toMap(Schema::name, stream -> stream));
+  /** A stream only gains columns at its end, so its latest version names those of any record. */
+  public RecordJson(Supplier<List<Schema>> streams) {
+    this.streams = streams;
   }
 
   /** The record as one line of JSON, without a line break. */
@@ -49,12 +48,14 @@ public final class RecordJson {
     json.writeNumberField("as_of", alert.asOfMs());
     json.writeNumberField("raised_at", alert.raisedAtMs());
     Json.writeNames(json, "unheard", alert.unheard());
+    Schema stream =
+        Schema.named(alert.stream(), streams.get()).orElse(new Schema(alert.stream(), List.of()));
     json.writeArrayFieldStart("events");
     for (Command.Exhibit exhibit : alert.evidence()) {
       json.writeStartObject();
       json.writeStringField("site", exhibit.event().site());
       json.writeNumberField("seq", exhibit.seq());
-      Json.writeEvent(json, Objects.requireNonNull(streams.get(alert.stream())), exhibit.event());
+      Json.writeEvent(json, stream, exhibit.event());
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Lists and changes rules, and gives their verdict on one key. */
 final class RuleRoutes {
@@ -72,14 +73,19 @@ final class RuleRoutes {
   }
 
   private Rule parse(byte[] text) {
+    return parse(text, rule -> Script.parseRule(rule, StreamRoutes.known(coordinator)));
+  }
+
+  /** Reads one statement, and answers a mistake with its place. */
+  static <T> T parse(byte[] text, Function<String, T> parser) {
     if (text.length > MAX_RULE_BYTES) {
-      throw Problem.tooLarge("a rule may have at most " + MAX_RULE_BYTES + " bytes");
+      throw Problem.tooLarge("a statement may have at most " + MAX_RULE_BYTES + " bytes");
     }
     if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) {
       throw Problem.badRequest("the text is not UTF-8");
     }
     try {
-      return Script.parseRule(new String(text, UTF_8), coordinator.streams());
+      return parser.apply(new String(text, UTF_8));
     } catch (RuleException mistake) {
       throw Problem.badRequest(Objects.requireNonNull(mistake.getMessage()))
           .with("line", mistake.line())

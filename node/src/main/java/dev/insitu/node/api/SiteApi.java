@@ -1,10 +1,9 @@
 package dev.insitu.node.api;
 
 import dev.insitu.site.Batch;
+import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
-import dev.insitu.site.SavedEvent;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,5 +29,5 @@ public interface SiteApi extends NodeApi {
   CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);
 
   /** The first events from a number on, of all that were acknowledged before the call. */
-  CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit);
+  CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
 }

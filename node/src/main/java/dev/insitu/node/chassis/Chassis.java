@@ -56,6 +56,7 @@ public final class Chassis implements AutoCloseable {
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private final NodeHealth health;
   private final HealthCollector healthCollector;
+  private final RulesFileCheck rulesFileCheck;
   private volatile Role role;
   private volatile ReplicatedLog log;
   private volatile HttpServer http;
@@ -64,6 +65,7 @@ public final class Chassis implements AutoCloseable {
   public Chassis(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
     this.script = Script.parse(Files.readString(config.rules()));
+    this.rulesFileCheck = new RulesFileCheck(config.rules(), script, metrics);
     this.machine = new MachineClocks(wall);
     this.links = new Links(config, core, this::receive);
     this.pacemaker = new Pacemaker(config.name(), links);
@@ -217,6 +219,11 @@ public final class Chassis implements AutoCloseable {
     return config;
   }
 
+  public RulesFileCheck rulesFileCheck() {
+    return rulesFileCheck;
+  }
+
+  /** The rules file. It is only this node's vote on what a new cluster starts with. */
   public Script script() {
     return script;
   }

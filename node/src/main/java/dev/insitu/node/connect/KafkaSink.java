@@ -41,7 +41,7 @@ public final class KafkaSink implements Connector {
     this.id = "insitu-" + topic;
     this.positionKey = new TopicPartition(topic, 0);
     this.coordinator = coordinator;
-    this.json = new RecordJson(coordinator.streams());
+    this.json = new RecordJson(coordinator::streams);
   }
 
   @Override

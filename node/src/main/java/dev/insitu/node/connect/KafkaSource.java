@@ -35,7 +35,6 @@ public final class KafkaSource implements Connector {
   private final KafkaSettings.Source source;
   private final SiteApi site;
   private final Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks;
-  private final Schema stream;
 
   public KafkaSource(
       KafkaSettings kafka,
@@ -46,15 +45,6 @@ public final class KafkaSource implements Connector {
     this.source = source;
     this.site = site;
     this.savedBookmarks = savedBookmarks;
-    this.stream =
-        site.streams().stream()
-            .filter(known -> known.name().equals(source.stream()))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "the topic %s is to feed the stream %s, which the rules file lacks"
-                            .formatted(source.topic(), source.stream())));
   }
 
   @Override
@@ -107,9 +97,16 @@ public final class KafkaSource implements Connector {
 
   /** Saves the next records. Returns false if the bookmarks must be looked up again. */
   private boolean save(KafkaClients clients, Map<TopicPartition, Long> bookmarks, Shift shift)
-      throws ExecutionException, InterruptedException {
+      throws IOException, ExecutionException, InterruptedException {
     ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(POLL);
     long nowMs = site.clusterMs(site.steadyMs());
+    Schema stream =
+        Schema.named(source.stream(), site.streams())
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "the cluster has no stream %s yet for the topic %s"
+                            .formatted(source.stream(), source.topic())));
     Intake intake = new Intake(site.site(), stream, site.summedColumns(stream.name()), nowMs, 0);
     List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
     int count = 0;
@@ -122,7 +119,7 @@ public final class KafkaSource implements Connector {
       haul.sendDeadLetters(clients.producer(), source.deadLetters());
       long bookmark = Objects.requireNonNull(bookmarks.get(partition));
       var move = new Batch.Bookmark(partition.toString(), bookmark, haul.nextOffset());
-      receipts.add(site.save(new Batch(stream.name(), null, move, 0, haul.events())));
+      receipts.add(site.save(new Batch(stream, null, move, 0, haul.events())));
       bookmarks.put(partition, haul.nextOffset());
       count += haul.records();
     }

@@ -51,7 +51,7 @@ public final class Webhook implements Connector {
     this.settings = settings;
     this.coordinator = coordinator;
     this.progress = progress;
-    this.json = new RecordJson(coordinator.streams());
+    this.json = new RecordJson(coordinator::streams);
   }
 
   @Override

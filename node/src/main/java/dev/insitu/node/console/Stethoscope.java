@@ -101,7 +101,8 @@ public final class Stethoscope implements Network {
         site.rules().stream().collect(Collectors.groupingBy(rule -> rule.stream().name()));
     long bytes = 0;
     for (Map.Entry<String, List<Rule>> stream : rulesByStream.entrySet()) {
-      List<SavedEvent> sample = site.read(stream.getKey(), firstSeq, SAMPLE);
+      List<SavedEvent> sample =
+          site.read(stream.getKey(), firstSeq, SAMPLE).as(stream.getValue().get(0).stream());
       CentralCost cost = new CentralCost(stream.getValue());
       cost.add(sample.stream().filter(saved -> saved.seq() < middleSeq).toList());
       bytes -= cost.flush();

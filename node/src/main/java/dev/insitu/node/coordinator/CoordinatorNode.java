@@ -6,6 +6,7 @@ import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
@@ -34,9 +35,11 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,6 +49,8 @@ import org.slf4j.LoggerFactory;
 /** Joins a {@link Coordinator} to the alert log, its links and its clients. */
 public final class CoordinatorNode implements Role, CoordinatorApi {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+  private static final String FILES_DISAGREE =
+      "the coordinators' rules files differ, and the cluster starts only once most of them have the same";
   private static final String NO_ACTIVE_TEAM = "no team of coordinators is known to be judging";
 
   /** Sites within their share may take as much again. The rest is for alerts and the collector. */
@@ -56,6 +61,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final RuleChanges ruleChanges;
   private final Observatory observatory;
   private final Coordinator coordinator;
+  private OptionalLong lossFoundMs = OptionalLong.empty();
   private boolean active;
   private List<String> unreachable = List.of();
 
@@ -63,6 +69,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private boolean begun;
 
   private volatile boolean ready;
+  private volatile boolean filesDisagree;
 
   public CoordinatorNode(Chassis chassis) {
     this.chassis = chassis;
@@ -87,6 +94,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> BUDGET_BYTES);
     metrics.coreGauge(
         "insitu_coordinator_open_keys", "Keys being judged", () -> coordinator.stats().openKeys());
+    metrics.coreGauge(
+        "insitu_alert_log_loss_timestamp_seconds",
+        "When the log was last found to have been restored or emptied, or 0",
+        () -> lossFoundMs.orElse(0) / 1000);
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
   }
 
@@ -159,11 +170,31 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     } else {
       chassis.pacemaker().forget();
     }
+    if (caughtUp) {
+      noteRules(logService.state().ruleSet());
+    }
     noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
     chassis.clock().lead(active, steadyMs());
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
     observatory.poll(chassis.nowMs());
+  }
+
+  private void noteRules(RuleSet rules) {
+    chassis.rulesFileCheck().compareWith(rules.catalog());
+    if (!lossFoundMs.equals(rules.lossFoundMs())) {
+      lossFoundMs = rules.lossFoundMs();
+      lossFoundMs.ifPresent(
+          foundMs ->
+              LOG.error(
+                  "At {} the alert log was found to have gone back in time: it was restored from a copy, or emptied. Streams and rules were taken back from the sites, a gap record marks the loss, and readers of the log must start again from before that record",
+                  Instant.ofEpochMilli(foundMs)));
+    }
+    boolean split = !logService.state().isFounded() && rules.votes().isSplit();
+    if (split && !filesDisagree) {
+      LOG.warn(FILES_DISAGREE);
+    }
+    filesDisagree = split;
   }
 
   private void noteChanges(boolean activeNow, List<String> unreachableNow) {
@@ -189,7 +220,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public Optional<String> hindrance() {
-    return chassis.hindrance().or(() -> ready ? Optional.empty() : Optional.of(NO_ACTIVE_TEAM));
+    return chassis
+        .hindrance()
+        .or(
+            () ->
+                ready
+                    ? Optional.empty()
+                    : Optional.of(filesDisagree ? FILES_DISAGREE : NO_ACTIVE_TEAM));
   }
 
   @Override
@@ -221,6 +258,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
                   status.name(), known.version(), known.rule().text(), status.unreachable());
             })
         .toList();
+  }
+
+  @Override
+  public CompletableFuture<Schema> putStream(Schema stream) {
+    return ruleChanges.put(stream);
   }
 
   @Override
@@ -283,7 +325,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public List<Schema> streams() {
-    return chassis.script().streams();
+    return logService.state().catalog().streams();
   }
 
   @Override

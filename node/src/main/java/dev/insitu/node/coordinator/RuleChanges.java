@@ -1,5 +1,7 @@
 package dev.insitu.node.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.node.api.CoordinatorApi.RuleChange;
@@ -9,12 +11,17 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Puts clients' changes of rules into the coordinators' log. Safe for concurrent use. */
+/**
+ * Puts clients' changes of streams and rules into the coordinators' log. Safe for concurrent use.
+ */
 final class RuleChanges {
   /** Lets reachable sites hear of a change before it takes effect. */
   private static final long NOTICE_MS = 2000;
@@ -57,6 +64,47 @@ final class RuleChanges {
         .thenCompose(this::append)
         .thenCompose(appended -> readLatest(after -> find(after, rule.name())))
         .thenApply(known -> new RuleChange(known.version(), Math.max(0, known.fromMs())));
+  }
+
+  /**
+   * Answers once reachable sites have had time to hear, so that a sender can use the change at
+   * once.
+   */
+  CompletableFuture<Schema> put(Schema wanted) {
+    return readLatest(
+            before -> {
+              Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
+              old.ifPresent(stream -> requireEvolution(stream, wanted));
+              return new Command.PutStream(wanted, chassis.nowMs());
+            })
+        .thenCompose(this::append)
+        .thenCompose(
+            appended ->
+                readLatest(
+                    after -> {
+                      Schema stream =
+                          Schema.named(wanted.name(), after.catalog().streams()).orElseThrow();
+                      // Another change may have reached the log first, and the log has then ignored
+                      // this one.
+                      if (SchemaEvolution.refusal(wanted, stream).isPresent()) {
+                        requireEvolution(stream, wanted);
+                      }
+                      return stream;
+                    }))
+        .thenApplyAsync(
+            Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
+  }
+
+  private static void requireEvolution(Schema stream, Schema wanted) {
+    SchemaEvolution.refusal(stream, wanted)
+        .ifPresent(
+            reason -> {
+              throw new Problem(
+                      409,
+                      reason + "; a stream can only gain columns that are NULL or have a DEFAULT")
+                  .with("reason", reason)
+                  .with("current", stream.text());
+            });
   }
 
   CompletableFuture<RuleChange> delete(String name) {

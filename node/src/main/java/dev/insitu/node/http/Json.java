@@ -67,13 +67,15 @@ public final class Json {
   /** Writes the event's time and columns as fields, in the form in which they are sent. */
   public static void writeEvent(JsonGenerator json, Schema stream, Event event) throws IOException {
     json.writeNumberField("time", event.time());
-    for (int column = 0; column < event.values().size(); column++) {
+    for (int column = 0;
+        column < Math.min(stream.columns().size(), event.values().size());
+        column++) {
       json.writeFieldName(stream.columns().get(column).name());
       writeValue(json, event.values().get(column));
     }
   }
 
-  private static void writeValue(JsonGenerator json, Value value) throws IOException {
+  public static void writeValue(JsonGenerator json, Value value) throws IOException {
     if (value instanceof Value.Text text) {
       json.writeString(text.text());
     } else if (value instanceof Value.Int number) {

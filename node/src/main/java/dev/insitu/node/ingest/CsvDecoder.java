@@ -3,9 +3,6 @@ package dev.insitu.node.ingest;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.io.NumberInput;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.insitu.rules.Value;
 import java.io.IOException;
 import java.nio.CharBuffer;
@@ -29,13 +26,7 @@ final class CsvDecoder {
   }
 
   void decode(CharBuffer text) {
-    Iterator<CsvRecord> rows =
-        CsvReader.builder()
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .allowUnclosedQuote(false)
-            .ofCsvRecord(text.toString())
-            .iterator();
+    Iterator<CsvRow> rows = CsvRow.reader().build(CsvRow.parser(), text.toString()).iterator();
     try {
       if (rows.hasNext()) {
         int[] columns = readHeader(rows.next());
@@ -50,9 +41,9 @@ final class CsvDecoder {
     }
   }
 
-  private int[] readHeader(CsvRecord header) {
-    events.moveTo(header.getStartingLineNumber());
-    int[] columns = header.getFields().stream().mapToInt(events::column).toArray();
+  private int[] readHeader(CsvRow header) {
+    events.moveTo(header.line());
+    int[] columns = header.names().stream().mapToInt(events::column).toArray();
     Set<Integer> named = new HashSet<>();
     for (int column : columns) {
       if (!named.add(column)) {
@@ -60,23 +51,23 @@ final class CsvDecoder {
       }
     }
     for (int column = 0; column < events.columns().size(); column++) {
-      if (!named.contains(column)) {
+      if (!named.contains(column) && events.columns().get(column).isRequired()) {
         throw events.bad(column, "is missing from the header");
       }
     }
     return columns;
   }
 
-  private void readRow(CsvRecord row, int[] columns) {
-    events.moveTo(row.getStartingLineNumber());
-    if (row.getFieldCount() != columns.length) {
-      throw events.bad(row.getFieldCount() + " cells, but the header has " + columns.length);
+  private void readRow(CsvRow row, int[] columns) {
+    events.moveTo(row.line());
+    if (row.cells().size() != columns.length) {
+      throw events.bad(row.cells().size() + " cells, but the header has " + columns.length);
     }
     for (int i = 0; i < columns.length; i++) {
-      String cell = row.getField(i);
+      String cell = row.cells().get(i);
       if (columns[i] != EventBuilder.TIME) {
-        events.set(columns[i], value(columns[i], cell));
-      } else if (!cell.isEmpty()) {
+        events.set(columns[i], cell == null ? Value.ABSENT : value(columns[i], cell));
+      } else if (cell != null && !cell.isEmpty()) {
         events.setTime(events.wholeNumber(EventBuilder.TIME, cell));
       }
     }

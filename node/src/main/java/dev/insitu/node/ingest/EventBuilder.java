@@ -81,8 +81,11 @@ final class EventBuilder {
 
   void endEvent() {
     for (int column = 0; column < values.length; column++) {
-      if (values[column] == null) {
-        throw bad(column, "is missing");
+      if (values[column] == null || values[column] instanceof Value.Absent) {
+        if (columns.get(column).isRequired()) {
+          throw bad(column, "is missing, and is not declared NULL or with a DEFAULT");
+        }
+        values[column] = columns.get(column).whenMissing();
       }
     }
     if (events.size() == MAX_EVENTS) {

@@ -28,6 +28,9 @@ final class JsonCells {
   }
 
   Value read(JsonParser json, int column) throws IOException {
+    if (json.currentToken() == JsonToken.VALUE_NULL) {
+      return Value.ABSENT;
+    }
     boolean uncertain = json.currentToken() == JsonToken.START_OBJECT;
     return switch (events.columns().get(column).type()) {
       case TEXT -> text(json, column);

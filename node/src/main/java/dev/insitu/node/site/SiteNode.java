@@ -19,8 +19,8 @@ import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;
+import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
-import dev.insitu.site.SavedEvent;
 import dev.insitu.site.Saves;
 import dev.insitu.site.Site;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -69,7 +68,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   // What the HTTP thread needs to know of the core, as of its last poll.
   private volatile boolean begun;
   private volatile boolean startedWithEvents;
-  private volatile Map<String, BitSet> summedColumns;
+  private volatile Message.Catalog catalog = Message.Catalog.NONE;
+  private volatile Map<String, BitSet> summedColumns = Map.of();
 
   public SiteNode(Chassis chassis) {
     this.chassis = chassis;
@@ -80,7 +80,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         new Site(
             config.name(),
             config.topology(),
-            streams(),
             pages,
             stethoscope,
             entry -> chassis.log().appendAsLeader(entry));
@@ -155,11 +154,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       stethoscope.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
       summedColumns =
-          streams().stream()
+          site.catalog().streams().stream()
               .map(Schema::name)
-              .collect(
-                  toUnmodifiableMap(
-                      name -> name, name -> site.summedColumns(name, chassis.script().rules())));
+              .collect(toUnmodifiableMap(name -> name, site::summedColumns));
+      catalog = site.catalog();
+      chassis.rulesFileCheck().compareWith(catalog);
       startedWithEvents |= !begun && site.savedEvents() > 0;
       begun = site.isReady();
     }
@@ -205,7 +204,13 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     }
     return chassis
         .hindrance()
-        .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"));
+        .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"))
+        .or(
+            () ->
+                catalog.version() > 0
+                    ? Optional.empty()
+                    : Optional.of(
+                        "this site is new, and waits for the coordinators to send the streams"));
   }
 
   @Override
@@ -241,13 +246,13 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit) {
+  public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
     return chassis.askUpToDate(() -> site.read(stream, fromSeq, limit));
   }
 
   @Override
   public BitSet summedColumns(String stream) {
-    return Objects.requireNonNull(summedColumns.get(stream));
+    return summedColumns.getOrDefault(stream, new BitSet());
   }
 
   @Override
@@ -262,7 +267,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public List<Schema> streams() {
-    return chassis.script().streams();
+    return catalog.streams();
   }
 
   @Override

@@ -14,8 +14,8 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.site.Batch;
+import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
-import dev.insitu.site.SavedEvent;
 import dev.insitu.site.Saves;
 import dev.insitu.site.Site;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -48,12 +48,7 @@ final class Understudy implements SiteApi, Network {
     this.script = script;
     encoder = new LinkEncoder(config.topology().beatMs());
     site =
-        new Site(
-            config.name(),
-            config.topology(),
-            script.streams(),
-            this,
-            entry -> completedFuture(log.add(entry)));
+        new Site(config.name(), config.topology(), this, entry -> completedFuture(log.add(entry)));
     site.onLeadership(true);
     passTime();
     String coordinator = config.topology().coordinators().get(0);
@@ -70,7 +65,7 @@ final class Understudy implements SiteApi, Network {
           group.stream().map(rule -> new LaneSpec.Member(rule.text(), 1, 0, Time.FOREVER)).toList();
       lanes.add(new LaneSpec(lanes.size(), config.plan(), Time.DAWN, Time.FOREVER, members));
     }
-    return new Message.Catalog(1, lanes);
+    return new Message.Catalog(1, nowMs, script.streams(), lanes);
   }
 
   private void passTime() {
@@ -94,13 +89,13 @@ final class Understudy implements SiteApi, Network {
   }
 
   @Override
-  public CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit) {
+  public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
     return completedFuture(site.read(stream, fromSeq, limit));
   }
 
   @Override
   public BitSet summedColumns(String stream) {
-    return site.summedColumns(stream, script.rules());
+    return site.summedColumns(stream);
   }
 
   @Override

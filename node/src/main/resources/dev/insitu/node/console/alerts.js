@@ -8,14 +8,14 @@ const MOST_SHOWN = 200;
 const LONG_POLL_MS = 25_000;
 const LEAST_GAP_MS = 250;
 
-export function followAlerts(records, streams) {
+export function followAlerts(records) {
   const list = byId("alerts");
   let next = Math.max(0, records - MOST_SHOWN);
 
   function open(record, button) {
     list.querySelector("[aria-current]")?.removeAttribute("aria-current");
     button.ariaCurrent = "true";
-    showEvidence(record, streams);
+    showEvidence(record);
   }
 
   whileSeen(LEAST_GAP_MS, async () => {
@@ -52,7 +52,7 @@ function gapRow(gap) {
   return html(
     "div",
     { class: "row" },
-    span("bad", `Gap at ${gap.site}`),
+    span("bad", gap.site === "*" ? "The log has lost records" : `Gap at ${gap.site}`),
     span("note", clock(gap.raised_at)),
     span("note", `Matches from ${when(gap.from)} to ${when(gap.until)} may be missing.`),
   );

@@ -11,9 +11,10 @@ const LEAST_LABEL_GAP = 36;
 
 let wanted;
 
-export async function showEvidence(alert, streams) {
+export async function showEvidence(alert) {
   wanted = alert;
-  const rise = await get(`v1/alerts/${alert.offset}/rise`).catch((problem) => ({ problem }));
+  const [rise, { streams }] = await Promise.all([get(`v1/alerts/${alert.offset}/rise`), get("v1/streams")])
+    .catch((problem) => [{ problem }, { streams: [] }]);
   if (wanted !== alert) return;
   const columns = streams.find((stream) => stream.name === rise.stream)?.columns;
   const events = alert.events.toSorted((one, other) => one.time - other.time);
@@ -54,7 +55,7 @@ function timeline(events, scores, x, width) {
   const sites = Map.groupBy(events, (event) => event.site);
   const tracks = [...sites].map(([site, own], row) => {
     const y = row * TRACK + 20;
-    const chances = own.map((event) => (scores.length > 0 ? Math.max(...scores.map((name) => event[name])) : 1));
+    const chances = own.map((event) => (scores.length > 0 ? Math.max(...scores.map((name) => event[name] ?? 0)) : 1));
     const crowded = (i) => own.some((other, j) =>
       Math.abs(x(other.time) - x(own[i].time)) < LEAST_LABEL_GAP && (chances[j] - chances[i] || i - j) > 0);
     return svg("g", {},
@@ -99,6 +100,6 @@ function table(events, columns, steps) {
   return html("div", { class: "scroll" }, html("table", {},
     html("thead", {}, row("th", ["time", "site", ...columns.map(({ name }) => name), "match so far"])),
     html("tbody", {}, events.map((event) => row("td", [
-      preciseClock(event.time), event.site, ...columns.map(({ name }) => text(event[name])), percent(soFar(event)),
+      preciseClock(event.time), event.site, ...columns.map(({ name }) => text(event[name] ?? null)), percent(soFar(event)),
     ])))));
 }

@@ -49,7 +49,7 @@ function start(streams) {
     );
     showSites(sites);
     addTraffic(traffic);
-    if (!following) followAlerts(records, streams);
+    if (!following) followAlerts(records);
     following = true;
   }, (problem) => showHealth("poor", `Out of date: ${problem.detail ?? "no answer"}`));
 }

@@ -40,6 +40,23 @@ paths:
           description: Their names and columns.
           content: {application/json: {schema: {$ref: "#/components/schemas/Streams"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/streams/{stream}:
+    parameters: [{name: stream, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: One stream, as this node last heard of it
+      tags: [site, coordinator]
+      security: [{token: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Create a stream, or add columns that are NULL or have a DEFAULT. Any other change gets 409.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody: {description: The whole CREATE STREAM statement., required: true, content: {text/plain: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/streams/{stream}/events:
     parameters: [{name: stream, in: path, required: true, schema: {type: string}}]
     post:
@@ -216,6 +233,9 @@ components:
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
+    Stream:
+      description: The stream as it now is.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
     Change:
       description: The change applies to the windows that end from effective_at on.
       content:
@@ -240,25 +260,30 @@ components:
               column: {type: integer}
               reason: {type: string}
               hint: {type: string}
+              current: {type: string}
   schemas:
     Names: {type: array, items: {type: string}}
     Streams:
       type: object
       required: [streams]
       properties:
-        streams:
+        streams: {type: array, items: {$ref: "#/components/schemas/Stream"}}
+    Stream:
+      type: object
+      required: [name, version, text, columns]
+      properties:
+        name: {type: string}
+        version: {type: integer, description: The number of columns. It can only rise.}
+        text: {type: string}
+        columns:
           type: array
           items:
             type: object
+            required: [name, type]
             properties:
               name: {type: string}
-              columns:
-                type: array
-                items:
-                  type: object
-                  properties:
-                    name: {type: string}
-                    type: {enum: [TEXT, INT, UNCERTAIN_BOOLEAN, UNCERTAIN_TEXT, UNCERTAIN_INT]}
+              type: {enum: [TEXT, INT, UNCERTAIN_BOOLEAN, UNCERTAIN_TEXT, UNCERTAIN_INT]}
+              default: {description: What an event without a value gets. It is null for a NULL column.}
     Receipt:
       type: object
       required: [site, first, count, saved_at, shift]

@@ -45,7 +45,10 @@ export function openEditor(streams) {
 }
 
 const declaration = ({ name, columns }) =>
-  [name, ...columns.map((column) => `  ${column.name} ${column.type.replace("_", " ")}`)].join("\n");
+  [name, ...columns.map((column) => `  ${column.name} ${column.type.replace("_", " ")}${fallback(column)}`)].join("\n");
+
+const fallback = (column) =>
+  !("default" in column) ? "" : column.default === null ? " NULL" : ` DEFAULT ${column.default}`;
 
 function template({ name, columns }) {
   const key = columns.find((column) => !column.type.startsWith("UNCERTAIN")) ?? columns[0];

@@ -18,6 +18,7 @@ import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,11 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   public CompletableFuture<List<RuleState>> rules() {
     return completedFuture(
         List.of(new RuleState("a", 1, "A", List.of()), new RuleState("b", 2, "B", List.of("s3"))));
+  }
+
+  @Override
+  public CompletableFuture<Schema> putStream(Schema stream) {
+    return completedFuture(stream);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.insitu.node.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.site.Batch;
+import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
 import java.util.BitSet;
@@ -68,7 +69,8 @@ final class FakeSite extends FakeNode implements SiteApi {
   }
 
   @Override
-  public CompletableFuture<List<SavedEvent>> read(String stream, long fromSeq, int limit) {
-    return completedFuture(events.stream().skip(fromSeq).limit(limit).toList());
+  public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
+    return completedFuture(
+        new EventPage(CALLS, events.stream().skip(fromSeq).limit(limit).toList()));
   }
 }

@@ -110,7 +110,11 @@ class OpenApiTest {
       path = path.replace(argument.getKey(), argument.getValue());
     }
     String body =
-        path.endsWith("events") ? "caller,premium\n+1,0.9\n" : FakeCoordinator.TWO_PREMIUM_CALLS;
+        path.endsWith("events")
+            ? "caller,premium\n+1,0.9\n"
+            : path.startsWith("/v1/streams")
+                ? FakeNode.CALLS.text()
+                : FakeCoordinator.TWO_PREMIUM_CALLS;
     TestClient.Answer answer = client.call(route.method(), path, body, "Content-Type", "text/csv");
     JsonNode responses =
         document.get("paths").get(route.pattern()).get(lower(route.method())).get("responses");

@@ -71,7 +71,7 @@ class BatchFormatTest {
         "\ufeffcell,time,who,odd,land,cost\r\n"
             + "-5,9000000,\"a,\"\"ž\"\"\n😀\",1e-300,"
             + "\"{\"\"HR\"\":0.25,\"\"SI\"\":0.75}\",\"{\"\"600\"\":0.1,\"\"900\"\":0.9}\"\r\n"
-            + "\r\n9223372036854775807,,,TRUE,HR,0";
+            + "\r\n9223372036854775807,,\"\",TRUE,HR,0";
     assertThat(decode(CSV, body)).isEqualTo(EXPECTED);
   }
 
@@ -99,10 +99,12 @@ class BatchFormatTest {
           ,a,1.0,0.5,HR,3                   | cell must be a whole number
           ,a,١,0.5,HR,3                     | cell must be a whole number
           ,a,9223372036854775808,0.5,HR,3   | at most 64 bits
-          ,a,,0.5,HR,3                      | cell must be a whole number
+          ,a,,0.5,HR,3                      | cell is missing
+          ,a,"",0.5,HR,3                    | cell must be a whole number
+          ,,1,0.5,HR,3                      | who is missing
           ,a,1,NaN,HR,3                     | odd must be a probability
           ,a,1,0.5d,HR,3                    | odd must be a probability
-          ,a,1,,HR,3                        | odd must be a probability
+          ,a,1,,HR,3                        | odd is missing
           ,a,1,1.01,HR,3                    | from 0 to 1
           ,a,1,-0.1,HR,3                    | from 0 to 1
           ,a,1,0.5,HR,-3                    | cost must not be negative
@@ -127,7 +129,7 @@ class BatchFormatTest {
           "who"      | "who":"b","who"       | who is given twice
           "who"      | "time":1.5,"who"      | time must be a whole number
           "a"        | 7                     | who must be text
-          "a"        | null                  | who must be text
+          "a"        | null                  | who is missing
           "a"        | {"a":1}               | who must be text
           "a"        | "\\ud83d"             | half of a surrogate pair
           :1,        | :"1",                 | not the text '1'

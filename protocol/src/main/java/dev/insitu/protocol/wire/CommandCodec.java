@@ -32,6 +32,8 @@ public final class CommandCodec {
   private static final int POSTED = 9;
   private static final int KNOWN = 10;
   private static final int TRIM = 20;
+  private static final int PUT_STREAM = 30;
+  private static final int RECOVER = 31;
 
   private CommandCodec() {}
 
@@ -67,8 +69,21 @@ public final class CommandCodec {
         time(gap.raisedAtMs());
       } else if (command instanceof Command.Found found) {
         out.writeByte(FOUND);
+        name(found.voter());
+        out.writeVarLong(found.quorum());
         out.writeByte(found.plan().ordinal());
+        Plain.writeStreams(out, found.streams());
         out.writeList(found.rules(), out::writeString);
+        time(found.atMs());
+      } else if (command instanceof Command.PutStream put) {
+        out.writeByte(PUT_STREAM);
+        out.writeString(put.stream().text());
+        time(put.atMs());
+      } else if (command instanceof Command.Recover recover) {
+        out.writeByte(RECOVER);
+        Plain.writeCatalog(out, recover.catalog());
+        time(recover.lostFromMs());
+        time(recover.atMs());
       } else if (command instanceof Command.PutRule put) {
         out.writeByte(PUT_RULE);
         out.writeString(put.text());
@@ -170,7 +185,16 @@ public final class CommandCodec {
         case ALERT -> alert(false);
         case REVISION -> alert(true);
         case GAP -> new Command.Gap(name(), time(), time(), time());
-        case FOUND -> new Command.Found(in.readOneOf(Plan.values()), in.readList(in::readString));
+        case FOUND ->
+            new Command.Found(
+                name(),
+                in.readVarInt(),
+                in.readOneOf(Plan.values()),
+                Plain.readStreams(in),
+                in.readList(in::readString),
+                time());
+        case PUT_STREAM -> new Command.PutStream(Plain.parseStream(in.readString()), time());
+        case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
         case PUT_RULE -> new Command.PutRule(in.readString(), time());
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
         case REFILTER -> new Command.Refilter(in.readVarInt(), in.readList(in::readVarInt), time());

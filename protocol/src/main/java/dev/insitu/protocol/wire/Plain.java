@@ -10,6 +10,10 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.RuleException;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.List;
 
 /** The stateless encoding of a site's own log, where each entry must be readable alone. */
 public final class Plain {
@@ -87,11 +91,31 @@ public final class Plain {
 
   public static void writeCatalog(ByteWriter out, Message.Catalog catalog) {
     out.writeVarLong(catalog.version());
+    out.writeSignedLong(catalog.changedMs());
+    writeStreams(out, catalog.streams());
     out.writeList(catalog.lanes(), lane -> writeLane(out, lane));
   }
 
   public static Message.Catalog readCatalog(ByteReader in) {
-    return new Message.Catalog(in.readVarInt(), in.readList(() -> readLane(in)));
+    return new Message.Catalog(
+        in.readVarLong(), in.readSignedLong(), readStreams(in), in.readList(() -> readLane(in)));
+  }
+
+  static void writeStreams(ByteWriter out, List<Schema> streams) {
+    out.writeList(streams, stream -> out.writeString(stream.text()));
+  }
+
+  static List<Schema> readStreams(ByteReader in) {
+    return in.readList(() -> parseStream(in.readString()));
+  }
+
+  /** Reads a {@link Schema#text} that came over a link or from a log. */
+  public static Schema parseStream(String text) {
+    try {
+      return Script.parseStream(text);
+    } catch (RuleException malformed) {
+      throw new WireException("a stream's declaration is malformed");
+    }
   }
 
   public static void writeTerms(ByteWriter out, Terms terms) {

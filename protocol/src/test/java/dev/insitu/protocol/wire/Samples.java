@@ -15,6 +15,8 @@ import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -121,8 +123,19 @@ final class Samples {
     Supplier<LaneSpec.Member> member =
         () -> new LaneSpec.Member(text(), integer(), integer(), time());
     return new Message.Catalog(
-        integer(),
+        number(),
+        time(),
+        few(this::stream),
         few(() -> new LaneSpec(lane(), oneOf(Plan.values()), time(), time(), few(member))));
+  }
+
+  private Schema stream() {
+    return Script.parseStream(
+        oneOf(
+            new String[] {
+              "CREATE STREAM a (b INT)",
+              "CREATE STREAM c (d TEXT DEFAULT 'it''s', e UNCERTAIN BOOLEAN DEFAULT 1e-7, f UNCERTAIN INT NULL)"
+            }));
   }
 
   Statement statement() {
@@ -148,9 +161,13 @@ final class Samples {
   }
 
   Command command() {
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(12)) {
+      case 10 -> new Command.PutStream(stream(), time());
+      case 11 -> new Command.Recover(catalog(), time(), time());
       case 0 -> new Command.Gap(text(), time(), time(), time());
-      case 1 -> new Command.Found(oneOf(Plan.values()), texts());
+      case 1 ->
+          new Command.Found(
+              text(), integer(), oneOf(Plan.values()), few(this::stream), texts(), time());
       case 2 -> new Command.PutRule(text(), time());
       case 3 -> new Command.DeleteRule(text(), time());
       case 4 -> new Command.Refilter(lane(), few(this::integer), time());

@@ -40,6 +40,8 @@ final class Columns {
       add(in.column(), columns);
     } else if (predicate instanceof Predicate.StartsWith like) {
       add(like.column(), columns);
+    } else if (predicate instanceof Predicate.IsNull test) {
+      add(test.column(), columns);
     } else if (predicate instanceof Predicate.Not not) {
       collect(not.operand(), columns);
     } else if (predicate instanceof Predicate.And and) {

@@ -10,31 +10,54 @@ import java.util.function.Function;
 interface Condition {
   boolean holds(World world);
 
-  static Condition of(Predicate predicate) {
+  /**
+   * Holds if the predicate comes out as wanted. A test of a missing value comes out neither way.
+   */
+  static Condition of(Predicate predicate, boolean wanted) {
     if (predicate instanceof Predicate.IsTrue test) {
-      return world -> ((Value.Chance) world.value(test.column())).probability() == 1;
+      return world ->
+          world.value(test.column()) instanceof Value.Chance chance
+              && (chance.probability() == 1) == wanted;
     } else if (predicate instanceof Predicate.Compare compare) {
       Function<World, Value> left = operand(compare.left());
       Function<World, Value> right = operand(compare.right());
-      return world -> admits(compare.operator(), order(left.apply(world), right.apply(world)));
+      return world -> {
+        Value one = left.apply(world);
+        Value other = right.apply(world);
+        return isPresent(one)
+            && isPresent(other)
+            && admits(compare.operator(), order(one, other)) == wanted;
+      };
     } else if (predicate instanceof Predicate.In in) {
       Set<Value> values = new HashSet<>(in.values());
-      return world -> values.contains(world.value(in.column()));
+      return world -> {
+        Value value = world.value(in.column());
+        return isPresent(value) && values.contains(value) == wanted;
+      };
     } else if (predicate instanceof Predicate.StartsWith like) {
-      return world -> ((Value.Text) world.value(like.column())).text().startsWith(like.prefix());
+      return world ->
+          world.value(like.column()) instanceof Value.Text text
+              && text.text().startsWith(like.prefix()) == wanted;
+    } else if (predicate instanceof Predicate.IsNull test) {
+      return world -> isPresent(world.value(test.column())) != wanted;
     } else if (predicate instanceof Predicate.Not not) {
-      Condition operand = of(not.operand());
-      return world -> !operand.holds(world);
+      return of(not.operand(), !wanted);
     } else if (predicate instanceof Predicate.And and) {
-      Condition left = of(and.left());
-      Condition right = of(and.right());
-      return world -> left.holds(world) && right.holds(world);
+      return join(of(and.left(), wanted), wanted, of(and.right(), wanted));
     } else if (predicate instanceof Predicate.Or or) {
-      Condition left = of(or.left());
-      Condition right = of(or.right());
-      return world -> left.holds(world) || right.holds(world);
+      return join(of(or.left(), wanted), !wanted, of(or.right(), wanted));
     }
-    return world -> true;
+    return world -> wanted;
+  }
+
+  private static Condition join(Condition left, boolean needsBoth, Condition right) {
+    return needsBoth
+        ? world -> left.holds(world) && right.holds(world)
+        : world -> left.holds(world) || right.holds(world);
+  }
+
+  private static boolean isPresent(Value value) {
+    return !(value instanceof Value.Absent);
   }
 
   private static Function<World, Value> operand(Predicate.Operand operand) {

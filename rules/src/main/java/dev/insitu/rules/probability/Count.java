@@ -3,6 +3,7 @@ package dev.insitu.rules.probability;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,11 @@ public final class Count implements Measure {
 
   static Function<Event, Object> byColumn(int column) {
     return column == Predicate.SITE ? BY_SITE : event -> event.values().get(column);
+  }
+
+  /** COUNT(DISTINCT) skips an event whose value is missing. */
+  static boolean isCounted(@Nullable Object group) {
+    return !(group instanceof Value.Absent);
   }
 
   public boolean countsSites() {
@@ -122,9 +128,9 @@ public final class Count implements Measure {
     int[] groups = new int[events.size()];
     Map<Object, Integer> firsts = new HashMap<>(countsSites() ? 16 : 2 * events.size());
     for (int i = 0; i < chances.length; i++) {
-      chances[i] = odds.chance(events.get(i), work);
-      Integer first =
-          grouping == null ? null : firsts.putIfAbsent(grouping.apply(events.get(i)), i);
+      Object group = grouping == null ? null : grouping.apply(events.get(i));
+      chances[i] = isCounted(group) ? odds.chance(events.get(i), work) : 0;
+      Integer first = group == null ? null : firsts.putIfAbsent(group, i);
       groups[i] = first == null ? i : first;
     }
     return new Crowd.Reading(chances, groups);
@@ -154,7 +160,7 @@ public final class Count implements Measure {
 
   private static void join(
       double[] coins, Map<Object, Integer> positions, Object group, double chance) {
-    if (chance > 0) {
+    if (chance > 0 && isCounted(group)) {
       Integer known = positions.putIfAbsent(group, positions.size());
       int position = known == null ? positions.size() - 1 : known;
       coins[position] = Coins.either(coins[position], chance);

@@ -40,16 +40,18 @@ sealed interface Formula {
     }
     // A range such as "x > 1 AND x < 9" stays whole, so that x need not be settled for all.
     return split == null || (reads.cardinality() == 1 && !split.shared().isEmpty())
-        ? new Leaf(Condition.of(predicate), wanted, reads.stream().toArray())
+        ? new Leaf(Condition.of(predicate, wanted), reads.stream().toArray())
         : split;
   }
 
-  /** An UNCERTAIN BOOLEAN column, or its negation. */
+  /** An UNCERTAIN BOOLEAN column, or its negation. If it is missing, neither holds. */
   record Flag(int column, boolean wanted) implements Formula {
     @Override
     public double chance(World world) {
-      double probability = ((Value.Chance) world.value(column)).probability();
-      return wanted ? probability : 1 - probability;
+      if (world.value(column) instanceof Value.Chance chance) {
+        return wanted ? chance.probability() : 1 - chance.probability();
+      }
+      return 0;
     }
 
     @Override
@@ -61,14 +63,13 @@ sealed interface Formula {
   }
 
   /** A condition on two uncertain columns at most, tried on each of their outcomes. */
-  record Leaf(Condition condition, boolean wanted, int[] columns) implements Formula {
+  record Leaf(Condition condition, int[] columns) implements Formula {
     @Override
     public double chance(World world) {
       if (columns.length == 0) {
-        return condition.holds(world) == wanted ? 1 : 0;
+        return condition.holds(world) ? 1 : 0;
       }
-      return Math.min(
-          1, world.sumOver(columns, weight -> condition.holds(world) == wanted ? weight : 0));
+      return Math.min(1, world.sumOver(columns, weight -> condition.holds(world) ? weight : 0));
     }
 
     @Override

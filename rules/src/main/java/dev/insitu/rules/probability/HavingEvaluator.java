@@ -38,7 +38,7 @@ public final class HavingEvaluator implements Evaluator {
 
   @Override
   public boolean isRelevant(Event event) {
-    return odds.chance(event) > 0;
+    return rule.hasKey(event) && odds.chance(event) > 0;
   }
 
   @Override

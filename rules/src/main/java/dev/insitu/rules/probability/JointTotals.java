@@ -109,7 +109,7 @@ final class JointTotals {
       amounts[i] =
           switch (demand.aggregate()) {
             case COUNT -> 1;
-            case COUNT_DISTINCT -> newValues;
+            case COUNT_DISTINCT -> Count.isCounted(world.value(demand.column())) ? newValues : 0;
             case SUM -> Odds.amount(world, demand.column(), needs[i]);
           };
     }

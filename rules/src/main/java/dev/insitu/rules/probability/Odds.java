@@ -40,9 +40,14 @@ final class Odds {
     return columns;
   }
 
-  /** A summed column's value; what it adds beyond the need makes no difference. */
+  /**
+   * A summed column's value; what it adds beyond the need makes no difference. A missing one adds
+   * 0.
+   */
   static int amount(World world, int column, int need) {
-    return (int) Math.max(0, Math.min(need, ((Value.Int) world.value(column)).number()));
+    return world.value(column) instanceof Value.Int amount
+        ? (int) Math.max(0, Math.min(need, amount.number()))
+        : 0;
   }
 
   /** Above 0 whenever the predicate can hold, and 0 at a site that the rule doesn't cover. */

@@ -16,6 +16,7 @@ import java.util.List;
  * uncertain column, needs no joint distribution.
  */
 public final class PatternEvaluator implements Evaluator {
+  private final Rule rule;
   private final Threshold threshold;
   private final List<Predicate> predicates;
   private final Odds[] odds;
@@ -24,6 +25,7 @@ public final class PatternEvaluator implements Evaluator {
   private final int[] predicateOfStep;
 
   public PatternEvaluator(Rule rule, Rule.Pattern pattern) {
+    this.rule = rule;
     threshold = Threshold.of(rule);
     List<Predicate> steps = pattern.steps().stream().map(Rule.Step::predicate).toList();
     predicates = steps.stream().distinct().toList();
@@ -35,7 +37,7 @@ public final class PatternEvaluator implements Evaluator {
   public boolean isRelevant(Event event) {
     for (Odds step : odds) {
       if (step.chance(event) > 0) {
-        return true;
+        return rule.hasKey(event);
       }
     }
     return false;

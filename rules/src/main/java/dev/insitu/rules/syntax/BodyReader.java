@@ -5,6 +5,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.syntax.grammar.RulesParser.AggregateContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.DefinitionContext;
@@ -129,6 +130,13 @@ final class BodyReader {
     if (type != Schema.Type.INT && type != Schema.Type.UNCERTAIN_INT) {
       throw Mistakes.at(
           aggregate.name(), name + " is not a number", "sum an INT or UNCERTAIN INT column");
+    }
+    if (scope.stream().columns().get(column).fallback() instanceof Value.Int fallback
+        && fallback.number() < 0) {
+      throw Mistakes.at(
+          aggregate.name(),
+          name + " has a negative DEFAULT",
+          "sum a column that is never negative");
     }
     return new Demand(Aggregate.SUM, column, atLeast);
   }

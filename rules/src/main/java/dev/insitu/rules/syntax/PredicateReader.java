@@ -70,6 +70,9 @@ final class PredicateReader {
     if (test.comparison() != null) {
       return comparison(test);
     }
+    if (test.IS() != null) {
+      return negateIf(test.NOT() != null, new Predicate.IsNull(column(test.left)));
+    }
     if (test.IN() != null || test.LIKE() != null) {
       return negateIf(test.NOT() != null, test.IN() == null ? like(test) : in(test));
     }
@@ -140,7 +143,7 @@ final class PredicateReader {
 
   private int column(OperandContext operand) {
     if (operand.name() == null) {
-      throw Mistakes.at(operand, "IN and LIKE test a column", "put its name here");
+      throw Mistakes.at(operand, "IN, LIKE and IS NULL test a column", "put its name here");
     }
     return scope.column(operand.name());
   }

@@ -3,6 +3,7 @@ package dev.insitu.rules.syntax;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.grammar.RulesLexer;
 import dev.insitu.rules.syntax.grammar.RulesParser;
 import dev.insitu.rules.syntax.grammar.RulesParser.ColumnContext;
@@ -18,6 +19,7 @@ import java.util.Set;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Turns text into streams and checked rules. */
 public final class ScriptReader {
@@ -41,6 +43,10 @@ public final class ScriptReader {
       rules.add(RuleReader.read(rule, streams));
     }
     return new Script(List.copyOf(streams), List.copyOf(rules));
+  }
+
+  public static Schema stream(String text) {
+    return stream(parser(text).singleStream().createStream());
   }
 
   public static Rule rule(String text, List<Schema> streams) {
@@ -91,9 +97,41 @@ public final class ScriptReader {
             "every event already has " + String.join(", ", BUILT_IN_COLUMNS));
       }
       requireNew(names, column.name(), "column");
-      columns.add(new Schema.Column(name, type(column)));
+      columns.add(new Schema.Column(name, type(column), fallback(column)));
     }
     return new Schema(stream.name().getText(), List.copyOf(columns));
+  }
+
+  private static @Nullable Value fallback(ColumnContext column) {
+    if (column.DEFAULT() == null) {
+      return column.NULL() != null && column.NOT() == null ? Value.ABSENT : null;
+    }
+    if (column.BOOLEAN() != null) {
+      return new Value.Chance(defaultChance(column));
+    }
+    boolean wantsText = column.TEXT() != null;
+    if (column.literal() == null || wantsText != (column.literal().STRING() != null)) {
+      throw Mistakes.at(
+          column.getStop(),
+          "the default is not of the column's type",
+          wantsText ? "use text, in single quotes" : "use a whole number, without quotes");
+    }
+    return Literals.value(column.literal());
+  }
+
+  private static double defaultChance(ColumnContext column) {
+    if (column.literal() == null) {
+      return column.TRUE() == null ? 0 : 1;
+    }
+    double chance =
+        column.literal().STRING() == null ? Double.parseDouble(column.literal().getText()) : -1;
+    if (chance < 0 || chance > 1) {
+      throw Mistakes.at(
+          column.literal(),
+          "the default is not a probability",
+          "use TRUE, FALSE or a number from 0 to 1");
+    }
+    return Math.abs(chance); // -0.0 passes the test above
   }
 
   private static Schema.Type type(ColumnContext column) {

@@ -7,17 +7,21 @@ import dev.insitu.protocol.Message.Pong;
 import dev.insitu.protocol.Message.Pulse;
 import dev.insitu.protocol.Message.Subscribe;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.wire.Plain;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
 import dev.insitu.protocol.wire.coding.SymbolModel;
 import dev.insitu.protocol.wire.coding.TextModel;
+import dev.insitu.rules.Schema;
 import java.util.List;
 
 /** Codes the messages that keep a cluster going. Each number is coded against its last value. */
 final class ControlModel {
   private static final LaneSpec BLANK_LANE = new LaneSpec(0, Plan.ADAPTIVE, 0, 0, List.of());
   private static final LaneSpec.Member BLANK_MEMBER = new LaneSpec.Member("", 0, 0, 0);
+
+  private static final Schema BLANK_STREAM = new Schema("", List.of());
 
   private enum Field {
     NEXT_REPORT,
@@ -91,7 +95,10 @@ final class ControlModel {
 
   Catalog code(Catalog given) {
     return new Catalog(
-        (int) number(Field.CATALOG_VERSION, given.version()),
+        number(Field.CATALOG_VERSION, given.version()),
+        bound(given.changedMs()),
+        counts.list(
+            0, given.streams(), BLANK_STREAM, stream -> Plain.parseStream(text(stream.text()))),
         counts.list(0, given.lanes(), BLANK_LANE, this::lane));
   }
 

@@ -24,7 +24,8 @@ final class MessageModel {
           new Message.Pong(0, 0, 0),
           Message.Pulse.BLANK,
           new Message.Subscribe(Message.Subscribe.Pace.OFF, 0, 0),
-          new Message.Catalog(0, List.of()),
+          Message.Catalog.NONE,
+          new Message.CatalogRequest(),
           BLANK,
           new Message.Relay("", "", BLANK),
           new Message.KeyQuery(0, "", ""),
@@ -99,6 +100,7 @@ final class MessageModel {
     } else if (given instanceof Message.OfLog ofLog) {
       return mirroring.get().code(ofLog);
     } else if (given instanceof Message.Hello
+        || given instanceof Message.CatalogRequest
         || given instanceof Message.Throttle
         || given instanceof Message.Busy) {
       return given;

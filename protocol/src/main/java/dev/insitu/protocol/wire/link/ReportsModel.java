@@ -58,7 +58,7 @@ final class ReportsModel {
         edition,
         closedBeat,
         (int) lateMinutes.code(0, given.lateMinutes()),
-        (int) catalogs.code(0, given.catalog()),
+        catalogs.code(0, given.catalog()),
         answering,
         statements.code(closedBeat, answering, given.statements()));
   }

@@ -5,9 +5,13 @@ options { caseInsensitive = true; }
 
 script     : (CREATE (createStream | createRule) ';'?)* EOF ;
 singleRule : CREATE createRule ';'? EOF ;
+singleStream : CREATE createStream ';'? EOF ;
 
 createStream : STREAM name '(' column (',' column)* ')' ;
-column       : name (TEXT | INT | UNCERTAIN (BOOLEAN | TEXT | INT)) ;
+column
+  : name (TEXT | INT | UNCERTAIN (BOOLEAN | TEXT | INT))
+    (NOT? NULL)? (DEFAULT (literal | TRUE | FALSE))?
+  ;
 
 createRule
   : RULE ruleName=name ON streamName=name (AT SITES '(' site (',' site)* ')')?
@@ -33,7 +37,8 @@ conjunction : negation (AND negation)* ;
 negation    : NOT* ('(' predicate ')' | test) ;
 test
   : left=operand
-    (comparison right=operand | NOT? (IN '(' literal (',' literal)* ')' | LIKE STRING))?
+    (comparison right=operand | NOT? (IN '(' literal (',' literal)* ')' | LIKE STRING)
+    | IS NOT? NULL)?
   ;
 comparison : '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=' ;
 operand    : name | literal | TRUE | FALSE ;
@@ -43,7 +48,7 @@ number     : NUMBER ;
 // Keywords that are likely names of columns and steps stay usable as names.
 name
   : NAME | ALL | AT | BOOLEAN | COUNT | HOURS | INT | MILLISECONDS | MINUTES | PATTERN | PROBABILITY
-  | QUIET | RULE | SECONDS | SITES | STREAM | SUM | TEXT | UNCERTAIN | WAIT
+  | QUIET | RULE | SECONDS | SITES | STREAM | SUM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
   ;
 
 ALL          : 'ALL' ;
@@ -54,6 +59,7 @@ BOOLEAN      : 'BOOLEAN' ;
 BY           : 'BY' ;
 COUNT        : 'COUNT' ;
 CREATE       : 'CREATE' ;
+DEFAULT      : 'DEFAULT' ;
 DEFINE       : 'DEFINE' ;
 DISTINCT     : 'DISTINCT' ;
 FALSE        : 'FALSE' ;
@@ -62,10 +68,12 @@ HAVING       : 'HAVING' ;
 HOURS        : 'HOUR' 'S'? ;
 IN           : 'IN' ;
 INT          : 'INT' ;
+IS           : 'IS' ;
 LIKE         : 'LIKE' ;
 MILLISECONDS : 'MILLISECOND' 'S'? ;
 MINUTES      : 'MINUTE' 'S'? ;
 NOT          : 'NOT' ;
+NULL         : 'NULL' ;
 ON           : 'ON' ;
 OR           : 'OR' ;
 PARTITION    : 'PARTITION' ;

@@ -1,0 +1,72 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * The versions of streams that saved batches follow. Each batch names its own columns, so it can be
+ * read whatever becomes of the catalog. Rules see it with the columns of the current catalog.
+ */
+final class StreamVersions {
+  private final Map<ByteBuffer, Version> byEncoding = new HashMap<>();
+  private List<Schema> current = List.of();
+
+  /** One version, which all of its batches share. */
+  static final class Version {
+    final Schema schema;
+    private UnaryOperator<Event> toCurrent = UnaryOperator.identity();
+
+    private Version(Schema schema) {
+      this.schema = schema;
+    }
+
+    /** A saved event as rules see it. */
+    Event toCurrent(Event saved) {
+      return toCurrent.apply(saved);
+    }
+
+    private Version aimAt(List<Schema> streams) {
+      toCurrent =
+          SchemaEvolution.projection(schema, Schema.named(schema.name(), streams).orElse(schema));
+      return this;
+    }
+  }
+
+  /** Defaults are left out, because the events already have them. */
+  static byte[] encode(Schema stream) {
+    ByteWriter out = new ByteWriter();
+    out.writeString(stream.name());
+    out.writeList(
+        stream.columns(),
+        column -> {
+          out.writeString(column.name());
+          out.writeByte(column.type().ordinal());
+        });
+    return out.toByteArray();
+  }
+
+  Version of(byte[] encoded) {
+    return byEncoding.computeIfAbsent(
+        ByteBuffer.wrap(encoded), unseen -> new Version(decode(encoded)).aimAt(current));
+  }
+
+  void adopt(List<Schema> streams) {
+    current = streams;
+    byEncoding.values().forEach(version -> version.aimAt(streams));
+  }
+
+  private static Schema decode(byte[] encoded) {
+    ByteReader in = new ByteReader(encoded);
+    return new Schema(
+        in.readString(),
+        in.readList(() -> new Schema.Column(in.readString(), Schema.Type.values()[in.readByte()])));
+  }
+}
