@@ -1,8 +1,10 @@
 package dev.insitu.node.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,69 +20,137 @@ import org.slf4j.LoggerFactory;
 final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
+  /** A body that is dropped may come in only so many tiny chunks, which are costly to decode. */
+  private static final int MOST_TINY_PARTS = 256;
+
+  private static final int TINY_PART_BYTES = 64;
+
   private final HttpRequest head;
+  private final ServerState server;
   private final ArrivalClock.Arrival arrival;
+  private final Client client;
   private Router.@Nullable Match match;
-
-  /** Null once the request is refused or answered. */
-  private @Nullable Upload upload;
-
   private @Nullable Problem refusal;
 
-  Exchange(HttpRequest head, ArrivalClock.Arrival arrival, Router router, Upload.Room room) {
+  /** Null unless the body is being kept. */
+  private @Nullable ByteArrayOutputStream body;
+
+  private BufferBudget.@Nullable Lease lease;
+  private int tinyPartsDropped;
+
+  Exchange(HttpRequest head, String address, ServerState server) {
     this.head = head;
-    this.arrival = arrival;
+    this.server = server;
+    this.arrival = server.clock.read();
     try {
-      match = router.route(head);
-      upload = room.open(HttpUtil.getContentLength(head, 0L));
+      match = server.router.route(head);
     } catch (Problem problem) {
       refusal = problem;
     }
+    String token = match == null ? "" : match.token();
+    this.client = new Client(token, address, head.headers().get("Source", ""));
+    long announcedBytes = HttpUtil.getContentLength(head, 0L);
+    // A body that comes without a token is dropped, or strangers could use up the memory of all.
+    if (!token.isEmpty() && fits(announcedBytes)) {
+      body = new ByteArrayOutputStream();
+      lease = server.uploads.open(client, announcedBytes, this::onEvicted);
+    }
+  }
+
+  Client client() {
+    return client;
   }
 
   boolean isRefused() {
     return refusal != null;
   }
 
-  /** The route's pattern, which unlike the path holds no key. */
-  String label() {
+  boolean wastesTime() {
+    return tinyPartsDropped > MOST_TINY_PARTS;
+  }
+
+  void add(ByteBuf part) {
+    int bytes = part.readableBytes();
+    if (body == null || lease == null) {
+      tinyPartsDropped += bytes < TINY_PART_BYTES ? 1 : 0;
+    } else if (bytes > 0 && fits(body.size() + bytes)) {
+      lease.onProgress(bytes);
+      if (lease.grow(bytes)) {
+        body.writeBytes(ByteBufUtil.getBytes(part));
+      }
+    }
+  }
+
+  /** Runs the route. The future never fails, and completes on the server's thread. */
+  CompletableFuture<Reply> answer(Executor thread) {
+    return run(thread)
+        .exceptionally(this::explain)
+        .whenCompleteAsync((reply, never) -> finish(reply), thread);
+  }
+
+  /** Gives up the body. */
+  void release() {
+    if (lease != null) {
+      lease.release();
+    }
+    body = null;
+  }
+
+  private CompletableFuture<Reply> run(Executor thread) {
+    if (match == null || refusal != null) {
+      return CompletableFuture.failedFuture(Objects.requireNonNull(refusal));
+    }
+    byte[] bytes = body == null ? new byte[0] : body.toByteArray();
+    body = null;
+    if (lease != null) {
+      lease.pin();
+    }
+    server.readsInProgress += isRead() ? 1 : 0;
+    Request request =
+        new Request(
+            match.arguments(),
+            match.query(),
+            head.headers(),
+            bytes,
+            arrival,
+            server.readsInProgress,
+            thread);
+    return CompletableFuture.completedFuture(request).thenCompose(match.route().handler()::handle);
+  }
+
+  private void finish(Reply reply) {
+    release();
+    server.readsInProgress -= isRead() ? 1 : 0;
+    // The label is the route's pattern, which unlike the path holds no key.
+    server.metrics.count(
+        label(),
+        reply instanceof Reply.Whole whole ? whole.status() : 200,
+        server.clock.read().steadyMs() - arrival.steadyMs());
+  }
+
+  private boolean isRead() {
+    return match != null && refusal == null && match.route().access() == Route.Access.READ;
+  }
+
+  private String label() {
     return match == null ? "none" : match.route().method() + " " + match.route().pattern();
   }
 
-  long arrivedMs() {
-    return arrival.steadyMs();
-  }
-
-  /** A body sent without a token is dropped, or strangers could use up the room for all. */
-  void add(ByteBuf part) {
-    try {
-      if (match != null && upload != null && match.route().access() != Route.Access.ANYONE) {
-        upload.add(part);
-      }
-    } catch (Problem problem) {
-      refusal = problem;
+  private boolean fits(long bytes) {
+    int most = server.limits.bodyBytes();
+    if (bytes > most) {
+      refusal = Problem.tooLarge("the body is too large: send at most " + most + " bytes");
       release();
     }
+    return bytes <= most;
   }
 
-  /** Runs the route. The future never fails: every failure becomes a problem document. */
-  CompletableFuture<Reply> answer(Executor thread) {
-    if (match == null || upload == null) {
-      return CompletableFuture.completedFuture(Objects.requireNonNull(refusal).reply());
-    }
-    Request request =
-        new Request(
-            match.arguments(), match.query(), head.headers(), upload.bytes(), arrival, thread);
-    return CompletableFuture.completedFuture(request)
-        .thenCompose(match.route().handler()::handle)
-        .exceptionally(this::explain);
-  }
-
-  void release() {
-    if (upload != null) {
-      upload.release();
-      upload = null;
-    }
+  private void onEvicted() {
+    refusal =
+        Problem.overloaded(
+            "this node is short of memory for requests, and this one came too slowly or its"
+                + " sender has more than its share");
+    body = null;
   }
 
   private Reply explain(Throwable failure) {

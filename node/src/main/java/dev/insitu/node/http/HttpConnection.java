@@ -3,81 +3,96 @@ package dev.insitu.node.http;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** One client's connection. It reads the next request only once the last answer has left. */
+/**
+ * One client's connection. It reads the next request only once the last answer has left. Whenever
+ * it waits for the client, one deadline runs, which a trickle of bytes does not extend.
+ */
 @SuppressWarnings("NullAway.Init") // Netty calls channelActive first.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  /** What all connections of a server share. Only the server's thread touches it. */
-  record Shared(
-      Router router,
-      HttpLimits limits,
-      Upload.Room room,
-      ArrivalClock clock,
-      HttpMetrics metrics) {}
+  /** Answers are written in such slices. Any connection may hold one without being charged. */
+  private static final int SLICE_BYTES = 16 << 10;
 
-  private final Shared shared;
-  private final boolean admitted;
+  private final ServerState server;
+  private final RequestDecoder decoder;
   private ChannelHandlerContext context;
   private Future<?> deadline;
+  private Client client;
   private boolean keepAlive;
+  private boolean wantsOnlyHead;
 
   /** The request that is being read. */
   private @Nullable Exchange incoming;
 
-  /** A connection that is not admitted gets one refusal. */
-  HttpConnection(Shared shared, boolean admitted) {
-    this.shared = shared;
-    this.admitted = admitted;
+  HttpConnection(ServerState server, RequestDecoder decoder) {
+    this.server = server;
+    this.decoder = decoder;
+  }
+
+  /** Closes below TLS, which would first wait to say goodbye to a client that does not read. */
+  static void abort(Channel channel) {
+    if (channel.isOpen()) {
+      channel.pipeline().firstContext().close();
+    }
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     this.context = context;
+    InetSocketAddress remote = (InetSocketAddress) context.channel().remoteAddress();
+    client = new Client("", remote == null ? "" : remote.getAddress().getHostAddress(), "");
     awaitClient();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (part.decoderResult().isFailure()) {
-      refuseAndClose(Problem.badRequest("the request is not valid HTTP, or its head is too long"));
+      dropIncoming();
+      endAfterThisAnswer();
+      write(Problem.badRequest("the request is not valid HTTP, or its head is too long").reply());
     } else if (part instanceof HttpRequest head) {
       begin(head);
     } else if (part instanceof HttpContent content && incoming != null) {
       incoming.add(content.content());
-      if (content instanceof LastHttpContent) {
+      if (incoming.wastesTime()) {
+        endAfterThisAnswer();
+      }
+      if (incoming.wastesTime() || content instanceof LastHttpContent) {
         answer(incoming);
       }
     }
   }
 
   private void begin(HttpRequest head) {
-    ArrivalClock.Arrival arrival = shared.clock().read();
-    if (!admitted) {
-      refuseAndClose(Problem.unavailable("this node has as many connections as it can serve"));
-      return;
-    }
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HTTP_1_1);
-    incoming = new Exchange(head, arrival, shared.router(), shared.room());
+    wantsOnlyHead = head.method().equals(HttpMethod.HEAD);
+    incoming = new Exchange(head, client.address(), server);
+    client = incoming.client();
+    server.connections.onRequest(context.channel(), client.token());
+    awaitClient();
     if (HttpUtil.is100ContinueExpected(head)) {
       if (incoming.isRefused()) {
-        keepAlive = false;
+        endAfterThisAnswer();
         answer(incoming);
       } else {
         context.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -85,33 +100,45 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  private void endAfterThisAnswer() {
+    keepAlive = false;
+    decoder.pause();
+  }
+
   private void answer(Exchange exchange) {
     incoming = null;
     deadline.cancel(false);
-    context.channel().config().setAutoRead(false);
     exchange
         .answer(context.executor())
-        .thenAcceptAsync(reply -> finish(exchange, reply), context.executor());
+        .thenAccept(
+            reply -> {
+              if (reply instanceof Reply.Whole whole) {
+                write(whole);
+              } else if (reply instanceof Reply.Endless endless) {
+                HttpResponse head = headOf(200, endless.mediaType());
+                HttpUtil.setTransferEncodingChunked(head, true);
+                context.write(head);
+                send(new byte[0], false, () -> pump(endless));
+              }
+            });
   }
 
-  private void finish(Exchange exchange, Reply reply) {
-    exchange.release();
-    long tookMs = shared.clock().read().steadyMs() - exchange.arrivedMs();
-    if (reply instanceof Reply.Whole whole) {
-      shared.metrics().count(exchange.label(), whole.status(), tookMs);
-      write(whole, keepAlive ? this::readNext : context::close);
-    } else if (reply instanceof Reply.Endless endless) {
-      shared.metrics().count(exchange.label(), 200, tookMs);
-      HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
-      describe(head, endless.mediaType());
-      HttpUtil.setTransferEncodingChunked(head, true);
-      send(head, () -> pump(endless));
-    }
+  private void write(Reply.Whole reply) {
+    HttpResponse head = headOf(reply.status(), reply.mediaType());
+    reply.headers().forEach(head.headers()::set);
+    HttpUtil.setContentLength(head, reply.body().length);
+    HttpUtil.setKeepAlive(head, keepAlive);
+    context.write(head);
+    send(wantsOnlyHead ? new byte[0] : reply.body(), true, this::onAnswered);
   }
 
-  private void readNext() {
+  private void onAnswered() {
     awaitClient();
-    context.channel().config().setAutoRead(true);
+    if (keepAlive && context.channel().isOpen()) {
+      decoder.resume();
+    } else {
+      context.close();
+    }
   }
 
   private void pump(Reply.Endless reply) {
@@ -121,63 +148,70 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .whenCompleteAsync(
             (chunk, failure) -> {
               if (failure == null) {
-                send(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), () -> pump(reply));
+                send(chunk, false, () -> pump(reply));
               } else {
-                context
-                    .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
-                    .addListener(ChannelFutureListener.CLOSE);
-                awaitClient();
+                keepAlive = false;
+                send(new byte[0], true, this::onAnswered);
               }
             },
             context.executor());
   }
 
-  private void refuseAndClose(Problem problem) {
-    dropIncoming();
-    keepAlive = false;
-    context.channel().config().setAutoRead(false);
-    write(problem.reply(), context::close);
+  private static HttpResponse headOf(int status, String mediaType) {
+    HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(status));
+    head.headers().set("Content-Type", mediaType).set("Cache-Control", "no-store");
+    head.headers().set("X-Content-Type-Options", "nosniff");
+    return head;
   }
 
-  private void write(Reply.Whole reply, Runnable then) {
-    HttpResponse response =
-        new DefaultFullHttpResponse(
-            HTTP_1_1,
-            HttpResponseStatus.valueOf(reply.status()),
-            Unpooled.wrappedBuffer(reply.body()));
-    describe(response, reply.mediaType());
-    reply.headers().forEach(response.headers()::set);
-    HttpUtil.setContentLength(response, reply.body().length);
-    HttpUtil.setKeepAlive(response, keepAlive);
-    send(response, then);
-  }
-
-  private static void describe(HttpResponse response, String mediaType) {
-    response.headers().set("Content-Type", mediaType).set("Cache-Control", "no-store");
-    response.headers().set("X-Content-Type-Options", "nosniff");
-  }
-
-  /** Goes on once the kernel has taken the message, unless the client is gone or too slow. */
-  private void send(HttpObject message, Runnable then) {
+  /** Goes on once the kernel has taken the bytes, unless the client is gone or too slow. */
+  private void send(byte[] bytes, boolean last, Runnable then) {
+    Channel channel = context.channel();
+    if (!channel.isOpen()) {
+      return;
+    }
     awaitClient();
-    ChannelFuture sent = context.writeAndFlush(message);
-    sent.addListener(
-        done -> {
-          deadline.cancel(false);
-          if (done.isSuccess()) {
-            then.run();
-          } else {
-            context.close();
-          }
-        });
+    BufferBudget.Lease lease = server.replies.open(client, bytes.length, () -> abort(channel));
+    if (bytes.length <= SLICE_BYTES || lease.grow(bytes.length)) {
+      sendSlices(Unpooled.wrappedBuffer(bytes), last, lease, then);
+    }
+  }
+
+  private void sendSlices(ByteBuf rest, boolean last, BufferBudget.Lease lease, Runnable then) {
+    int bytes = Math.min(SLICE_BYTES, rest.readableBytes());
+    ByteBuf slice = rest.readRetainedSlice(bytes);
+    boolean ends = last && !rest.isReadable();
+    context
+        .writeAndFlush(ends ? new DefaultLastHttpContent(slice) : new DefaultHttpContent(slice))
+        .addListener(
+            sent -> {
+              if (sent.isSuccess() && rest.isReadable()) {
+                lease.onProgress(bytes);
+                sendSlices(rest, last, lease, then);
+                return;
+              }
+              lease.release();
+              deadline.cancel(false);
+              if (sent.isSuccess()) {
+                // As a task, so that this connection's next step comes after those of the others.
+                context.executor().execute(then);
+              } else {
+                abort(context.channel());
+              }
+            });
   }
 
   private void awaitClient() {
     if (deadline != null) {
       deadline.cancel(false);
     }
-    Runnable giveUp = context::close;
-    deadline = context.executor().schedule(giveUp, shared.limits().patienceMs(), MILLISECONDS);
+    Channel channel = context.channel();
+    if (channel.isOpen()) {
+      deadline =
+          context
+              .executor()
+              .schedule(() -> abort(channel), server.limits.timeoutMs(), MILLISECONDS);
+    }
   }
 
   private void dropIncoming() {
@@ -189,12 +223,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    deadline.cancel(false);
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
     dropIncoming();
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable brokenByClient) {
-    context.close();
+    abort(context.channel());
   }
 }

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 final class HttpMetrics {
   private final Counter requests;
   private final Histogram durations;
+  private final Counter evictions;
 
   HttpMetrics(PrometheusRegistry registry) {
     requests =
@@ -27,6 +28,17 @@ final class HttpMetrics {
             .classicOnly()
             .withoutExemplars()
             .register(registry);
+    evictions =
+        Counter.builder()
+            .name("insitu_http_evictions_total")
+            .help("Connections, uploads and replies that were dropped to make room for others")
+            .labelNames("kind")
+            .withoutExemplars()
+            .register(registry);
+  }
+
+  Runnable evictionsOf(String kind) {
+    return evictions.labelValues(kind)::inc;
   }
 
   void count(String route, int status, long tookMs) {

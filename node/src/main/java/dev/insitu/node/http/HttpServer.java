@@ -11,11 +11,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -28,19 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves routes on one thread, which never blocks. */
 public final class HttpServer implements AutoCloseable {
-  /** So many connections past the limit are told why they are refused; others are just closed. */
-  private static final int REFUSALS = 64;
+  /** New connections are taken in such batches, so that a flood of them can't hold up the last. */
+  private static final int ACCEPTS_AT_ONCE = 128;
 
-  /** Room for the longest key with every byte escaped, and a cursor that holds it. */
-  private static final int REQUEST_LINE_BYTES = 8192;
-
-  private static final int CHUNK_BYTES = 64 << 10;
+  /** The kernel doubles this. Left alone, it would buffer megabytes for each reader that stalls. */
+  private static final int SEND_BUFFER_BYTES = 128 << 10;
 
   private final EventLoopGroup thread;
-  private final HttpConnection.Shared shared;
+  private final ServerState state;
   private final InetSocketAddress address;
   private final @Nullable SslContext tls;
-  private int connections;
 
   /** Where a server listens, and for whom. Port 0 picks a free one. */
   public record Settings(
@@ -51,17 +47,12 @@ public final class HttpServer implements AutoCloseable {
       Settings settings, List<Route> routes, LongSupplier steadyMs, PrometheusRegistry metrics)
       throws IOException {
     tls = settings.https().isPresent() ? Https.load(settings.https().get()) : null;
-    shared =
-        new HttpConnection.Shared(
-            new Router(routes, settings.tokens()),
-            settings.limits(),
-            new Upload.Room(settings.limits()),
-            new ArrivalClock(steadyMs),
-            new HttpMetrics(metrics));
+    Router router = new Router(routes, settings.tokens());
+    state = new ServerState(router, settings.limits(), new HttpMetrics(metrics), steadyMs);
     thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
-    thread.scheduleWithFixedDelay(shared.clock()::tick, 0, ArrivalClock.TICK_MS, MILLISECONDS);
+    thread.scheduleWithFixedDelay(state.clock::tick, 0, ArrivalClock.TICK_MS, MILLISECONDS);
     address = listen(settings.address());
   }
 
@@ -71,6 +62,10 @@ public final class HttpServer implements AutoCloseable {
             .group(thread)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
+            .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -90,28 +85,18 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    int limit = shared.limits().connections();
-    if (connections >= limit + REFUSALS) {
-      channel.close();
-      return;
-    }
-    connections++;
-    channel.closeFuture().addListener(closed -> connections--);
+    state.connections.add(channel);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    HttpDecoderConfig decoding =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(REQUEST_LINE_BYTES)
-            .setMaxChunkSize(CHUNK_BYTES);
+    RequestDecoder decoder = new RequestDecoder();
     channel
         .pipeline()
-        .addLast(new HttpServerCodec(decoding), new FlowControlHandler())
-        .addLast(new HttpConnection(shared, connections <= limit));
+        .addLast(decoder, new HttpResponseEncoder(), new HttpConnection(state, decoder));
   }
 
   public List<Route> routes() {
-    return shared.router().routes();
+    return state.router.routes();
   }
 
   public InetSocketAddress address() {

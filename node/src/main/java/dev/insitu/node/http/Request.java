@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
  * A whole request, as a route sees it.
  *
  * @param arguments the decoded parts of the path that the route's pattern leaves open
+ * @param readers how many reads the server is answering, this one included
  * @param thread the server's one thread, on which every route starts
  */
 public record Request(
@@ -19,7 +20,13 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     ArrivalClock.Arrival arrival,
+    int readers,
     Executor thread) {
+
+  /** So many readers at a time get whole pages. More of them share that much. */
+  private static final int WHOLE_PAGES = 8;
+
+  private static final int SMALLEST_PAGE = 32;
 
   public Optional<String> header(String name) {
     return Optional.ofNullable(headers.get(name));
@@ -38,13 +45,17 @@ public record Request(
     return parameter(name).map(text -> number(name, text)).orElse(otherwise);
   }
 
-  /** The {@code limit} parameter. Asking for more than the most is no error. */
+  /**
+   * The {@code limit} parameter. Asking for more than the most is no error. Pages shrink when many
+   * read at once, which bounds their memory and the time that one of them waits for the others.
+   */
   public int limit(int otherwise, int most) {
     long limit = number("limit", otherwise);
     if (limit == 0) {
       throw Problem.badRequest("limit must be at least 1");
     }
-    return (int) Math.min(limit, most);
+    int share = Math.max(SMALLEST_PAGE, most * WHOLE_PAGES / Math.max(WHOLE_PAGES, readers));
+    return (int) Math.min(limit, Math.min(most, share));
   }
 
   /** Reads a number that is small enough to add others to. */

@@ -15,7 +15,9 @@ import java.util.Set;
 final class Router {
   private static final String SCHEME = "Bearer ";
 
-  record Match(Route route, List<String> arguments, Map<String, List<String>> query) {}
+  /** The token is empty if the route needs none. */
+  record Match(
+      Route route, List<String> arguments, Map<String, List<String>> query, String token) {}
 
   private final List<Route> routes;
   private final Tokens tokens;
@@ -57,7 +59,8 @@ final class Router {
           require(Right.valueOf(route.access().name()), head);
         }
         route.checkQuery(query);
-        return new Match(route, arguments.get(), query);
+        String token = route.access() == Route.Access.ANYONE ? "" : tokenOf(head);
+        return new Match(route, arguments.get(), query, token);
       }
       arguments.ifPresent(unused -> otherMethods.add(route.method()));
     }
@@ -77,12 +80,16 @@ final class Router {
     }
   }
 
-  /** Refuses a request whose token has none. */
-  private Set<Right> rightsOf(HttpRequest head) {
+  private static String tokenOf(HttpRequest head) {
     String header = head.headers().get("Authorization", "");
     boolean bearer = header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
-    Set<Right> rights =
-        bearer ? tokens.rightsOf(header.substring(SCHEME.length()).strip()) : Set.of();
+    return bearer ? header.substring(SCHEME.length()).strip() : "";
+  }
+
+  /** Refuses a request whose token has none. */
+  private Set<Right> rightsOf(HttpRequest head) {
+    String token = tokenOf(head);
+    Set<Right> rights = token.isEmpty() ? Set.of() : tokens.rightsOf(token);
     if (rights.isEmpty()) {
       throw new Problem(401, "send one of the cluster's tokens as 'Authorization: Bearer TOKEN'")
           .withHeader("WWW-Authenticate", "Bearer");

@@ -66,7 +66,7 @@ class HttpServerTest {
 
   @Test
   void aLargeBodyIsRefusedHoweverItIsSent() throws IOException {
-    TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000));
+    TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000, 1000));
     assertThat(client.call("POST", EVENTS, "x".repeat(3 << 20)).status()).isEqualTo(413);
     assertThat(client.converse(POST + "Content-Length: 1001\r\nExpect: 100-continue\r\n\r\n"))
         .startsWith("HTTP/1.1 413");
@@ -91,7 +91,7 @@ class HttpServerTest {
 
   @Test
   void unansweredBodiesAreBounded() throws IOException {
-    TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000));
+    TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000, 1000));
     site.disk = new CompletableFuture<>();
     CompletableFuture<Answer> first =
         client.start("POST", EVENTS, BATCH, "Content-Type", "text/csv");
@@ -106,7 +106,7 @@ class HttpServerTest {
 
   @Test
   void strangersTakeNoRoom() throws IOException {
-    TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000));
+    TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000, 1000));
     String unfinished = "GET /ready HTTP/1.1\r\nContent-Length: 1000\r\n\r\n" + BATCH;
     try (Socket stranger = client.open(READY + unfinished)) {
       TestClient.readThrough(stranger, "}");
@@ -117,16 +117,17 @@ class HttpServerTest {
 
   @Test
   void connectionsAreBounded() throws IOException {
-    TestClient client = serve(new HttpLimits(1, 1000, 1000, 60_000));
+    TestClient client = serve(new HttpLimits(1, 1000, 1000, 60_000, 1000));
     try (Socket first = client.open(READY)) {
       TestClient.readThrough(first, "}");
-      assertThat(client.converse(READY)).startsWith("HTTP/1.1 503").contains("Retry-After: 1");
+      assertThat(client.get("/ready").status()).isEqualTo(200);
+      assertThat(first.getInputStream().read()).isEqualTo(-1);
     }
   }
 
   @Test
   void aClientWhoStallsIsDropped() throws IOException {
-    TestClient client = serve(new HttpLimits(10, 1000, 1000, 100));
+    TestClient client = serve(new HttpLimits(10, 1000, 1000, 100, 100));
     assertThat(client.converse(POST + "Content-Length: 900\r\n\r\n" + BATCH)).isEmpty();
   }
 
