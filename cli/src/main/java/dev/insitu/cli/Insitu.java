@@ -11,6 +11,7 @@ import dev.insitu.cli.lab.DemoCommand;
 import dev.insitu.cli.lab.FieldCommand;
 import dev.insitu.cli.lab.OrdealCommand;
 import dev.insitu.cli.lab.ReferenceCommand;
+import dev.insitu.cli.lab.RulebooksCommand;
 import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
       ReferenceCommand.class,
       SimulateCommand.class,
       SweepCommand.class,
+      RulebooksCommand.class,
       OrdealCommand.class,
       TrafficCommand.class,
       BenchCommand.class,

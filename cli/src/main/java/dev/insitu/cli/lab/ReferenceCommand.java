@@ -4,18 +4,13 @@ import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.reference.Match;
-import dev.insitu.lab.reference.Matcher;
-import dev.insitu.lab.reference.Reference;
+import dev.insitu.lab.reference.RulebookMatcher;
 import dev.insitu.lab.traffic.Trace;
 import dev.insitu.node.api.RecordJson;
-import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -47,22 +42,18 @@ public final class ReferenceCommand implements Callable<Integer> {
     RecordJson json = new RecordJson(script::streams);
     Consumer<Match> print =
         match -> command.commandLine().getOut().println(json.render(alerts++, match.toAlert()));
-    List<Matcher> matchers =
-        script.rules().stream().map(rule -> new Matcher(new Reference(rule), print)).toList();
-    Map<String, Long> savedBySite = new HashMap<>();
+    RulebookMatcher matcher = new RulebookMatcher(script.rules(), print);
     long events = 0;
     try (Trace trace = Trace.open(traceFile, RulesFile.onlyStream(script), timeUnit.newColumn());
         Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
       while (trace.hasNext()) {
-        Event event = trace.next();
-        long seq = savedBySite.merge(event.site(), 1L, Long::sum) - 1;
-        matchers.forEach(matcher -> matcher.accept(seq, event));
+        matcher.accept(trace.next());
         progress.reach(trace.charactersRead() >> 20);
         events++;
       }
-      matchers.forEach(Matcher::finish);
+      matcher.finish();
     }
-    RulesFile.warnOfAbsentSites(script, savedBySite.keySet(), command.commandLine().getErr());
+    RulesFile.warnOfAbsentSites(script, matcher.sites(), command.commandLine().getErr());
     command.commandLine().getErr().printf("%,d events, %,d alerts%n", events, alerts);
     return 0;
   }

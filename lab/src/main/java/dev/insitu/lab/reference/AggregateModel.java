@@ -102,7 +102,7 @@ final class AggregateModel implements Model {
   public Bounds decide(List<Event> window, double target) {
     Collection<List<Event>> groups = groups(window);
     if (distinct != null && groups.size() < distinct.atLeast()) {
-      return new Bounds(0, 0);
+      return new Bounds(0, 0, distinct.atLeast() - groups.size());
     }
     for (double cutoff : ROUGH_CUTOFFS) {
       Bounds rough =

@@ -5,8 +5,16 @@ import java.util.List;
 
 /** The probability of one kind of rule body. Windows hold relevant events, in time order. */
 sealed interface Model permits AggregateModel, PatternModel {
-  /** A probability lies between these two. */
-  record Bounds(double low, double high) {}
+  /**
+   * A probability lies between these two.
+   *
+   * @param eventsMissing the rule can't hold before at least so many more events have come
+   */
+  record Bounds(double low, double high, long eventsMissing) {
+    Bounds(double low, double high) {
+      this(low, high, 0);
+    }
+  }
 
   /** Above 0 for a relevant event, and no less than it can add to any window's probability. */
   double chance(Event event);

@@ -2,6 +2,7 @@ package dev.insitu.lab.reference;
 
 import dev.insitu.protocol.Command.Exhibit;
 import dev.insitu.rules.Event;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -12,7 +13,13 @@ public final class SlidingWindow {
 
   private final Reference reference;
   private final ArrayDeque<Exhibit> exhibits = new ArrayDeque<>(2);
+
+  /** For each event its time and then its supplies, so that dropping it need not read it again. */
+  private final LongArrayFIFOQueue amounts = new LongArrayFIFOQueue();
+
   private final long[] supplied;
+  private long newestMs;
+  private long eventsMissing;
 
   /** The last upper bound, plus all that newer events can have added. Expiry only lowers it. */
   private double ceiling = 1;
@@ -25,7 +32,15 @@ public final class SlidingWindow {
   /** Adds a relevant event that is no older than any before it. */
   public void add(long seq, Event event) {
     exhibits.addLast(new Exhibit(seq, event));
-    count(event, 1);
+    newestMs = event.time();
+    eventsMissing--;
+    amounts.enqueue(event.time());
+    double[] supplies = reference.model.supplies(event);
+    for (int i = 0; i < supplied.length; i++) {
+      long parts = (long) Math.ceil(supplies[i] * PARTS);
+      supplied[i] += parts;
+      amounts.enqueue(parts);
+    }
     if (ceiling < 1) {
       ceiling += reference.model.chance(event);
     }
@@ -34,14 +49,18 @@ public final class SlidingWindow {
   /** Drops the events that are too old for the window with this end. */
   public void endAt(long endMs) {
     long startMs = endMs - reference.rule().withinMs();
-    while (!exhibits.isEmpty() && exhibits.getFirst().event().time() <= startMs) {
-      count(exhibits.removeFirst().event(), -1);
+    while (!exhibits.isEmpty() && amounts.firstLong() <= startMs) {
+      exhibits.removeFirst();
+      amounts.dequeueLong();
+      for (int i = 0; i < supplied.length; i++) {
+        supplied[i] -= amounts.dequeueLong();
+      }
     }
   }
 
   public boolean isHit() {
     double hopeless = reference.target() - 1e-9;
-    if (ceiling < hopeless) {
+    if (ceiling < hopeless || (eventsMissing > 0 && hopeless > 0)) {
       return false;
     }
     for (int i = 0; i < supplied.length; i++) {
@@ -51,6 +70,7 @@ public final class SlidingWindow {
     }
     Model.Bounds bounds = reference.model.decide(events(), reference.target());
     ceiling = bounds.high();
+    eventsMissing = bounds.eventsMissing();
     return bounds.low() >= reference.target();
   }
 
@@ -64,14 +84,7 @@ public final class SlidingWindow {
 
   /** The time of the newest event, of which there must be one. */
   long newestMs() {
-    return exhibits.getLast().event().time();
-  }
-
-  private void count(Event event, int sign) {
-    double[] supplies = reference.model.supplies(event);
-    for (int i = 0; i < supplied.length; i++) {
-      supplied[i] += sign * (long) Math.ceil(supplies[i] * PARTS);
-    }
+    return newestMs;
   }
 
   /**

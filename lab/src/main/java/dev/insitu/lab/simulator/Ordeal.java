@@ -40,7 +40,8 @@ public final class Ordeal {
 
   private final SplittableRandom random;
   private final Consumer<String> diary;
-  private final boolean apart;
+  private final boolean hasDiary;
+private final boolean apart;
   private final long spanMs;
   private final Workload workload;
   private final World world;
@@ -56,6 +57,7 @@ public final class Ordeal {
    */
   public Ordeal(long seed, boolean apart, @Nullable Consumer<String> diary) {
     this.apart = apart;
+this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
     this.spanMs =
@@ -83,7 +85,9 @@ public final class Ordeal {
         (coordinator, offset, record) -> {
           history.seen(coordinator, offset, record, nowMs());
           fingerprint = 31 * fingerprint + record.hashCode();
-          diary.accept(coordinator + " serves " + record);
+          if (hasDiary) {
+diary.accept(coordinator + " serves " + record);
+}
         };
     world.machines().forEach(machine -> Nemesis.skew(machine, random));
     world.start();
@@ -153,7 +157,9 @@ public final class Ordeal {
                         receipt.firstSeq() + i, receipt.savedAtMs(), batch.events().get(i)))
             .toList();
     history.saved(batch.stream().name(), saved, nowMs());
-    saved.forEach(event -> diary.accept("saved " + event));
+    if (hasDiary) {
+saved.forEach(event -> diary.accept("saved " + event));
+}
   }
 
   private void askStatus() {

@@ -80,7 +80,9 @@ final class SimulatedNetwork {
   }
 
   boolean carries(Machine from, Machine to) {
-    return cuts.isEmpty() || !cuts.containsKey(new Way(from.location, to.location));
+    return cuts.isEmpty()
+        || from.location.equals(to.location)
+        || !cuts.containsKey(new Way(from.location, to.location));
   }
 
   int delayMs(Machine from, Machine to) {

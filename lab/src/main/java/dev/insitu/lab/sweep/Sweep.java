@@ -1,9 +1,9 @@
 package dev.insitu.lab.sweep;
 
-import dev.insitu.lab.reference.Matcher;
-import dev.insitu.lab.reference.Reference;
+import dev.insitu.lab.reference.RulebookMatcher;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
+import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
@@ -16,12 +16,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Simulates every plan while one property of the traffic varies, and checks every run's alerts. */
 public final class Sweep {
   /** What varies. All else is a carrier's ordinary day. */
   public enum Axis {
     EVENT_RATE("times the calls a phone, the added ones harmless", 1, 2, 4, 8),
+    KEY_RATE("events an hour of one key, at the same total rate", 1, 4, 15, 60, 240, 960),
+    RULES("rules", 1, 2, 4, 8, 16, 32),
     MATCHES("frauds per 100,000 phones in ten minutes", 5, 50, 500, 5_000, 25_000),
     MOBILITY("per cent of phones that move", 5, 20, 50, 100),
     NOISE("per cent of innocent calls that are doubted", 3, 6, 12, 24, 48),
@@ -48,7 +51,8 @@ public final class Sweep {
         case MATCHES -> usual.withFrauds(value / 100_000, usual.fraudPaceMs());
         case MOBILITY -> usual.withHabits(1, value / 20, 1);
         case NOISE -> usual.withHabits(1, 1, value / 3);
-        case SITES -> usual;
+        case KEY_RATE -> usual.withCallsPerHour(value);
+        case SITES, RULES -> usual;
       };
     }
   }
@@ -65,35 +69,41 @@ public final class Sweep {
   public static List<Supplier<Point>> tasks(Script script, Axis axis, Size size) {
     List<Supplier<Point>> tasks = new ArrayList<>();
     for (double value : axis.values) {
+      Script rules = axis == Axis.RULES ? filledUp(script, (int) value, size.seed()) : script;
       for (Plan plan : Plan.values()) {
-        tasks.add(
-            () -> {
-              List<Usage> minutes = play(script, axis.traffic(value, size), plan).minutes();
-              List<Usage> last = minutes.subList(minutes.size() * 2 / 3, minutes.size());
-              Usage usage = Usage.sum(last);
-              return new Point(
-                  value,
-                  plan,
-                  1000.0 * usage.recordBytes / usage.events,
-                  usage.recordBytes / (60.0 * last.size()));
-            });
+        tasks.add(() -> measure(value, rules, axis.traffic(value, size), plan));
       }
     }
     return tasks;
+  }
+
+  /** The script's own rules, and after them random ones, up to this count. */
+  private static Script filledUp(Script script, int count, long seed) {
+    Stream<Rule> rules =
+        Stream.concat(script.rules().stream(), CarrierRules.of(seed, count).stream());
+    return new Script(script.streams(), rules.limit(count).toList());
+  }
+
+  static Point measure(double value, Script script, TrafficSpec spec, Plan plan) {
+    List<Usage> minutes = play(script, spec, plan).minutes();
+    List<Usage> last = minutes.subList(minutes.size() * 2 / 3, minutes.size());
+    Usage usage = Usage.sum(last);
+    return new Point(
+        value,
+        plan,
+        1000.0 * usage.recordBytes / usage.events,
+        usage.recordBytes / (60.0 * last.size()));
   }
 
   /** Simulates generated traffic, and throws unless the alerts are the reference's and on time. */
   public static Replay.Outcome play(Script script, TrafficSpec spec, Plan plan) {
     Traffic traffic = new Traffic(spec);
     Map<String, Double> due = new HashMap<>();
-    for (Rule rule : script.rules()) {
-      Matcher matcher =
-          new Matcher(
-              new Reference(rule),
-              match -> due.put(match.toAlert().id(), match.toAlert().probability()));
-      traffic.all().forEachRemaining(event -> matcher.accept(0, event));
-      matcher.finish();
-    }
+    RulebookMatcher matcher =
+        new RulebookMatcher(
+            script.rules(), match -> due.put(match.toAlert().id(), match.toAlert().probability()));
+    traffic.all().forEachRemaining(matcher::accept);
+    matcher.finish();
     Replay.Outcome outcome =
         new Replay(
                 script,

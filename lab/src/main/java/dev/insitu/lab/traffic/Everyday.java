@@ -29,14 +29,15 @@ final class Everyday implements Habit {
   private final double untilShare;
 
   /** Log-normal mean calls a slice, and for each the chance of making none. */
-  private final double[] rates = new double[4096];
+  private final double[] rates;
 
-  private final double[] silences = new double[rates.length];
+  private final double[] silences;
 
   static List<Habit> of(TrafficSpec spec, Population population) {
     double stayers = 1 - 0.2 * spec.mobility();
     double locals = 1 - 0.01 * spec.mobility();
     return switch (spec.scenario()) {
+      case SPARSE -> List.of(new SparseCalls(spec, population));
       case ROAMING -> List.of(new Everyday(spec, population, Movement.TRAVEL, 0, 1));
       case THIN -> List.of(new Everyday(spec, population, Movement.SCATTER, 0, 1));
       case CROWD -> List.of(new Everyday(spec, population, Movement.FOLLOW_CROWD, 0, 1));
@@ -55,12 +56,18 @@ final class Everyday implements Habit {
     this.movement = movement;
     this.fromShare = from;
     this.untilShare = until;
+    this.rates = logNormalRates(spec.harmless() * SLICE_MS / spec.callGapMs());
+    this.silences = Arrays.stream(rates).map(rate -> StrictMath.exp(-rate)).toArray();
+  }
+
+  /** The rates of many kinds of phone, some of which call far more than others. */
+  static double[] logNormalRates(double meanRate) {
+    double[] rates = new double[4096];
     SplittableRandom dice = new SplittableRandom(0);
     Arrays.setAll(rates, unused -> StrictMath.exp(dice.nextGaussian()));
-    double meanRate = spec.harmless() * SLICE_MS / TrafficSpec.CALL_GAP_MS;
     double scale = meanRate / Arrays.stream(rates).average().orElseThrow();
     Arrays.setAll(rates, i -> Math.min(700, rates[i] * scale)); // Beyond, exp(-rate) underflows.
-    Arrays.setAll(silences, i -> StrictMath.exp(-rates[i]));
+    return rates;
   }
 
   @Override
@@ -83,18 +90,15 @@ final class Everyday implements Habit {
     for (int i = 0; i < calls; i++) {
       long timeMs = sliceMs + dice.nextLong(SLICE_MS);
       int hop = hop(phone, sliceMs) + (dice.nextDouble() < AT_CELL_EDGE ? 1 : 0);
-      long callee =
-          dice.nextDouble() < 0.1
-              ? popularNumber(dice)
-              : population.rank(phone) * 20L + dice.nextInt(20);
+
       dialer.dial(
           timeMs,
           hop,
           population.number(phone),
-          Population.FIRST_CALLEE + callee,
-          (int) (45 * StrictMath.exp(1.2 * dice.nextGaussian())),
+          callee(population.rank(phone), dice),
+          seconds(dice),
           premiumScore(dice),
-          score(dice));
+          score(spec, dice));
     }
   }
 
@@ -136,6 +140,16 @@ final class Everyday implements Habit {
     return calls;
   }
 
+  /** Mostly one of the caller's twenty acquaintances. */
+  static long callee(int rank, SplittableRandom dice) {
+    return Population.FIRST_CALLEE
+        + (dice.nextDouble() < 0.1 ? popularNumber(dice) : rank * 20L + dice.nextInt(20));
+  }
+
+  static int seconds(SplittableRandom dice) {
+    return (int) (45 * StrictMath.exp(1.2 * dice.nextGaussian()));
+  }
+
   /** A heavy tail: a few numbers get many calls, and many get one. */
   private static long popularNumber(SplittableRandom dice) {
     return (long) (100 * (StrictMath.pow(1 - dice.nextDouble(), -5) - 1)) % 10_000_000;
@@ -145,12 +159,12 @@ final class Everyday implements Habit {
     return switch (spec.scenario()) {
       case HIGH_SCORES -> dice.nextDouble(0.5, 0.99);
       case THIN -> dice.nextDouble(0.01, 0.3);
-      default -> score(dice);
+      default -> score(spec, dice);
     };
   }
 
   /** Nearly always tiny but never 0; now and then doubtful; rarely plain wrong. */
-  private double score(SplittableRandom dice) {
+  static double score(TrafficSpec spec, SplittableRandom dice) {
     double kind = dice.nextDouble() * spec.harmless();
     if (kind >= 0.03 * spec.noise()) {
       return dice.nextDouble(0.0001, 0.002);

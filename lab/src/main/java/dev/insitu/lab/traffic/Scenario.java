@@ -7,6 +7,10 @@ public enum Scenario {
   ORDINARY,
   /** From the onset, 5% of phones hover near the main rule's threshold. */
   STORM,
+  /** From the onset, waves of phones nearly match the main rule, each in its own way. */
+  WAVES,
+  /** Each phone makes about 30 calls a day, in bursts, and moves as people do. */
+  SPARSE,
   /** At the onset, a crowd dials one premium number within a minute. */
   HOT,
   /** A number's callers build up for ten minutes from the onset, then stay just too few. */

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * A carrier's calls, as a pure function of a {@link TrafficSpec}. One site's calls or one phone's
  * can be had without making the others, and agree with the whole. Each iterator runs in time order
- * and holds five seconds of its own calls.
+ * and holds one slice of its own calls.
  */
 public final class Traffic {
   public static final Schema CALLS =
@@ -140,7 +140,7 @@ public final class Traffic {
       long sliceMs,
       Predicate<Call> wanted,
       List<Call> calls) {
-    long untilMs = Math.min(spec.spanMs(), sliceMs + Habit.SLICE_MS);
+    long untilMs = Math.min(spec.spanMs(), sliceMs + sliceLengthMs());
     Habit.Dialer dialer =
         (timeMs, hop, caller, callee, seconds, premium, abroad) -> {
           int site = (home + hop) % sites.size();
@@ -155,6 +155,11 @@ public final class Traffic {
         phone++) {
       habit.call(phone, sliceMs, dialer);
     }
+  }
+
+  /** Sparse calls are made in long slices, as nearly all phones have none in a short one. */
+  private long sliceLengthMs() {
+    return spec.scenario() == Scenario.SPARSE ? SparseCalls.PERIOD_MS : Habit.SLICE_MS;
   }
 
   /** Rounds differently at each home, so that small homes too have their share of rare habits. */
@@ -190,12 +195,12 @@ public final class Traffic {
     Slices(long fromMs, LongFunction<List<Call>> callsInSlice) {
       this.fromMs = fromMs;
       this.callsInSlice = callsInSlice;
-      this.nextSliceMs = fromMs - fromMs % Habit.SLICE_MS;
+      this.nextSliceMs = fromMs - fromMs % sliceLengthMs();
     }
 
     @Override
     public boolean hasNext() {
-      for (; !current.hasNext() && nextSliceMs < spec.spanMs(); nextSliceMs += Habit.SLICE_MS) {
+      for (; !current.hasNext() && nextSliceMs < spec.spanMs(); nextSliceMs += sliceLengthMs()) {
         List<Call> calls = callsInSlice.apply(nextSliceMs);
         calls.removeIf(call -> call.timeMs() < fromMs);
         calls.sort(ORDER);

@@ -11,6 +11,7 @@ package dev.insitu.lab.traffic;
  * @param mobility scales the share of phones that move, which is a fifth at 1 and all at 5
  * @param noise scales the share of innocent calls that the classifier doubts, which is 3% at 1
  * @param callers those who dial the hot number, or the threshold that a simmering one stays under
+ * @param callGapMs the mean time between two calls of a phone, before {@code harmless}
  */
 public record TrafficSpec(
     Scenario scenario,
@@ -24,10 +25,13 @@ public record TrafficSpec(
     long fraudPaceMs,
     double mobility,
     double noise,
-    int callers) {
+    int callers,
+    long callGapMs) {
 
-  /** The mean time between two calls of a phone, before {@code harmless}. */
+  /** The usual {@link #callGapMs}. */
   static final long CALL_GAP_MS = 15_000;
+
+  private static final long SPARSE_CALL_GAP_MS = 86_400_000 / 30;
 
   public TrafficSpec {
     require(sites >= 1, "there must be a site");
@@ -39,13 +43,29 @@ public record TrafficSpec(
     require(mobility >= 0 && mobility <= 5, "mobility must be from 0 to 5");
     require(noise >= 0 && noise <= 33, "noise must be from 0 to 33");
     require(callers >= 1, "there must be a caller");
+    require(callGapMs >= 1, "there must be time between calls");
   }
 
   /** A carrier's usual day, with the scenario setting in a third of the way through. */
   public static TrafficSpec of(Scenario scenario, long seed, int sites, int phones, long spanMs) {
     int callers = scenario == Scenario.SIMMER ? 5_000 : 100_000;
+    boolean sparse = scenario == Scenario.SPARSE;
+    double fraudShare = sparse ? 1 / 250_000.0 : 1 / 20_000.0;
+    long gapMs = sparse ? SPARSE_CALL_GAP_MS : CALL_GAP_MS;
     return new TrafficSpec(
-        scenario, seed, sites, phones, spanMs, spanMs / 3, 1, 1 / 20_000.0, 40_000, 1, 1, callers);
+        scenario,
+        seed,
+        sites,
+        phones,
+        spanMs,
+        spanMs / 3,
+        1,
+        fraudShare,
+        40_000,
+        1,
+        1,
+        callers,
+        gapMs);
   }
 
   /** How many phones make so many calls, before {@code harmless}. */
@@ -66,13 +86,14 @@ public record TrafficSpec(
         fraudPaceMs,
         mobility,
         noise,
-        newCallers);
+        newCallers,
+        callGapMs);
   }
 
   public TrafficSpec withFrauds(double share, long paceMs) {
     return new TrafficSpec(
         scenario, seed, sites, phones, spanMs, onsetMs, harmless, share, paceMs, mobility, noise,
-        callers);
+        callers, callGapMs);
   }
 
   public TrafficSpec withFraudsPerMinute(double frauds, long paceMs) {
@@ -92,7 +113,28 @@ public record TrafficSpec(
         fraudPaceMs,
         newMobility,
         newNoise,
-        callers);
+        callers,
+        callGapMs);
+  }
+
+  /** The same calls and frauds a second, from as many phones as that takes at this rate. */
+  public TrafficSpec withCallsPerHour(double calls) {
+    long gapMs = Math.round(3_600_000 / calls);
+    double times = (double) gapMs / callGapMs;
+    return new TrafficSpec(
+        scenario,
+        seed,
+        sites,
+        (int) Math.ceil(phones * times),
+        spanMs,
+        onsetMs,
+        harmless,
+        Math.min(1, fraudShare / times),
+        fraudPaceMs,
+        mobility,
+        noise,
+        callers,
+        gapMs);
   }
 
   private static void require(boolean holds, String otherwise) {

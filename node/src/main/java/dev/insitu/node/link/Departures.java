@@ -1,8 +1,7 @@
 package dev.insitu.node.link;
 
 import dev.insitu.protocol.Time;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayDeque;
 
 /**
  * Numbers the messages of one connection, and sends each in its stream or as a datagram.
@@ -31,9 +30,11 @@ public final class Departures {
     void datagram(long number, byte[] payload);
   }
 
+  private record Sent(long number, byte[] payload) {}
+
   private final Ways ways;
   private final Cadence cadence = new Cadence();
-  private final NavigableMap<Long, byte[]> unconfirmed = new TreeMap<>();
+  private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
   private long next;
 
   /** The number that the other end would give the next message in the stream. */
@@ -52,7 +53,7 @@ public final class Departures {
     boolean fits =
         mayBeDatagram && cadence.admits(nowMs) && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
     if (fits && nowMs < leasedUntilMs && unconfirmed.size() < MOST_UNCONFIRMED) {
-      unconfirmed.put(number, payload);
+      unconfirmed.add(new Sent(number, payload));
       ways.datagram(number, payload);
       return;
     }
@@ -65,16 +66,16 @@ public final class Departures {
   }
 
   public void confirm(long number, long nowMs) {
-    unconfirmed.headMap(number).clear();
+    forgetBefore(number);
     leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + LEASE_MS;
   }
 
   /** Returns whether the missing message was a datagram. If not, it is in the stream or unsent. */
   boolean repeatFrom(long missing, long nowMs) {
-    if (!unconfirmed.containsKey(missing)) {
+    if (unconfirmed.stream().noneMatch(sent -> sent.number() == missing)) {
       return false;
     }
-    unconfirmed.headMap(missing).clear();
+    forgetBefore(missing);
     repeatAll();
     leasedUntilMs = Time.DAWN;
     pausedUntilMs = nowMs + PAUSE_AFTER_LOSS_MS;
@@ -83,8 +84,12 @@ public final class Departures {
 
   /** Sends in the stream all that may not have arrived. */
   void repeatAll() {
-    unconfirmed.forEach(this::stream);
+    unconfirmed.forEach(sent -> stream(sent.number(), sent.payload()));
     unconfirmed.clear();
+  }
+
+  private void forgetBefore(long number) {
+    unconfirmed.removeIf(sent -> sent.number() < number);
   }
 
   private void stream(long number, byte[] payload) {
