@@ -25,7 +25,9 @@ final class SimulationRuns {
       }
       return results;
     } catch (ExecutionException failed) {
-      throw failed.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failed);
+      throw failed.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(failed);
     } finally {
       pool.shutdownNow();
     }

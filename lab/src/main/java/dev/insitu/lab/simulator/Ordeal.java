@@ -41,7 +41,7 @@ public final class Ordeal {
   private final SplittableRandom random;
   private final Consumer<String> diary;
   private final boolean hasDiary;
-private final boolean apart;
+  private final boolean apart;
   private final long spanMs;
   private final Workload workload;
   private final World world;
@@ -57,7 +57,7 @@ private final boolean apart;
    */
   public Ordeal(long seed, boolean apart, @Nullable Consumer<String> diary) {
     this.apart = apart;
-this.hasDiary = diary != null;
+    this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
     this.spanMs =
@@ -86,8 +86,8 @@ this.hasDiary = diary != null;
           history.seen(coordinator, offset, record, nowMs());
           fingerprint = 31 * fingerprint + record.hashCode();
           if (hasDiary) {
-diary.accept(coordinator + " serves " + record);
-}
+            diary.accept(coordinator + " serves " + record);
+          }
         };
     world.machines().forEach(machine -> Nemesis.skew(machine, random));
     world.start();
@@ -158,8 +158,8 @@ diary.accept(coordinator + " serves " + record);
             .toList();
     history.saved(batch.stream().name(), saved, nowMs());
     if (hasDiary) {
-saved.forEach(event -> diary.accept("saved " + event));
-}
+      saved.forEach(event -> diary.accept("saved " + event));
+    }
   }
 
   private void askStatus() {
