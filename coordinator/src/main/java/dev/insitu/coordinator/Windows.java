@@ -6,7 +6,7 @@ import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.Crowd;
+import dev.insitu.rules.probability.EventSeries;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ final class Windows {
       }
     }
     return new Windows(
-        member, known, Crowd.of(Standpoint.events(known)), ceilings, Level.UNLIMITED, effort);
+        member, known, EventSeries.of(Standpoint.events(known)), ceilings, Level.UNLIMITED, effort);
   }
 
   /** The events looked at so far, for this key and others. */

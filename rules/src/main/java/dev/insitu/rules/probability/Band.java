@@ -1,109 +1,184 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.WorkBudget;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Probability mass over the values of a total that only matters until it reaches a need. Work is
  * spent only on the band of values from the lowest to the highest that has any mass to speak of.
+ * The band is kept in pages, and a page without mass does not exist, so a few large amounts take
+ * little time and memory however high the need is.
  */
 final class Band {
   /** Dropping this from every cell that an hour of arithmetic touches would lose under 1e-12. */
   static final double NEGLIGIBLE = 1e-26;
 
-  /** What a call costs before it touches a cell. */
-  private static final int CALL_UNITS = 16;
+  private static final int LONGEST_PAGE = 512;
 
-  private final WorkBudget work;
-  private double[] mass = new double[0];
-  private double[] moved = mass;
-  private int need;
+  /** What a look at a page costs before a cell is touched. */
+  private static final int PAGE_UNITS = 8;
+
+  private final int need;
+  private final int pageLength;
+  private final double[] @Nullable [] pages;
+
+  /** Two spare pages, shared by all the bands that came from one. */
+  private final double[][] scratch;
+
+  private int pageCount;
   private int low;
   private int end;
   private double reached;
 
-  Band(WorkBudget work) {
-    this.work = work;
+  /** A band with all its mass at 0. */
+  static Band atZero(int need) {
+    int pageLength = ceilingOf(need, ceilingOf(need, LONGEST_PAGE));
+    Band band =
+        new Band(need, pageLength, new double[][] {new double[pageLength], new double[pageLength]});
+    double[] first = new double[pageLength];
+    first[0] = 1;
+    band.pages[0] = first;
+    band.pageCount = 1;
+    band.end = 1;
+    return band;
   }
 
-  /** Removes all mass. */
-  Band reset(int need) {
-    Arrays.fill(mass, low, end, 0);
+  private Band(int need, int pageLength, double[][] scratch) {
     this.need = need;
-    low = 0;
-    end = 0;
-    reached = 0;
-    return this;
+    this.pageLength = pageLength;
+    this.pages = new double[ceilingOf(need, pageLength)][];
+    this.scratch = scratch;
   }
 
-  void add(int value, double probability) {
-    if (value >= need) {
-      reached += probability;
-    } else {
-      widen(value, value + 1);
-      mass[value] += probability;
-    }
+  static int ceilingOf(int dividend, int divisor) {
+    return (dividend + divisor - 1) / divisor;
+  }
+
+  /** A band without mass, for the same need. */
+  Band empty(WorkBudget work) {
+    work.charge(PAGE_UNITS + pages.length);
+    return new Band(need, pageLength, scratch);
   }
 
   /** Adds the source's mass, scaled, and moved up by the shift. */
-  void add(Band source, int shift, double scale) {
-    if (scale == 0) {
-      return;
-    }
-    work.charge(CALL_UNITS + source.end - source.low);
-    double[] from = source.mass;
-    int start = source.low;
-    int stop = Math.max(start, Math.min(source.end, need - shift));
+  void add(Band source, int shift, double scale, WorkBudget work) {
+    reached += scale * (source.reached + source.sumFrom(need - shift, work));
+    int start = source.low + shift;
+    int stop = Math.min(need, source.end + shift);
     if (start < stop) {
-      widen(start + shift, stop + shift);
-      double[] to = mass;
-      if (shift == 0) {
-        // The compiler vectorizes this only if it sees that both indexes are the same.
-        for (int value = start; value < stop; value++) {
-          to[value] += scale * from[value];
+      for (int number = start / pageLength; number * pageLength < stop; number++) {
+        pages[number] = gather(pages[number], number, source, shift, scale, work);
+      }
+      low = low == end ? start : Math.min(low, start);
+      end = Math.max(end, stop);
+    }
+  }
+
+  /**
+   * Keeps a share of the mass where it is, and moves each outcome's share up by its first amount.
+   * It works in place, from the top, so that each page is read before it is replaced.
+   */
+  void convolve(double stays, Outcomes moves, WorkBudget work) {
+    double reachedBefore = reached;
+    reached *= stays;
+    int farthest = 0;
+    for (int move = 0; move < moves.size(); move++) {
+      int shift = moves.amount(move, 0);
+      reached += moves.chance(move) * (reachedBefore + sumFrom(need - shift, work));
+      farthest = low + shift < need ? Math.max(farthest, shift) : farthest;
+    }
+    int stop = low == end ? end : Math.min(need, end + farthest);
+    for (int number = (stop - 1) / pageLength; low < end && number >= low / pageLength; number--) {
+      double[] before = pages[number];
+      double[] after = before == null ? null : scaled(before, stays, work);
+      for (int move = 0; move < moves.size(); move++) {
+        after = gather(after, number, this, moves.amount(move, 0), moves.chance(move), work);
+      }
+      pages[number] = after;
+      scratch[0] = before == null ? scratch[0] : before;
+    }
+    end = stop;
+    trim();
+  }
+
+  private double[] scaled(double[] page, double scale, WorkBudget work) {
+    work.charge(PAGE_UNITS + pageLength / 2);
+    double[] scaled = scratch[0];
+    for (int i = 0; i < scaled.length; i++) {
+      scaled[i] = scale * page[i];
+    }
+    return scaled;
+  }
+
+  /** Adds to a page what a shift of the source brings into it. Makes the page if it needs one. */
+  private double @Nullable [] gather(
+      double @Nullable [] page, int number, Band source, int shift, double scale, WorkBudget work) {
+    work.charge(PAGE_UNITS);
+    int origin = number * pageLength - shift;
+    int start = Math.max(source.low, origin);
+    int stop = Math.min(source.end, Math.min(origin + pageLength, need - shift));
+    while (start < stop) {
+      int offset = start % pageLength;
+      int length = Math.min(stop - start, pageLength - offset);
+      double[] from = source.pages[start / pageLength];
+      if (from != null) {
+        work.charge(page == null ? length + pageLength : length);
+        if (page == null) {
+          page = new double[pageLength];
+          pageCount++;
         }
-      } else {
-        for (int value = start; value < stop; value++) {
-          to[value + shift] += scale * from[value];
-        }
+        addScaled(from, offset, page, start - origin, length, scale);
+      }
+      start += length;
+    }
+    return page;
+  }
+
+  /** The copy lets the compiler vectorize the loop, in which all indexes are then the same. */
+  private void addScaled(double[] from, int offset, double[] to, int at, int length, double scale) {
+    double[] aligned = scratch[1];
+    System.arraycopy(from, offset, aligned, at, length);
+    for (int i = at; i < at + length; i++) {
+      to[i] += scale * aligned[i];
+    }
+  }
+
+  /** Drops the negligible cells at both ends, and the pages that this empties. */
+  private void trim() {
+    while (low < end && at(low) < NEGLIGIBLE) {
+      int number = low / pageLength;
+      int base = number * pageLength;
+      int stop = Math.min(end, base + pageLength);
+      double[] page = pages[number];
+      while (page != null && low < stop && page[low - base] < NEGLIGIBLE) {
+        page[low++ - base] = 0;
+      }
+      if (page == null || low == stop) {
+        low = stop;
+        drop(number);
       }
     }
-    reached += scale * (source.reached + source.sum(stop, source.end));
-  }
-
-  /** Moves this share of all the mass up by the shift, in place. */
-  void toss(int shift, double chance) {
-    work.charge(CALL_UNITS + Math.min(need, end + shift) - low);
-    int stop = Math.max(low, Math.min(end, need - shift));
-    reached += chance * sum(stop, end);
-    if (low < stop) {
-      widen(low, stop + shift);
+    while (low < end && at(end - 1) < NEGLIGIBLE) {
+      int number = (end - 1) / pageLength;
+      int base = number * pageLength;
+      double[] page = pages[number];
+      while (page != null && end > base && page[end - 1 - base] < NEGLIGIBLE) {
+        page[--end - base] = 0;
+      }
+      if (page == null || end == base) {
+        end = base;
+        drop(number);
+      }
     }
-    if (moved.length < mass.length) {
-      work.charge(mass.length);
-      moved = new double[mass.length];
-    }
-    // The copy lets the compiler vectorize the loop, in which all indexes are then the same.
-    double[] to = mass;
-    double[] from = moved;
-    int first = low;
-    int last = end;
-    int firstReached = Math.min(last, first + shift);
-    Arrays.fill(from, first, firstReached, 0);
-    System.arraycopy(to, first, from, firstReached, last - firstReached);
-    double stays = 1 - chance;
-    for (int value = first; value < last; value++) {
-      to[value] = stays * to[value] + chance * from[value];
+    if (low == end) {
+      low = 0;
+      end = 0;
     }
   }
 
-  void trim() {
-    while (low < end && mass[low] < NEGLIGIBLE) {
-      mass[low++] = 0;
-    }
-    while (low < end && mass[end - 1] < NEGLIGIBLE) {
-      mass[--end] = 0;
-    }
+  private void drop(int number) {
+    pageCount -= pages[number] == null ? 0 : 1;
+    pages[number] = null;
   }
 
   boolean isNegligible() {
@@ -116,8 +191,8 @@ final class Band {
   }
 
   /** All the mass. A total of 1 drifts with rounding, and dividing by this takes that out. */
-  double total() {
-    return reached + sum(low, end);
+  double total(WorkBudget work) {
+    return reached + sumFrom(0, work);
   }
 
   int low() {
@@ -130,25 +205,36 @@ final class Band {
   }
 
   double at(int value) {
-    return mass[value];
+    double[] page = pages[value / pageLength];
+    return page == null ? 0 : page[value % pageLength];
   }
 
-  private double sum(int start, int stop) {
+  /** The highest value up to this one that may have mass, or -1. */
+  int floor(int value) {
+    while (value >= 0 && pages[value / pageLength] == null) {
+      value -= value % pageLength + 1;
+    }
+    return value;
+  }
+
+  long cells() {
+    return (long) pageCount * pageLength + pages.length + PAGE_UNITS;
+  }
+
+  private double sumFrom(int value, WorkBudget work) {
     double sum = 0;
-    for (int value = start; value < stop; value++) {
-      sum += mass[value];
+    for (int start = Math.max(low, value); start < end; ) {
+      int offset = start % pageLength;
+      int length = Math.min(end - start, pageLength - offset);
+      double[] page = pages[start / pageLength];
+      work.charge(page == null ? PAGE_UNITS : length);
+      double part = 0;
+      for (int i = offset; page != null && i < offset + length; i++) {
+        part += page[i];
+      }
+      sum += part;
+      start += length;
     }
     return sum;
-  }
-
-  private void widen(int start, int stop) {
-    if (mass.length < stop) {
-      int length = Math.min(need, Math.max(stop, 2 * mass.length));
-      work.charge(length);
-      mass = Arrays.copyOf(mass, length);
-    }
-    boolean empty = low == end;
-    low = empty ? start : Math.min(low, start);
-    end = empty ? stop : Math.max(end, stop);
   }
 }

@@ -12,7 +12,7 @@ final class Coins {
   private static final int FEW = 64;
 
   /** The probability of {@code low + i} heads is {@code mass[i]}. */
-  private record Heads(int low, double[] mass) {}
+  record Heads(int low, double[] mass) {}
 
   private Coins() {}
 
@@ -21,12 +21,8 @@ final class Coins {
     return first + (1 - first) * second;
   }
 
-  /** Adds the distribution of the heads among the first {@code count} coins to the band. */
-  static void toss(double[] chances, int count, Band band, WorkBudget work) {
-    Heads heads = toss(chances, 0, count, work);
-    for (int i = 0; i < heads.mass().length; i++) {
-      band.add(heads.low() + i, heads.mass()[i]);
-    }
+  static Heads toss(double[] chances, WorkBudget work) {
+    return toss(chances, 0, chances.length, work);
   }
 
   private static Heads toss(double[] chances, int from, int until, WorkBudget work) {

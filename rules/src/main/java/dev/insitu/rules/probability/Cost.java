@@ -8,6 +8,8 @@ import java.util.List;
 
 /** What exact evaluation costs for each event, known before any event is seen. */
 public final class Cost {
+  /** The most cells that the table of one window may have. */
+  public static final long MOST_STATES = 1 << 24;
 
   private Cost() {}
 

@@ -1,11 +1,15 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.WorkBudget;
+
 /**
  * The best that an unknown amount R ≥ 0 with a mean of at most x can do for an independent total K.
  * With f(r) = P(K ≥ need − r), P(K + R ≥ need) = E[f(R)], and by Jensen's inequality the highest
  * value that this can take is the least concave function above f, at x.
  */
 final class Envelope {
+  private static final long CELL_UNITS = 8;
+
   private Envelope() {}
 
   /**
@@ -15,13 +19,16 @@ final class Envelope {
    *
    * @param known the distribution of K, in units
    */
-  static boolean reaches(Band known, int unit, int need, double x, double target) {
+  static boolean reaches(Band known, int unit, int need, double x, double target, WorkBudget work) {
     double height = known.reached();
     if (height >= target) {
       return true;
     }
     double steepestAllowed = (target - height) / x;
-    for (int cell = known.end() - 1; cell >= known.low(); cell--) {
+    work.charge(CELL_UNITS * Math.min(known.cells(), known.end() - known.low()));
+    for (int cell = known.floor(known.end() - 1);
+        cell >= known.low();
+        cell = known.floor(cell - 1)) {
       height += known.at(cell);
       double r = need - (double) cell * unit;
       if (height < target) {

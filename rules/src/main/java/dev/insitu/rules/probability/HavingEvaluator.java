@@ -6,7 +6,6 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.Tally.Rounding;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +22,7 @@ public final class HavingEvaluator implements Evaluator {
   private final Rule rule;
   private final Predicate where;
   private final Odds odds;
+  private final Odds jointOdds;
   private final Threshold threshold;
   private final List<Demand> demands;
   private final List<Measure> measures;
@@ -33,6 +33,7 @@ public final class HavingEvaluator implements Evaluator {
     odds = new Odds(rule, where);
     threshold = Threshold.of(rule);
     demands = Demands.binding(having.demands());
+    jointOdds = new Odds(rule, where, Demands.summedColumns(demands));
     measures = Measure.of(rule);
   }
 
@@ -53,13 +54,15 @@ public final class HavingEvaluator implements Evaluator {
   }
 
   @Override
-  public double probability(List<Event> events, WorkBudget work) {
+  public double probability(List<Event> window, WorkBudget work) {
+    EventSeries events = EventSeries.of(window);
     Tally[] tallies = new Tally[measures.size()];
     return tallyUnlessUnder(NEVER, events, tallies, work) ? exact(events, tallies, work) : 0;
   }
 
   @Override
-  public boolean isHit(List<Event> events, WorkBudget work) {
+  public boolean isHit(List<Event> window, WorkBudget work) {
+    EventSeries events = EventSeries.of(window);
     Tally[] tallies = new Tally[measures.size()];
     if (!tallyUnlessUnder(threshold.lenient(), events, tallies, work)) {
       return false;
@@ -77,13 +80,12 @@ public final class HavingEvaluator implements Evaluator {
           return true;
         }
         int unit = units[i];
-        // After coarser grids, the finest costs as much as the joint answer, and seldom spares it.
-        if (unit > 1 || (unit == 1 && tallies.length > 1 && tallies[i].coarsestUnit() == 1)) {
-          double atMost = tallies[i].reaches(unit, Rounding.UP);
+        if (unit > 0) {
+          double atMost = tallies[i].reaches(unit, true);
           if (atMost < threshold.lenient()) {
             return false;
           }
-          double atLeast = unit == 1 ? atMost : tallies[i].reaches(unit, Rounding.DOWN);
+          double atLeast = unit == 1 ? atMost : tallies[i].reaches(unit, false);
           misses[i] = Math.min(misses[i], 1 - atLeast);
           units[i] = unit == 1 ? 0 : Tally.finer(unit);
           refined = true;
@@ -113,7 +115,7 @@ public final class HavingEvaluator implements Evaluator {
     return !events.isEmpty();
   }
 
-  private double exact(List<Event> events, Tally[] tallies, WorkBudget work) {
+  private double exact(EventSeries events, Tally[] tallies, WorkBudget work) {
     List<Demand> open = new ArrayList<>();
     int last = 0;
     for (int i = 0; i < tallies.length; i++) {
@@ -124,8 +126,11 @@ public final class HavingEvaluator implements Evaluator {
     }
     return switch (open.size()) {
       case 0 -> 1;
-      case 1 -> tallies[last].reaches(1, Rounding.UP);
-      default -> new JointTotals(rule, where, open, work).probability(events);
+      case 1 -> tallies[last].reaches(1, true);
+      default ->
+          Totals.of(rule, jointOdds, open)
+              .distribution(events, Distribution.Grid.EXACT, work)
+              .probability(work);
     };
   }
 }

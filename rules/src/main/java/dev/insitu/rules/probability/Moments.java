@@ -9,8 +9,9 @@ package dev.insitu.rules.probability;
  * @param skew the sum of E|X − E[X]|³ over the terms X
  * @param largest the most that one term can be
  * @param most the most that S can be
+ * @param terms the number of terms that may be above 0
  */
-record Moments(double mean, double variance, double skew, int largest, long most) {
+record Moments(double mean, double variance, double skew, int largest, long most, int terms) {
   /** More than the relative rounding error of adding up a million terms. */
   private static final double ROUNDING = 1e-9;
 

@@ -7,7 +7,9 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The probability that one event satisfies a predicate, jointly with the values of its sums. */
 final class Odds {
@@ -24,9 +26,18 @@ final class Odds {
   private final int[] settledFirst;
 
   Odds(Rule rule, Predicate predicate, int... summed) {
-    sites = Set.copyOf(rule.sites());
-    formula = Formula.of(rule.stream(), predicate);
-    settledFirst = settledFirst(rule.stream(), formula, summed).stream().toArray();
+    this(rule.stream(), rule.sites(), predicate, summed);
+  }
+
+  Odds(Schema stream, List<String> sites, Predicate predicate, int... summed) {
+    this.sites = Set.copyOf(sites);
+    formula = Formula.of(stream, predicate);
+    // The summed columns vary slowest, so that ways with the same amounts follow each other.
+    settledFirst =
+        IntStream.concat(IntStream.of(summed), formula.shared().stream())
+            .filter(column -> Columns.isUncertain(stream, column))
+            .distinct()
+            .toArray();
   }
 
   /** The columns whose outcomes have to be tried in every combination. */

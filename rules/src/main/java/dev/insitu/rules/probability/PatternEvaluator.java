@@ -5,7 +5,6 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -17,6 +16,7 @@ import java.util.List;
  */
 public final class PatternEvaluator implements Evaluator {
   private final Rule rule;
+  private final String name;
   private final Threshold threshold;
   private final List<Predicate> predicates;
   private final Odds[] odds;
@@ -26,6 +26,7 @@ public final class PatternEvaluator implements Evaluator {
 
   public PatternEvaluator(Rule rule, Rule.Pattern pattern) {
     this.rule = rule;
+    name = rule.text().intern();
     threshold = Threshold.of(rule);
     List<Predicate> steps = pattern.steps().stream().map(Rule.Step::predicate).toList();
     predicates = steps.stream().distinct().toList();
@@ -52,33 +53,11 @@ public final class PatternEvaluator implements Evaluator {
 
   @Override
   public double probability(List<Event> events, WorkBudget work) {
-    // For each number of steps, the probability of having taken just that many.
-    double[] taken = new double[predicateOfStep.length + 1];
-    // For each predicate, the probability that an event at the current instant satisfies it.
-    double[] offered = new double[odds.length];
-    taken[0] = 1;
-    long instant = Long.MIN_VALUE;
-    for (Event event : events) {
-      if (event.time() != instant) {
-        closeInstant(taken, offered);
-        instant = event.time();
-      }
-      for (int i = 0; i < odds.length; i++) {
-        offered[i] = Coins.either(offered[i], odds[i].chance(event, work));
-      }
-    }
-    closeInstant(taken, offered);
-    return Math.min(1, taken[taken.length - 1]);
-  }
-
-  /** Goes from the last step to the first, so that no world takes two steps at one instant. */
-  private void closeInstant(double[] taken, double[] offered) {
-    for (int step = predicateOfStep.length - 1; step >= 0; step--) {
-      double moving = taken[step] * offered[predicateOfStep[step]];
-      taken[step + 1] += moving;
-      taken[step] -= moving;
-    }
-    Arrays.fill(offered, 0);
+    EventSeries window = EventSeries.of(events);
+    return window
+        .reading(
+            name, StepChances.class, whole -> new StepChances(odds, predicateOfStep, whole, work))
+        .probability(window.from(), window.until(), work);
   }
 
   @Override

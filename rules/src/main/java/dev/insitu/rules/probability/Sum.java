@@ -12,12 +12,14 @@ public final class Sum implements Measure {
   private final int need;
   private final Odds odds;
   private final int column;
+  private final Totals total;
 
   Sum(Rule rule, Predicate where, Rule.Demand demand) {
     column = demand.column();
     name = "SUM(" + rule.stream().columns().get(column).name() + ")";
     need = Math.toIntExact(demand.atLeast());
     odds = new Odds(rule, where, column);
+    total = Totals.of(rule, odds, List.of(demand));
   }
 
   @Override
@@ -35,15 +37,7 @@ public final class Sum implements Measure {
 
   @Override
   public Tally tally(List<Event> events, WorkBudget work) {
-    Tally tally = new Tally(need, events.size(), work);
-    Odds.Way addToTally =
-        (chance, world) -> tally.addOutcome(Odds.amount(world, column, need), chance);
-    for (Event event : events) {
-      work.charge(odds.cost(event));
-      odds.forEachWay(event, addToTally);
-      tally.closeTerm();
-    }
-    return tally;
+    return new Tally(total, events, work);
   }
 
   @Override

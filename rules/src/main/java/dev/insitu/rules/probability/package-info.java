@@ -2,7 +2,9 @@
  * Exact probabilities over all possible worlds, without listing the worlds.
  *
  * <p>{@link Odds} is the chance that one event passes a predicate. A {@link Measure} adds events up
- * into a {@link Tally}, whose bounds decide most windows. {@link HavingEvaluator} falls back on
- * {@link JointTotals} for the rest, and {@link PatternEvaluator} needs only one pass.
+ * into a {@link Tally}, whose bounds decide most windows. {@link HavingEvaluator} falls back on a
+ * joint {@link Distribution} for the rest, and {@link PatternEvaluator} needs only one pass.
+ * Windows that are sublists of one {@link EventSeries} share their work by {@link
+ * SlidingAggregation}.
  */
 package dev.insitu.rules.probability;

@@ -26,7 +26,6 @@ import org.antlr.v4.runtime.ParserRuleContext;
 final class BodyReader {
   private static final int MOST_STEPS = 100;
   private static final int MOST_DEMANDS = 100;
-  private static final long MOST_STATES = 1 << 24;
   private static final long MOST_WORLDS_AN_EVENT = 1 << 18;
 
   private final Scope scope;
@@ -54,10 +53,11 @@ final class BodyReader {
         throw Mistakes.at(text, "more than " + MOST_DEMANDS + " aggregates", "remove some");
       }
     }
-    if (Cost.states(demands) > MOST_STATES) {
+    if (Cost.states(demands) > Cost.MOST_STATES) {
       throw Mistakes.at(
           having.demand(0),
-          String.format(Locale.ROOT, "an exact answer needs more than %,d states", MOST_STATES),
+          String.format(
+              Locale.ROOT, "an exact answer needs more than %,d states", Cost.MOST_STATES),
           "the bounds multiply: lower or remove one, or sum in coarser units");
     }
     refuseEntangled(having, where, demands);
