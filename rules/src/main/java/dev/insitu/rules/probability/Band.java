@@ -14,6 +14,7 @@ final class Band {
   static final double NEGLIGIBLE = 1e-26;
 
   private static final int LONGEST_PAGE = 512;
+  private static final int SHORT_BAND = 64;
 
   /** What a look at a page costs before a cell is touched. */
   private static final int PAGE_UNITS = 8;
@@ -98,6 +99,28 @@ final class Band {
       scratch[0] = before == null ? scratch[0] : before;
     }
     end = stop;
+    trim();
+  }
+
+  /** Moves this share of all the mass up by the shift. */
+  void toss(int shift, double chance, WorkBudget work) {
+    double[] page = pages[0];
+    if (need > SHORT_BAND || page == null) {
+      convolve(1 - chance, new Outcomes(1).add(chance, 0, shift), work);
+      return;
+    }
+    // Most windows are decided on a short band, where pages and vectors only cost time.
+    work.charge(PAGE_UNITS + 2L * need);
+    for (int value = end - 1; value >= low; value--) {
+      double moving = chance * page[value];
+      page[value] *= 1 - chance;
+      if (value + shift < need) {
+        page[value + shift] += moving;
+      } else {
+        reached += moving;
+      }
+    }
+    end = Math.min(need, end + shift);
     trim();
   }
 

@@ -152,9 +152,19 @@ final class Distribution implements Accumulator<Distribution> {
     }
   }
 
-  /** Adds the queued steps, the shortest first, so that the band stays narrow for longest. */
   @Override
   public void flush(WorkBudget work) {
+    if (queued.size() < MANY_ALIKE * MANY_ALIKE) {
+      for (int step = 0; step < queued.size(); step++) {
+        toss(queued.amount(step, 0), queued.chance(step), work);
+      }
+    } else {
+      flushSorted(work);
+    }
+    queued.clear();
+  }
+
+  private void flushSorted(WorkBudget work) {
     work.charge((long) SORTING_UNITS * queued.size());
     long[] order = new long[queued.size()];
     Arrays.setAll(order, step -> (long) queued.amount(step, 0) << 32 | step);
@@ -169,13 +179,12 @@ final class Distribution implements Accumulator<Distribution> {
       }
       addAlike(chances, (int) (order[first] >> 32), work);
     }
-    queued.clear();
   }
 
   private void addAlike(double[] chances, int shift, WorkBudget work) {
     if (chances.length < MANY_ALIKE) {
       for (double chance : chances) {
-        convolveRows(1 - chance, moves.clear().add(chance, 0, shift), work);
+        toss(shift, chance, work);
       }
       return;
     }
@@ -186,14 +195,18 @@ final class Distribution implements Accumulator<Distribution> {
       moves.add(heads.mass()[i], 0, (int) Math.min(grid.cells(needs[0]), total));
       moves.mergeLastIfRepeated();
     }
-    convolveRows(0, moves, work);
+    for (Band row : rows) {
+      if (row != null) {
+        row.convolve(0, moves, work);
+      }
+    }
   }
 
-  private void convolveRows(double stays, Outcomes shifts, WorkBudget work) {
+  private void toss(int shift, double chance, WorkBudget work) {
     work.charge(ROW_UNITS + rows.length);
     for (Band row : rows) {
       if (row != null) {
-        row.convolve(stays, shifts, work);
+        row.toss(shift, chance, work);
       }
     }
   }

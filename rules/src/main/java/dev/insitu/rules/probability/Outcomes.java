@@ -8,13 +8,13 @@ import java.util.Arrays;
  */
 final class Outcomes {
   private final int totals;
-  private double[] chances = new double[1];
+  private double[] chances = new double[4];
   private int[] amounts;
   private int size;
 
   Outcomes(int totals) {
     this.totals = totals;
-    this.amounts = new int[totals];
+    this.amounts = new int[chances.length * totals];
   }
 
   Outcomes clear() {
@@ -28,7 +28,9 @@ final class Outcomes {
       chances = Arrays.copyOf(chances, 2 * size);
       amounts = Arrays.copyOf(amounts, 2 * size * totals);
     }
-    Arrays.fill(amounts, size * totals, (size + 1) * totals, 0);
+    for (int total = 0; total < totals; total++) {
+      setAmount(size, total, 0);
+    }
     chances[size] = chance;
     return size++;
   }

@@ -11,12 +11,13 @@ final class World {
   private static final Value TRUE = new Value.Chance(1);
   private static final Value FALSE = new Value.Chance(0);
 
-  private final @Nullable Value[] settled;
+  private static final @Nullable Value[] NOTHING_SETTLED = {};
+
+  private @Nullable Value[] settled = NOTHING_SETTLED;
   private final Event event;
 
   World(Event event) {
     this.event = event;
-    settled = new Value[event.values().size()];
   }
 
   /** A product that doesn't underflow to 0, because an unlikely event is still relevant. */
@@ -29,7 +30,7 @@ final class World {
     if (column == Predicate.SITE) {
       return new Value.Text(event.site());
     }
-    Value outcome = settled[column];
+    Value outcome = column < settled.length ? settled[column] : null;
     return outcome == null ? event.values().get(column) : outcome;
   }
 
@@ -38,6 +39,9 @@ final class World {
    * given the probability of that way.
    */
   double sumOver(int[] columns, DoubleUnaryOperator visit) {
+    if (settled.length == 0) {
+      settled = new Value[event.values().size()];
+    }
     return sumOver(columns, 0, 1, visit);
   }
 
