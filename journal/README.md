@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The replication library](replication-library.md) and [the vote gate](vote-gate.md).
 - [What goes into a site's log](the-sites-log.md).
 - [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).
+- [What one event and one window may cost](sliding-windows.md).
 - [Cluster time through restarts](cluster-time.md).
 - Memory and processor time of [a site](site-memory-and-cpu.md) and of [a coordinator](coordinator-memory.md).
 

@@ -63,7 +63,7 @@ class MistakesTest {
           WHERE b       | WHERE k = ^"a"            | unexpected "             | single quotes
           WHERE b       | WHERE b ^& b              | unexpected &             | expected
           WHERE b       | WHERE n = ^99999999999999999999 | 64 bits            | 18 at most
-          WHERE b       | ^WHERE u < v AND v < w AND w < u AND (t = 'a' OR b) AND t > 'b' | every combination | one place
+          WHERE b       | ^WHERE (u < v OR t = 'a') AND (v < w OR t = 'b') AND (w < u OR t = 'c') | every combination | one place
           COUNT(*) > 2  | COUNT(*) ^< 2             | can't be compared with < | late event
           COUNT(*) > 2  | ^AVG(n) > 2               | unexpected AVG           | COUNT or SUM
           COUNT(*) > 2  | COUNT(^n) > 2             | unexpected n             | '*' or DISTINCT

@@ -11,7 +11,7 @@ interface Condition {
   boolean holds(World world);
 
   /**
-   * Holds if the predicate comes out as wanted. A test of a missing value comes out neither way.
+   * Holds if a single test comes out as wanted. A test of a missing value comes out neither way.
    */
   static Condition of(Predicate predicate, boolean wanted) {
     if (predicate instanceof Predicate.IsTrue test) {
@@ -40,20 +40,19 @@ interface Condition {
               && text.text().startsWith(like.prefix()) == wanted;
     } else if (predicate instanceof Predicate.IsNull test) {
       return world -> isPresent(world.value(test.column())) != wanted;
-    } else if (predicate instanceof Predicate.Not not) {
-      return of(not.operand(), !wanted);
-    } else if (predicate instanceof Predicate.And and) {
-      return join(of(and.left(), wanted), wanted, of(and.right(), wanted));
-    } else if (predicate instanceof Predicate.Or or) {
-      return join(of(or.left(), wanted), !wanted, of(or.right(), wanted));
     }
     return world -> wanted;
   }
 
-  private static Condition join(Condition left, boolean needsBoth, Condition right) {
-    return needsBoth
-        ? world -> left.holds(world) && right.holds(world)
-        : world -> left.holds(world) || right.holds(world);
+  static Condition join(boolean needsAll, Condition[] parts) {
+    return world -> {
+      for (Condition part : parts) {
+        if (part.holds(world) != needsAll) {
+          return !needsAll;
+        }
+      }
+      return needsAll;
+    };
   }
 
   private static boolean isPresent(Value value) {

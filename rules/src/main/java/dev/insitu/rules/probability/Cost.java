@@ -1,33 +1,92 @@
 package dev.insitu.rules.probability;
 
-import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
 import java.util.List;
 
-/** What exact evaluation costs for each event, known before any event is seen. */
+/** What a rule costs for each event and each window, in the units of a {@link WorkBudget}. */
 public final class Cost {
   /** The most cells that the table of one window may have. */
   public static final long MOST_STATES = 1 << 24;
 
-  private Cost() {}
+  /** The most rows that it may have. Each is an object, and every event visits it. */
+  public static final long MOST_ROWS = 1 << 16;
+
+  /** The most work that weighing the worst event may take: a millisecond. */
+  public static final long MOST_UNITS_AN_EVENT = WorkBudget.UNITS_PER_MILLISECOND;
+
+  /** What a site spends on an event for each rule and filter, besides testing it. */
+  private static final int OVERHEAD_UNITS = 20;
+
+  /** One for every time that a site tests an event: for its relevance, and for each filter. */
+  private final List<Odds> tests = new ArrayList<>();
+
+  private final Schema stream;
+  private final double states;
+  private final double rows;
+
+  public Cost(Schema stream, Rule.Body body) {
+    this.stream = stream;
+    List<Demand> binding = List.of();
+    if (body instanceof Rule.Having having) {
+      binding = Demands.binding(having.demands());
+      // A coordinator settles all summed columns together. A site has less to do for relevance.
+      tests.add(new Odds(stream, List.of(), having.where(), Demands.summedColumns(binding)));
+      for (Demand demand : binding) {
+        tests.add(
+            new Odds(stream, List.of(), having.where(), Demands.summedColumns(List.of(demand))));
+      }
+    } else {
+      ((Rule.Pattern) body)
+          .steps().stream()
+              .map(Rule.Step::predicate)
+              .distinct()
+              .map(predicate -> new Odds(stream, List.of(), predicate))
+              .forEach(odds -> tests.addAll(List.of(odds, odds)));
+    }
+    states =
+        binding.stream().mapToDouble(demand -> demand.atLeast() + 1.0).reduce(1, (a, b) -> a * b);
+    rows = binding.isEmpty() ? 1 : states / (binding.get(0).atLeast() + 1.0);
+  }
+
+  public static Cost of(Rule rule) {
+    return new Cost(rule.stream(), rule.body());
+  }
 
   /** The number of combinations of partial totals that may have to be told apart. */
-  public static double states(List<Demand> demands) {
-    double states = 1;
-    for (Demand demand : Demands.binding(demands)) {
-      states *= demand.atLeast() + 1.0;
-    }
+  public double states() {
     return states;
   }
 
-  /** The most times that the predicate is evaluated for one event. */
-  public static double worldsAnEvent(Schema stream, Predicate predicate, List<Demand> demands) {
-    int[] summed = Demands.summedColumns(Demands.binding(demands));
-    return Odds.settledFirst(stream, Formula.of(stream, predicate), summed).stream()
-        .mapToObj(column -> stream.columns().get(column).type())
-        .mapToDouble(type -> type == Schema.Type.UNCERTAIN_BOOLEAN ? 2 : Value.Choice.MOST_OUTCOMES)
-        .reduce(1, (left, right) -> left * right);
+  /** The same without the total that has the highest need. */
+  public double rows() {
+    return rows;
+  }
+
+  /**
+   * The most memory that the tables for the windows of one {@link EventSeries} take. It doesn't
+   * include some tens of bytes for each event and total.
+   */
+  public long windowBytes() {
+    long checkpoints = (long) Math.min(CheckpointCache.MOST_CELLS, 256 * states);
+    return Double.BYTES * (checkpoints + (rows > 1 ? (long) states : 0));
+  }
+
+  /** The most work that a site has with one event, which is when all columns have all outcomes. */
+  public double mostUnitsAnEvent() {
+    return tests.stream().mapToDouble(odds -> OVERHEAD_UNITS + odds.mostUnits(stream)).sum();
+  }
+
+  /** The most work that a site has with this event. */
+  public long units(Event event) {
+    long units = 0;
+    for (Odds odds : tests) {
+      units += OVERHEAD_UNITS + odds.cost(event);
+    }
+    return units;
   }
 }

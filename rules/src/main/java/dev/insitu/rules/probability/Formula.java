@@ -1,48 +1,23 @@
 package dev.insitu.rules.probability;
 
-import dev.insitu.rules.Predicate;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 
 /**
- * A predicate as arithmetic on probabilities. Its parts are independent, and so the arithmetic is
- * right, once the {@link #shared} columns are settled. Negations are pushed to the leaves, so that
- * a small probability is never found as 1 minus a large one.
+ * A predicate as arithmetic on probabilities. {@link FormulaCompiler} chooses its shape, so that
+ * the parts of every {@link Join} are independent.
  */
 sealed interface Formula {
+  /** The units of work that one test of settled values takes. */
+  int TEST_UNITS = 8;
+
+  /** The units of work that settling a column on one outcome takes. */
+  int OUTCOME_UNITS = 8;
+
   double chance(World world);
 
-  /** The uncertain columns that it reads. */
-  BitSet reads();
-
-  /** The uncertain columns that more than one of its leaves read. */
-  default BitSet shared() {
-    return new BitSet();
-  }
-
-  static Formula of(Schema stream, Predicate predicate) {
-    return of(stream, predicate, true);
-  }
-
-  private static Formula of(Schema stream, Predicate predicate, boolean wanted) {
-    if (predicate instanceof Predicate.Not not) {
-      return of(stream, not.operand(), !wanted);
-    } else if (predicate instanceof Predicate.IsTrue test) {
-      return new Flag(test.column(), wanted);
-    }
-    BitSet reads = Columns.uncertain(stream, predicate);
-    Formula split = null;
-    if (predicate instanceof Predicate.And and) {
-      split = new Join(of(stream, and.left(), wanted), wanted, of(stream, and.right(), wanted));
-    } else if (predicate instanceof Predicate.Or or) {
-      split = new Join(of(stream, or.left(), wanted), !wanted, of(stream, or.right(), wanted));
-    }
-    // A range such as "x > 1 AND x < 9" stays whole, so that x need not be settled for all.
-    return split == null || (reads.cardinality() == 1 && !split.shared().isEmpty())
-        ? new Leaf(Condition.of(predicate, wanted), reads.stream().toArray())
-        : split;
-  }
+  /** The most work that {@link #chance} takes, given the number of outcomes of each column. */
+  double units(IntUnaryOperator outcomes);
 
   /** An UNCERTAIN BOOLEAN column, or its negation. If it is missing, neither holds. */
   record Flag(int column, boolean wanted) implements Formula {
@@ -55,34 +30,25 @@ sealed interface Formula {
     }
 
     @Override
-    public BitSet reads() {
-      BitSet reads = new BitSet();
-      reads.set(column);
-      return reads;
+    public double units(IntUnaryOperator outcomes) {
+      return TEST_UNITS;
     }
   }
 
-  /** A condition on two uncertain columns at most, tried on each of their outcomes. */
-  record Leaf(Condition condition, int[] columns) implements Formula {
+  /** A condition on columns that are certain or settled. */
+  record Certain(Condition condition, int tests) implements Formula {
     @Override
     public double chance(World world) {
-      if (columns.length == 0) {
-        return condition.holds(world) ? 1 : 0;
-      }
-      return Math.min(1, world.sumOver(columns, weight -> condition.holds(world) ? weight : 0));
+      return condition.holds(world) ? 1 : 0;
     }
 
     @Override
-    public BitSet reads() {
-      BitSet reads = new BitSet();
-      for (int column : columns) {
-        reads.set(column);
-      }
-      return reads;
+    public double units(IntUnaryOperator outcomes) {
+      return TEST_UNITS * tests;
     }
   }
 
-  /** Both parts, or else either of them. */
+  /** Two independent parts, of which both or else either must hold. */
   record Join(Formula left, boolean needsBoth, Formula right) implements Formula {
     @Override
     public double chance(World world) {
@@ -94,19 +60,44 @@ sealed interface Formula {
     }
 
     @Override
-    public BitSet reads() {
-      BitSet reads = left.reads();
-      reads.or(right.reads());
-      return reads;
+    public double units(IntUnaryOperator outcomes) {
+      return left.units(outcomes) + right.units(outcomes);
+    }
+  }
+
+  /** Settles a column on each of its outcomes in turn (Shannon expansion). */
+  record Expand(int column, Formula rest) implements Formula {
+    @Override
+    public double chance(World world) {
+      return Math.min(
+          1, world.sumOver(column, 1, weight -> World.times(weight, rest.chance(world))));
     }
 
     @Override
-    public BitSet shared() {
-      BitSet shared = left.reads();
-      shared.and(right.reads());
-      shared.or(left.shared());
-      shared.or(right.shared());
-      return shared;
+    public double units(IntUnaryOperator outcomes) {
+      return outcomes.applyAsInt(column) * (OUTCOME_UNITS + rest.units(outcomes));
+    }
+  }
+
+  /** Tries all outcomes of the last unsettled column at once, as the bits of a word. */
+  record Sweep(int column, OutcomeMask mask, Formula oneByOne) implements Formula {
+    @Override
+    public double chance(World world) {
+      if (!(world.value(column) instanceof Value.Choice choice)
+          || choice.outcomes().size() > Long.SIZE) {
+        return oneByOne.chance(world);
+      }
+      double[] chances = world.chances(column);
+      double sum = 0;
+      for (long bits = mask.of(world) & -1L >>> -chances.length; bits != 0; bits &= bits - 1) {
+        sum += chances[Long.numberOfTrailingZeros(bits)];
+      }
+      return sum < 1 ? sum : 1;
+    }
+
+    @Override
+    public double units(IntUnaryOperator outcomes) {
+      return outcomes.applyAsInt(column) + (double) TEST_UNITS * mask.tests();
     }
   }
 }

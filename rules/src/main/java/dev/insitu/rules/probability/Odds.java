@@ -9,6 +9,7 @@ import dev.insitu.rules.WorkBudget;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** The probability that one event satisfies a predicate, jointly with the values of its sums. */
@@ -19,11 +20,15 @@ final class Odds {
     void accept(double probability, World world);
   }
 
-  private static final int WORLD_UNITS = 40;
+  private static final int WAY_UNITS = 20;
 
   private final Set<String> sites;
+  private final int[] summed;
   private final Formula formula;
-  private final int[] settledFirst;
+  private final List<OutcomeMask.Table> tables;
+
+  /** The cost of every event, or -1 if it depends on the number of outcomes. */
+  private final long fixedCost;
 
   Odds(Rule rule, Predicate predicate, int... summed) {
     this(rule.stream(), rule.sites(), predicate, summed);
@@ -31,24 +36,15 @@ final class Odds {
 
   Odds(Schema stream, List<String> sites, Predicate predicate, int... summed) {
     this.sites = Set.copyOf(sites);
-    formula = Formula.of(stream, predicate);
-    // The summed columns vary slowest, so that ways with the same amounts follow each other.
-    settledFirst =
-        IntStream.concat(IntStream.of(summed), formula.shared().stream())
-            .filter(column -> Columns.isUncertain(stream, column))
-            .distinct()
-            .toArray();
-  }
-
-  /** The columns whose outcomes have to be tried in every combination. */
-  static BitSet settledFirst(Schema stream, Formula formula, int... summed) {
-    BitSet columns = formula.shared();
-    for (int column : summed) {
-      if (Columns.isUncertain(stream, column)) {
-        columns.set(column);
-      }
-    }
-    return columns;
+    this.summed =
+        IntStream.of(summed).filter(column -> Columns.isUncertain(stream, column)).toArray();
+    BitSet settled = new BitSet();
+    IntStream.of(this.summed).forEach(settled::set);
+    FormulaCompiler compiler = new FormulaCompiler(stream);
+    formula = compiler.compile(Clause.of(stream, predicate, true), settled);
+    tables = compiler.tables();
+    double fewest = units(column -> 2);
+    fixedCost = fewest == mostUnits(stream) ? (long) fewest : -1;
   }
 
   /**
@@ -71,12 +67,34 @@ final class Odds {
     return chance(event);
   }
 
-  /** The units of work that reading the event takes. */
+  /** The most work that reading this event takes. */
   long cost(Event event) {
-    long units = WORLD_UNITS;
-    for (int column : settledFirst) {
-      units *=
-          event.values().get(column) instanceof Value.Choice choice ? choice.outcomes().size() : 2;
+    return fixedCost >= 0
+        ? fixedCost
+        : (long)
+            units(
+                column ->
+                    event.values().get(column) instanceof Value.Choice choice
+                        ? choice.outcomes().size()
+                        : 2);
+  }
+
+  /** The most work that reading any event of the stream takes. */
+  double mostUnits(Schema stream) {
+    return units(
+        column ->
+            stream.columns().get(column).type() == Schema.Type.UNCERTAIN_BOOLEAN
+                ? 2
+                : Value.Choice.MOST_OUTCOMES);
+  }
+
+  private double units(IntUnaryOperator outcomes) {
+    double units = WAY_UNITS + formula.units(outcomes);
+    for (int column : summed) {
+      units *= outcomes.applyAsInt(column);
+    }
+    for (OutcomeMask.Table table : tables) {
+      units += table.units(outcomes);
     }
     return units;
   }
@@ -86,10 +104,14 @@ final class Odds {
     if (!sites.isEmpty() && !sites.contains(event.site())) {
       return 0;
     }
-    World world = new World(event);
-    return settledFirst.length == 0
-        ? visit(world, 1, way)
-        : Math.min(1, world.sumOver(settledFirst, weight -> visit(world, weight, way)));
+    World world = new World(event, tables.size());
+    return summed.length == 0 ? visit(world, 1, way) : Math.min(1, settle(world, 0, 1, way));
+  }
+
+  private double settle(World world, int next, double weight, Way way) {
+    return next == summed.length
+        ? visit(world, weight, way)
+        : world.sumOver(summed[next], weight, share -> settle(world, next + 1, share, way));
   }
 
   private double visit(World world, double weight, Way way) {

@@ -105,7 +105,6 @@ final class Totals {
                   case SUM -> Odds.amount(world, demand.column(), needs[i]);
                 });
           }
-          outcomes.mergeLastIfRepeated();
         });
   }
 }

@@ -3,6 +3,7 @@ package dev.insitu.rules.probability;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Value;
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,29 @@ final class World {
   private static final Value TRUE = new Value.Chance(1);
   private static final Value FALSE = new Value.Chance(0);
 
-  private static final @Nullable Value[] NOTHING_SETTLED = {};
-
-  private @Nullable Value[] settled = NOTHING_SETTLED;
   private final Event event;
+  private final int tableCount;
 
-  World(Event event) {
+  /** Null until a column is settled, which most rules never need. */
+  private @Nullable Settled state;
+
+  private static final class Settled {
+    final @Nullable Value[] values;
+    final int[] outcomes;
+    final double[] @Nullable [] chances;
+    final long[] @Nullable [] tables;
+
+    Settled(int columns, int tableCount) {
+      values = new Value[columns];
+      outcomes = new int[columns];
+      chances = new double[columns][];
+      tables = new long[tableCount][];
+    }
+  }
+
+  World(Event event, int tableCount) {
     this.event = event;
+    this.tableCount = tableCount;
   }
 
   /** A product that doesn't underflow to 0, because an unlikely event is still relevant. */
@@ -30,59 +47,92 @@ final class World {
     if (column == Predicate.SITE) {
       return new Value.Text(event.site());
     }
-    Value outcome = column < settled.length ? settled[column] : null;
+    Value outcome = state == null ? null : state.values[column];
     return outcome == null ? event.values().get(column) : outcome;
   }
 
-  /**
-   * Settles the columns in every possible way, and adds up what {@code visit} returns when it is
-   * given the probability of that way.
-   */
-  double sumOver(int[] columns, DoubleUnaryOperator visit) {
-    if (settled.length == 0) {
-      settled = new Value[event.values().size()];
-    }
-    return sumOver(columns, 0, 1, visit);
+  /** The position of the outcome that a column with a choice is settled on, and otherwise 0. */
+  int outcome(int column) {
+    return state().outcomes[column];
   }
 
-  private double sumOver(int[] columns, int next, double weight, DoubleUnaryOperator visit) {
-    if (weight == 0) {
-      return 0;
-    }
-    if (next == columns.length) {
-      return visit.applyAsDouble(weight);
-    }
-    int column = columns[next];
-    Value before = settled[column];
+  /**
+   * Settles the column in every possible way, and adds up what {@code visit} returns when it is
+   * given the weight times the probability of that way.
+   */
+  double sumOver(int column, double weight, DoubleUnaryOperator visit) {
+    Settled settled = state();
     Value value = value(column);
     double sum = 0;
-    try {
-      if (value instanceof Value.Chance chance) {
-        settled[column] = TRUE;
-        sum += sumOver(columns, next + 1, times(weight, chance.probability()), visit);
-        settled[column] = FALSE;
-        sum += sumOver(columns, next + 1, times(weight, 1 - chance.probability()), visit);
-      } else if (value instanceof Value.Choice choice) {
-        double share = weight / Math.max(1, total(choice));
-        for (Value.Outcome outcome : choice.outcomes()) {
-          settled[column] = outcome.value();
-          sum += sumOver(columns, next + 1, times(share, outcome.probability()), visit);
-        }
-      } else {
-        sum = sumOver(columns, next + 1, weight, visit);
+    if (value instanceof Value.Chance chance) {
+      sum += visit(column, TRUE, times(weight, chance.probability()), visit);
+      sum += visit(column, FALSE, times(weight, 1 - chance.probability()), visit);
+    } else if (value instanceof Value.Choice choice) {
+      double[] chances = chances(column);
+      for (int i = 0; i < chances.length; i++) {
+        settled.outcomes[column] = i;
+        sum += visit(column, choice.outcomes().get(i).value(), times(weight, chances[i]), visit);
       }
-    } finally {
-      settled[column] = before;
+    } else {
+      sum = visit.applyAsDouble(weight);
     }
+    settled.values[column] = null;
     return sum;
   }
 
-  /** May be a hair over 1, which would compound over a window if it weren't divided out. */
-  private static double total(Value.Choice choice) {
-    double total = 0;
-    for (Value.Outcome outcome : choice.outcomes()) {
-      total += outcome.probability();
+  private double visit(int column, Value outcome, double weight, DoubleUnaryOperator visit) {
+    state().values[column] = outcome;
+    return weight == 0 ? 0 : visit.applyAsDouble(weight);
+  }
+
+  /** One bit for each outcome of an unsettled choice, set if the condition holds with it. */
+  long mask(int column, Condition condition) {
+    @Nullable Value[] values = state().values;
+    List<Value.Outcome> outcomes = ((Value.Choice) value(column)).outcomes();
+    long bits = 0;
+    for (int i = 0; i < outcomes.size(); i++) {
+      values[column] = outcomes.get(i).value();
+      bits |= condition.holds(this) ? 1L << i : 0;
     }
-    return total;
+    values[column] = null;
+    return bits;
+  }
+
+  /** Room for 64 masks, and for a word that says which of them are known. */
+  long[] table(int slot) {
+    long[] table = state().tables[slot];
+    if (table == null) {
+      table = new long[Long.SIZE + 1];
+      state().tables[slot] = table;
+    }
+    return table;
+  }
+
+  /**
+   * The chances of a choice's outcomes. Their total may be sent as a hair over 1, which would
+   * compound over a window if it weren't divided out.
+   */
+  double[] chances(int column) {
+    double[] chances = state().chances[column];
+    if (chances == null) {
+      List<Value.Outcome> outcomes = ((Value.Choice) event.values().get(column)).outcomes();
+      double total = 0;
+      for (Value.Outcome outcome : outcomes) {
+        total += outcome.probability();
+      }
+      chances = new double[outcomes.size()];
+      for (int i = 0; i < chances.length; i++) {
+        chances[i] = times(1 / Math.max(1, total), outcomes.get(i).probability());
+      }
+      state().chances[column] = chances;
+    }
+    return chances;
+  }
+
+  private Settled state() {
+    if (state == null) {
+      state = new Settled(event.values().size(), tableCount);
+    }
+    return state;
   }
 }

@@ -26,7 +26,6 @@ import org.antlr.v4.runtime.ParserRuleContext;
 final class BodyReader {
   private static final int MOST_STEPS = 100;
   private static final int MOST_DEMANDS = 100;
-  private static final long MOST_WORLDS_AN_EVENT = 1 << 18;
 
   private final Scope scope;
   private final PredicateReader predicates;
@@ -53,15 +52,26 @@ final class BodyReader {
         throw Mistakes.at(text, "more than " + MOST_DEMANDS + " aggregates", "remove some");
       }
     }
-    if (Cost.states(demands) > Cost.MOST_STATES) {
+    Rule.Having body = new Rule.Having(where, List.copyOf(demands));
+    Cost cost = new Cost(scope.stream(), body);
+    if (cost.states() > Cost.MOST_STATES) {
       throw Mistakes.at(
           having.demand(0),
           String.format(
               Locale.ROOT, "an exact answer needs more than %,d states", Cost.MOST_STATES),
           "the bounds multiply: lower or remove one, or sum in coarser units");
     }
-    refuseEntangled(having, where, demands);
-    return new Rule.Having(where, List.copyOf(demands));
+    if (cost.rows() > Cost.MOST_ROWS) {
+      throw Mistakes.at(
+          having.demand(0),
+          String.format(
+              Locale.ROOT,
+              "the bounds besides the highest multiply to more than %,d",
+              Cost.MOST_ROWS),
+          "lower or remove one, or sum in coarser units");
+    }
+    refuseEntangled(having, cost);
+    return body;
   }
 
   Rule.Pattern pattern(PatternContext pattern) {
@@ -76,7 +86,6 @@ final class BodyReader {
     for (DefinitionContext definition : pattern.definition()) {
       ScriptReader.requireNew(names, definition.name(), "step");
       Predicate predicate = predicates.read(definition.predicate());
-      refuseEntangled(definition, predicate, List.of());
       defined.put(definition.name().getText(), predicate);
     }
     List<Rule.Step> steps = new ArrayList<>();
@@ -97,7 +106,9 @@ final class BodyReader {
             definition, "step " + name + " is never used", "add it to PATTERN, or remove it");
       }
     }
-    return new Rule.Pattern(List.copyOf(steps));
+    Rule.Pattern body = new Rule.Pattern(List.copyOf(steps));
+    refuseEntangled(pattern.definition(0), new Cost(scope.stream(), body));
+    return body;
   }
 
   private Demand demand(DemandContext demand) {
@@ -141,11 +152,15 @@ final class BodyReader {
     return new Demand(Aggregate.SUM, column, atLeast);
   }
 
-  private void refuseEntangled(ParserRuleContext place, Predicate predicate, List<Demand> demands) {
-    if (Cost.worldsAnEvent(scope.stream(), predicate, demands) > MOST_WORLDS_AN_EVENT) {
+  private static void refuseEntangled(ParserRuleContext place, Cost cost) {
+    if (cost.mostUnitsAnEvent() > Cost.MOST_UNITS_AN_EVENT) {
       throw Mistakes.at(
           place,
-          "too many uncertain columns have to be tried in every combination",
+          String.format(
+              Locale.ROOT,
+              "uncertain columns have to be tried in every combination, so one event may cost"
+                  + " %,.1f times the most that is allowed",
+              Math.ceil(10 * cost.mostUnitsAnEvent() / Cost.MOST_UNITS_AN_EVENT) / 10),
           "test each uncertain column in one place, and sum fewer of them");
     }
   }
