@@ -9,7 +9,7 @@ public final class TimeUnitOption {
   @Option(
       names = "--time-unit",
       paramLabel = "UNIT",
-      description = "Of the numbers in the time column: s, ms, us or ns. Default: ms.")
+      description = "Of times that are numbers: s, ms, us or ns. Default: ms.")
   private TimeColumn.@Nullable Unit unit;
 
   public boolean isGiven() {

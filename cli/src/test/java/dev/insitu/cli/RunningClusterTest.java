@@ -139,6 +139,30 @@ class RunningClusterTest {
   }
 
   @Test
+  void alertsRefusesAMisspeltRuleButReadsADeletedOnes() throws Exception {
+    String rule =
+        "CREATE RULE brief ON calls PARTITION BY caller WITHIN 1 MINUTES WHERE callee = 'brief'"
+            + " HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5";
+    cluster.run("rules", "put", cluster.file("brief.sql", rule));
+    Path call =
+        cluster.file("brief.csv", "caller,callee,duration,premium,abroad\n+1,brief,1,0,0\n");
+    // A rule takes effect a little after it is put, and an earlier call is no match.
+    TestCluster.await(
+        () ->
+            cluster.run("send", "--site", "s0", call) != null
+                && !cluster.alerts("brief").isEmpty());
+    cluster.run("rules", "delete", "brief");
+
+    assertThat(cluster.run("alerts", "--rule", "brief", "--key", "+1").out()).contains("brief");
+    assertThat(cluster.run("alerts", "--rule", "brief", "--key", "1").out())
+        .doesNotContain("brief");
+    Run misspelt = cluster.attempt("alerts", "--rule", "breif");
+    assertThat(misspelt.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(misspelt.err()).contains("breif");
+    assertThat(cluster.attempt("alerts", "--until", 1799000000).err()).contains("epoch seconds");
+  }
+
+  @Test
   void aFileOfRulesCanBePutAgainButNotOnAnotherStream() {
     assertThat(cluster.run("rules", "put", TestCluster.RULES).out())
         .contains("version 1 of hot_number applies from the start");

@@ -33,6 +33,11 @@ public final class Time {
 
   private Time() {}
 
+  /** Whether it is from 1985 to 2286 as seconds. As milliseconds, it would be in early 1970. */
+  public static boolean looksLikeEpochSeconds(long time) {
+    return time >= 500_000_000 && time < 10_000_000_000L;
+  }
+
   public static long floor(long timeMs) {
     return timeMs & -GRAIN_MS;
   }

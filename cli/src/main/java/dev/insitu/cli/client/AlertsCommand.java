@@ -2,6 +2,7 @@ package dev.insitu.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.TimeUnitOption;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,12 +25,30 @@ public final class AlertsCommand implements Callable<Integer> {
       description = "Waits for more, through any failover, until Ctrl-C.")
   boolean follow;
 
-  @Option(names = "--from", paramLabel = "OFFSET", description = "The first record; 0 by default.")
-  long offset;
+  @Option(
+      names = "--from",
+      paramLabel = "OFFSET",
+      description = "The first record; by default the oldest that is kept.")
+  @Nullable Long offset;
 
   @Option(names = "--rule", paramLabel = "NAME", description = "Only this rule's, and all gaps.")
   @Nullable String rule;
 
+  @Option(names = "--key", paramLabel = "KEY", description = "Only this key's, and all gaps.")
+  @Nullable String key;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description = "Only windows that end then or later: ISO 8601, or an epoch time.")
+  @Nullable String since;
+
+  @Option(names = "--until", paramLabel = "TIME", description = "Likewise, the latest end.")
+  @Nullable String until;
+
+  @Mixin TimeUnitOption timeUnit;
+
+  private boolean found;
   private boolean headed;
 
   @Override
@@ -46,19 +65,37 @@ public final class AlertsCommand implements Callable<Integer> {
         output.note("still trying, as " + outage.getMessage());
       }
     }
+    if (!found) {
+      output.note("no records");
+    }
     return 0;
   }
 
   /** Prints the next page, and returns whether it had any record. */
   private boolean read(Nodes coordinators, long waitMs) throws IOException, InterruptedException {
-    JsonNode page = coordinators.get("/v1/alerts?from=%d&wait=%d".formatted(offset, waitMs));
+    JsonNode page =
+        coordinators.get(
+            "/v1/alerts?wait="
+                + waitMs
+                + parameter("from", offset)
+                + parameter("rule", rule)
+                + parameter("key", key)
+                + parameter("since", timeMs(since))
+                + parameter("until", timeMs(until)));
     for (JsonNode record : page.get("records")) {
-      if (rule == null || record.path("rule").asText(rule).equals(rule)) {
-        output.result(record, () -> print(record));
-      }
+      found = true;
+      output.result(record, () -> print(record));
     }
     offset = page.get("next").asLong();
     return !page.get("records").isEmpty();
+  }
+
+  private @Nullable Long timeMs(@Nullable String text) {
+    return text == null ? null : timeUnit.newColumn().read(text);
+  }
+
+  private static String parameter(String name, @Nullable Object value) {
+    return value == null ? "" : "&" + name + "=" + Nodes.segment(value.toString());
   }
 
   private void print(JsonNode record) {

@@ -1,5 +1,6 @@
 package dev.insitu.lab.traffic;
 
+import dev.insitu.protocol.Time;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -16,11 +17,7 @@ public final class TimeColumn {
   private static final DateTimeFormatter ISO_TIME =
       DateTimeFormatter.ISO_DATE_TIME.withZone(ZoneOffset.UTC);
 
-  /** As epoch seconds this is in 1985. As milliseconds from 0, it is in a trace's sixth day. */
-  private static final long LOWEST_EPOCH_SECOND = 500_000_000;
-
-  /** As epoch seconds this is in 2286. */
-  private static final long HIGHEST_EPOCH_SECOND = 10_000_000_000L;
+  private static final Instant FAR_FUTURE = Instant.parse("2300-01-01T00:00:00Z");
 
   public enum Unit {
     S(3),
@@ -46,12 +43,12 @@ public final class TimeColumn {
   public long read(String text) {
     long timeMs = parse(text);
     // Only the first time is telling: a long trace that counts from 0 passes through these numbers.
-    if (first && unit == null && timeMs >= LOWEST_EPOCH_SECOND && timeMs < HIGHEST_EPOCH_SECOND) {
+    if (first && unit == null && Time.looksLikeEpochSeconds(timeMs)) {
       throw new IllegalArgumentException(
           "%s looks like epoch seconds (%s); give --time-unit s, or ms if that is meant"
               .formatted(text, Instant.ofEpochSecond(timeMs)));
     }
-    if (timeMs / 1000 >= HIGHEST_EPOCH_SECOND) {
+    if (timeMs >= FAR_FUTURE.toEpochMilli()) {
       throw new IllegalArgumentException(
           text + " is centuries from now; give its unit with --time-unit, such as us or ns");
     }

@@ -67,8 +67,8 @@ final class AlertRoutes {
   }
 
   private static AlertFilter filterOf(Request request) {
-    long sinceMs = request.number("since", Time.DAWN);
-    long untilMs = request.number("until", Time.FOREVER);
+    long sinceMs = request.time("since", Time.DAWN);
+    long untilMs = request.time("until", Time.FOREVER);
     if (sinceMs > untilMs) {
       throw Problem.badRequest("since must not be later than until");
     }

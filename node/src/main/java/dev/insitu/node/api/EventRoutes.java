@@ -16,12 +16,15 @@ import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /** Saves a site's events, and reads them back. */
 final class EventRoutes {
@@ -36,6 +39,13 @@ final class EventRoutes {
 
   /** As a share of the time since 1970, this is about two days. */
   private static final double OTHER_UNIT_TOLERANCE = 1e-4;
+
+  /** A larger batch takes milliseconds to decode, for which other requests should not wait. */
+  private static final int LARGE_BATCH_BYTES = 64 << 10;
+
+  /** Its queue is bounded by the memory that the server grants to unanswered bodies. */
+  private static final Executor LARGE_BATCHES =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("batch-decoder", true));
 
   private final SiteApi site;
   private final SenderClocks senderClocks;
@@ -67,9 +77,16 @@ final class EventRoutes {
     long shiftMs = shiftMs(request, nowMs);
     BitSet summed = site.summedColumns(stream.name());
     Intake intake = new Intake(site.site(), stream, summed, nowMs, shiftMs);
+    Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
+    return CompletableFuture.completedFuture(request.body())
+        .thenComposeAsync(body -> decodeAndSave(format, body, intake, identity), decoder);
+  }
+
+  private CompletableFuture<Reply> decodeAndSave(
+      BatchFormat format, byte[] body, Intake intake, Optional<Batch.Identity> identity) {
     try {
-      var events = format.decode(request.body(), intake);
-      return site.save(new Batch(stream, identity.orElse(null), shiftMs, events))
+      var events = format.decode(body, intake);
+      return site.save(new Batch(intake.stream(), identity.orElse(null), intake.shiftMs(), events))
           .thenApply(this::answer);
     } catch (BadBatch bad) {
       Problem problem =

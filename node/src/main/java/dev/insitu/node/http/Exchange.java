@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -65,6 +66,16 @@ final class Exchange {
     return refusal != null;
   }
 
+  /** Where it must wait for a turn. A long poll does not, as it would spend its turn on waiting. */
+  Optional<ReadScheduler> queue() {
+    if (match == null || match.token().isEmpty()) {
+      return Optional.of(server.anonymous);
+    }
+    return isRead() && !match.query().containsKey("wait")
+        ? Optional.of(server.reads)
+        : Optional.empty();
+  }
+
   boolean wastesTime() {
     return tinyPartsDropped > MOST_TINY_PARTS;
   }
@@ -113,7 +124,7 @@ final class Exchange {
             head.headers(),
             bytes,
             arrival,
-            server.readsInProgress,
+            server.readsInProgress + server.reads.queued(),
             thread);
     return CompletableFuture.completedFuture(request).thenCompose(match.route().handler()::handle);
   }

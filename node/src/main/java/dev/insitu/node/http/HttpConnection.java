@@ -21,6 +21,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Answers are written in such slices. Any connection may hold one without being charged. */
   private static final int SLICE_BYTES = 16 << 10;
 
+  private static final Runnable NOTHING = () -> {};
+
   private final ServerState server;
   private final RequestDecoder decoder;
   private ChannelHandlerContext context;
@@ -40,6 +44,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private Client client;
   private boolean keepAlive;
   private boolean wantsOnlyHead;
+  private int lastSentBytes;
+
+  /** Gives up the read that waits for its turn, if there is one. */
+  private Runnable abandon = NOTHING;
 
   /** The request that is being read. */
   private @Nullable Exchange incoming;
@@ -108,19 +116,32 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void answer(Exchange exchange) {
     incoming = null;
     deadline.cancel(false);
-    exchange
-        .answer(context.executor())
-        .thenAccept(
-            reply -> {
-              if (reply instanceof Reply.Whole whole) {
-                write(whole);
-              } else if (reply instanceof Reply.Endless endless) {
-                HttpResponse head = headOf(200, endless.mediaType());
-                HttpUtil.setTransferEncodingChunked(head, true);
-                context.write(head);
-                send(new byte[0], false, () -> pump(endless));
-              }
-            });
+    Optional<ReadScheduler> queue = exchange.queue();
+    if (queue.isEmpty()) {
+      run(exchange);
+      return;
+    }
+    Runnable cancel = queue.get().submit(lastSentBytes, () -> run(exchange));
+    abandon =
+        () -> {
+          cancel.run();
+          exchange.release();
+        };
+  }
+
+  private CompletableFuture<?> run(Exchange exchange) {
+    return exchange.answer(context.executor()).thenAccept(this::reply);
+  }
+
+  private void reply(Reply reply) {
+    if (reply instanceof Reply.Whole whole) {
+      write(whole);
+    } else if (reply instanceof Reply.Endless endless) {
+      HttpResponse head = headOf(200, endless.mediaType());
+      HttpUtil.setTransferEncodingChunked(head, true);
+      context.write(head);
+      send(new byte[0], false, () -> pump(endless));
+    }
   }
 
   private void write(Reply.Whole reply) {
@@ -141,8 +162,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** A large chunk shows a reader who is behind. One who follows the end never queues. */
   private void pump(Reply.Endless reply) {
-    reply
+    if (lastSentBytes > SLICE_BYTES && context.channel().isOpen()) {
+      abandon = server.reads.submit(lastSentBytes, () -> sendNextChunk(reply));
+    } else {
+      sendNextChunk(reply);
+    }
+  }
+
+  private CompletableFuture<?> sendNextChunk(Reply.Endless reply) {
+    return reply
         .chunks()
         .get()
         .whenCompleteAsync(
@@ -171,6 +201,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     awaitClient();
+    abandon = NOTHING;
+    lastSentBytes = Math.max(1, bytes.length);
     BufferBudget.Lease lease = server.replies.open(client, bytes.length, () -> abort(channel));
     if (bytes.length <= SLICE_BYTES || lease.grow(bytes.length)) {
       sendSlices(Unpooled.wrappedBuffer(bytes), last, lease, then);
@@ -193,8 +225,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               lease.release();
               deadline.cancel(false);
               if (sent.isSuccess()) {
-                // As a task, so that this connection's next step comes after those of the others.
-                context.executor().execute(then);
+                // Scheduled, so that all other sockets are served before this one's next step.
+                context.executor().schedule(then, 0, MILLISECONDS);
               } else {
                 abort(context.channel());
               }
@@ -227,6 +259,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       deadline.cancel(false);
     }
     dropIncoming();
+    abandon.run();
   }
 
   @Override

@@ -48,10 +48,10 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     tls = settings.https().isPresent() ? Https.load(settings.https().get()) : null;
     Router router = new Router(routes, settings.tokens());
-    state = new ServerState(router, settings.limits(), new HttpMetrics(metrics), steadyMs);
     thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
+    state = new ServerState(router, settings.limits(), new HttpMetrics(metrics), steadyMs, thread);
     thread.scheduleWithFixedDelay(state.clock::tick, 0, ArrivalClock.TICK_MS, MILLISECONDS);
     address = listen(settings.address());
   }

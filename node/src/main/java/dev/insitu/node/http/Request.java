@@ -1,5 +1,6 @@
 package dev.insitu.node.http;
 
+import dev.insitu.protocol.Time;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +44,15 @@ public record Request(
 
   public long number(String name, long otherwise) {
     return parameter(name).map(text -> number(name, text)).orElse(otherwise);
+  }
+
+  /** Epoch milliseconds. In seconds, a bound would match all or nothing without any error. */
+  public long time(String name, long otherwise) {
+    long time = number(name, otherwise);
+    if (Time.looksLikeEpochSeconds(time)) {
+      throw Problem.badRequest(name + " looks like epoch seconds, but must be milliseconds");
+    }
+    return time;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.insitu.node.http;
 
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 
 /** What all connections of a server share. Only the server's thread touches it. */
@@ -15,9 +16,21 @@ final class ServerState {
 
   final BufferBudget replies;
 
+  final ReadScheduler reads;
+
+  /** For requests without a valid token, which must not take turns from those with one. */
+  final ReadScheduler anonymous;
+
   int readsInProgress;
 
-  ServerState(Router router, HttpLimits limits, HttpMetrics metrics, LongSupplier monotonicMs) {
+  ServerState(
+      Router router,
+      HttpLimits limits,
+      HttpMetrics metrics,
+      LongSupplier monotonicMs,
+      ScheduledExecutorService thread) {
+    this.reads = new ReadScheduler(thread);
+    this.anonymous = new ReadScheduler(thread);
     this.router = router;
     this.limits = limits;
     this.metrics = metrics;

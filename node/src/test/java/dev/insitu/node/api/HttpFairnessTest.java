@@ -54,7 +54,7 @@ class HttpFairnessTest {
             new Route("POST", "/hang", Route.Access.INGEST, request -> never),
             new Route("GET", "/large", Route.Access.READ, request -> text(LARGE_BYTES)),
             new Route("GET", "/stream", Route.Access.READ, request -> now(stream)),
-            new Route("GET", "/wait", Route.Access.READ, this::longPoll));
+            new Route("GET", "/wait", Route.Access.READ, this::longPoll).withQuery("wait"));
     server =
         new HttpServer(
             new HttpServer.Settings(
@@ -85,6 +85,7 @@ class HttpFairnessTest {
         "POST /save HTTP/1.1\r\n" + AUTHORIZATION + "Content-Length: 0\r\n\r\n",
         "POST /save HTTP/1.1\r\n" + AUTHORIZATION + "Content-Length: 9\r\n\r\n",
         "GET /wait HTTP/1.1\r\n" + AUTHORIZATION + "\r\n",
+        "GET /wait?wait=1 HTTP/1.1\r\n" + AUTHORIZATION + "\r\n",
         "GET /stream HTTP/1.1\r\n" + AUTHORIZATION + "\r\n"
       })
   void hoardedConnectionsKeepNobodyOutAndCloseNoneOfAnotherToken(String said) throws IOException {
@@ -160,7 +161,7 @@ class HttpFairnessTest {
   void pagesShrinkWhenManyReadAtOnce() throws IOException {
     serve(HELD_BYTES);
     for (int i = 0; i < 32; i++) {
-      open("GET /wait HTTP/1.1\r\n" + AUTHORIZATION + "\r\n");
+      open("GET /wait?wait=1 HTTP/1.1\r\n" + AUTHORIZATION + "\r\n");
     }
     await(() -> pageSizes.size() == 32);
     assertThat(pageSizes).startsWith(1000, 1000).endsWith(250);
