@@ -50,6 +50,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't use its log. Check its disk; /ready gives the reason."
 
+      - alert: InsituAlertLogWentBack
+        expr: time() - max(insitu_alert_log_loss_timestamp_seconds) < 3600
+        labels: {severity: page}
+        annotations:
+          summary: The alert log was restored or emptied. Detection goes on, but its readers must rewind.
+
+      - alert: InsituRulesFileDisagrees
+        expr: insitu_rules_file_conflicts > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has streams in its rules file that the cluster lacks. Its log names them."
+
       - alert: InsituElectionsRepeat
         expr: max by (group) (changes(insitu_log_term[10m])) > 3
         labels: {severity: warning}

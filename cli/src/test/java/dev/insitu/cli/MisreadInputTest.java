@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files with a slip in them, which must be refused and not answered wrongly. */
 class MisreadInputTest {
@@ -60,6 +61,21 @@ class MisreadInputTest {
     Run run = insitu("reference", "--rules", rules(""), file("t.csv", lines.replace('/', '\n')));
     assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
     assertThat(run.err()).contains(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reference", "simulate"})
+  void emptyKeyCellsAreMissingAndDoNotMerge(String command) throws IOException {
+    Path trace = file("t.csv", "time,site,caller\n0,s0,\n1,s0,\n2,s0,\"\"\n");
+    Run refused = insitu(command, "--rules", rules(""), trace);
+    assertThat(refused.exitCode()).isEqualTo(Failures.BAD_INPUT);
+    assertThat(refused.err()).contains("line 2", "caller", "missing");
+
+    Path nullable =
+        file("null.sql", RULES.formatted("").replace("TEXT", "TEXT NULL, cell INT NULL"));
+    Run run = insitu(command, "--rules", nullable, trace);
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.out()).isEmpty();
   }
 
   @Test

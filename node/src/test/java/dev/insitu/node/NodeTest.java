@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,12 +59,7 @@ class NodeTest {
     Path rules = Files.writeString(root.resolve("given.sql"), RULES);
     folder = new DeploymentFolder(root);
     deployment = folder.create(rules, Plan.ADAPTIVE, topology, freeAddresses());
-    for (String name : NAMES) {
-      start(name);
-    }
-    for (String name : NAMES) {
-      call(name, "GET", "/ready", "");
-    }
+    startAll(NAMES);
   }
 
   @AfterEach
@@ -125,6 +121,103 @@ class NodeTest {
     nodes.remove("c").close();
     nodes.put("a", Node.start(NodeConfig.read(folder.nodeFile("a")), inTwentyYears));
     assertThat(attempt("a", "GET", "/ready", "").body()).contains("503", "a.pem expired");
+  }
+
+  @Test
+  void streamsBelongToTheClusterWhateverTheRulesFileSays() throws Exception {
+    String path = "/v1/streams/calls";
+    String wide =
+        "CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN, cell TEXT NULL, plan TEXT DEFAULT 'prepaid')";
+    save("a", "+1,1,0");
+    assertThat(
+            call(
+                    "x",
+                    "PUT",
+                    path,
+                    wide.replace("caller TEXT, duration INT", "duration INT, caller TEXT"))
+                .get("status")
+                .asInt())
+        .isEqualTo(409);
+    assertThat(call("x", "PUT", path, wide).get("version").asInt()).isEqualTo(5);
+    String rule =
+        "CREATE RULE twice ON calls PARTITION BY caller WITHIN 10 MINUTES WHERE plan = 'prepaid' HAVING COUNT(*) >= 2 AND COUNT(DISTINCT cell) >= 1 WITH PROBABILITY >= 1";
+    long effectiveMs = call("y", "PUT", "/v1/rules/twice", rule).get("effective_at").asLong();
+
+    nodes.values().forEach(Node::close);
+    Files.writeString(deployment.rules(), "CREATE STREAM calls (duration INT, caller TEXT);");
+    startAll(NAMES);
+    call(
+        "b",
+        "POST",
+        EVENTS,
+        "time,caller,duration,premium,cell\n%d,+1,2,0,\"\"".formatted(effectiveMs));
+
+    JsonNode alert = call("z", "GET", "/v1/alerts?wait=60000", "").at("/records/0");
+    assertThat(alert.get("key").asText()).isEqualTo("+1");
+    assertThat(alert.findValuesAsText("cell")).containsExactlyInAnyOrder("null", "");
+    assertThat(call("c", "GET", EVENTS, "").at("/events/0").has("plan")).isFalse();
+    assertThat(call("c", "GET", EVENTS + "?from=1", "").at("/events/0/plan").asText())
+        .isEqualTo("prepaid");
+    awaitMetric("c", "insitu_rules_file_conflicts 1");
+  }
+
+  @Test
+  void coordinatorsThatAllGoBackInTimeRecoverFromTheSites(@TempDir Path attic) throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    coordinators.forEach(name -> nodes.remove(name).close());
+    for (String name : coordinators) {
+      copy(folder.data(name), attic.resolve(name));
+    }
+    startAll(coordinators);
+    String changed = RULES.substring(RULES.indexOf("CREATE RULE")).replace("1000", "2000");
+    call("x", "PUT", "/v1/rules/long_talk", changed);
+    // This waits until the site has had time to hear of both changes.
+    call("x", "PUT", "/v1/streams/texts", "CREATE STREAM texts (sender TEXT)");
+
+    for (boolean emptied : new boolean[] {false, true}) {
+      coordinators.forEach(name -> nodes.remove(name).close());
+      for (String name : coordinators) {
+        Files.move(folder.data(name), attic.resolve(name + emptied));
+        if (!emptied) {
+          copy(attic.resolve(name), folder.data(name));
+        }
+      }
+      startAll(coordinators);
+      save("a", emptied + ",3000,1");
+
+      assertThat(
+              call("y", "GET", "/v1/alerts?wait=60000&key=" + emptied, "")
+                  .at("/records/0/version")
+                  .asInt())
+          .isEqualTo(2);
+      assertThat(call("y", "GET", "/v1/alerts", "").at("/records/0/type").asText())
+          .isEqualTo("gap");
+      assertThat(call("y", "GET", "/v1/streams", "").get("streams")).hasSize(2);
+      awaitMetric("y", "insitu_alert_log_loss_timestamp_seconds 1");
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  private void awaitMetric(String node, String start) throws Exception {
+    while (!attempt(node, "GET", "/metrics", "").body().contains(start)) {
+      Thread.sleep(50);
+    }
+  }
+
+  private void startAll(List<String> names) throws Exception {
+    for (String name : names) {
+      start(name);
+    }
+    for (String name : names) {
+      call(name, "GET", "/ready", "");
+    }
   }
 
   private void start(String name) throws IOException {

@@ -33,6 +33,10 @@ public sealed interface Command {
     }
 
     public Alert withoutEvidence() {
+      return withEvidence(List.of());
+    }
+
+    public Alert withEvidence(List<Exhibit> exhibits) {
       return new Alert(
           revision,
           rule,
@@ -44,7 +48,7 @@ public sealed interface Command {
           asOfMs,
           raisedAtMs,
           unheard,
-          List.of());
+          exhibits);
     }
   }
 

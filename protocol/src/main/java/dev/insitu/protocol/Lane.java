@@ -135,6 +135,11 @@ public final class Lane {
     return anyRule().covers(site);
   }
 
+  public boolean hasKey(Event event) {
+    return anyRule().hasKey(event);
+  }
+
+  /** Only for an event that {@link #hasKey}, as every relevant one does. */
   public String keyOf(Event event) {
     return anyRule().keyOf(event);
   }

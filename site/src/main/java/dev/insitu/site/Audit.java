@@ -78,6 +78,9 @@ final class Audit {
                 nextSeq = saved.seq();
                 return false;
               }
+              if (!lane.hasKey(saved.event())) {
+                return true;
+              }
               String key = lane.keyOf(saved.event());
               if (saved.event().time() >= fromMs
                   && !checked.contains(key)

@@ -137,9 +137,9 @@ final class LaneFilter {
             state.closedSeq(),
             saved -> {
               Event event = saved.event();
-              String key = lane.keyOf(event);
-              if (lane.relevance(event) != 0 && cache.needsFilter(allowance, key, event.time())) {
-                cache.markUnchecked(cache.trail(key), event.time());
+              if (lane.relevance(event) != 0
+                  && cache.needsFilter(allowance, lane.keyOf(event), event.time())) {
+                cache.markUnchecked(cache.trail(lane.keyOf(event)), event.time());
               }
               return true;
             });

@@ -75,6 +75,17 @@ final class ModelLog {
     mirrors.put(machine, new Mirror(voter));
   }
 
+  /** How many entries a log that is never trimmed has. */
+  int length() {
+    return entries.size();
+  }
+
+  /** Puts back a copy from when the log had this length. All its members must be down. */
+  void restore(int length) {
+    entries.subList(length, entries.size()).clear();
+    term++;
+  }
+
   @Nullable Machine leader() {
     return leader;
   }

@@ -17,6 +17,7 @@ import dev.insitu.site.Batch;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
 import dev.insitu.site.Saves;
+import dev.insitu.site.Site;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -45,6 +46,7 @@ public final class Ordeal {
   private final long spanMs;
   private final Workload workload;
   private final World world;
+  private final StreamChanges streamChanges;
   private final History history;
 
   private long offsetMs;
@@ -72,6 +74,7 @@ public final class Ordeal {
         World.topology(
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
     this.world = new World(topology, workload.script(), plan, true, random.nextLong());
+    this.streamChanges = new StreamChanges(world, new SplittableRandom(~seed), this.diary);
     this.history = new History(world.script.rules());
     if (diary != null) {
       world.script.rules().forEach(rule -> diary.accept(plan + " " + rule.text()));
@@ -83,7 +86,7 @@ public final class Ordeal {
   public Result run() {
     world.reader =
         (coordinator, offset, record) -> {
-          history.seen(coordinator, offset, record, nowMs());
+          history.seen(coordinator, offset, streamChanges.padded(record), nowMs());
           fingerprint = 31 * fingerprint + record.hashCode();
           if (hasDiary) {
             diary.accept(coordinator + " serves " + record);
@@ -94,6 +97,7 @@ public final class Ordeal {
     world.timeline.runUntil(0);
     offsetMs = world.coordinators.get(0).nowMs();
     new Nemesis(world, random.split(), history, this::nowMs, spanMs, apart, diary).start();
+    streamChanges.start(spanMs, workload);
     sendCalls();
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
@@ -114,8 +118,7 @@ public final class Ordeal {
   private void sendCalls() {
     List<Event> events = workload.batch(nowMs());
     if (!events.isEmpty()) {
-      Batch batch =
-          new Batch(world.script.streams().get(0), new Batch.Identity(0, ++batches, 0), 0, events);
+      Batch batch = streamChanges.batch(new Batch.Identity(0, ++batches, 0), events);
       send(batch, nowMs(), new CompletableFuture<>());
     }
     if (world.timeline.nowMs() < spanMs) {
@@ -156,7 +159,7 @@ public final class Ordeal {
                     new SavedEvent(
                         receipt.firstSeq() + i, receipt.savedAtMs(), batch.events().get(i)))
             .toList();
-    history.saved(batch.stream().name(), saved, nowMs());
+    history.saved(batch.stream().name(), streamChanges.padded(saved), nowMs());
     if (hasDiary) {
       saved.forEach(event -> diary.accept("saved " + event));
     }
@@ -213,14 +216,16 @@ public final class Ordeal {
     if (spanMs < Time.LATEST_MS) {
       world.sites.forEach(
           (site, members) ->
-              history.served(
-                  stream,
-                  site,
-                  members
-                      .get(random.nextInt(members.size()))
-                      .site()
-                      .read(stream, 0, Integer.MAX_VALUE)
-                      .events()));
+              readBack(stream, site, members.get(random.nextInt(members.size())).site()));
     }
+  }
+
+  private void readBack(String stream, String name, Site site) {
+    List<SavedEvent> page = List.of();
+    do {
+      long fromSeq = page.isEmpty() ? 0 : page.get(page.size() - 1).seq() + 1;
+      page = site.read(stream, fromSeq, Integer.MAX_VALUE).events();
+      history.served(stream, name, streamChanges.padded(page));
+    } while (!page.isEmpty());
   }
 }

@@ -17,7 +17,7 @@ final class Workload {
   private final SplittableRandom random;
   private final List<String> sites;
   private final RandomRules source;
-  private final long withinMs;
+  final long withinMs;
   private final int keys;
   private final double mobility;
   private final double lateShare;

@@ -29,8 +29,15 @@ public final class RandomRules {
   private final SplittableRandom random;
   private final List<String> sites;
   private final long withinMs;
+  private final boolean nullable;
 
   public RandomRules(SplittableRandom random, List<String> sites, long withinMs) {
+    this(random, sites, withinMs, false);
+  }
+
+  /** With {@code nullable}, any value of an event may be missing, and rules may test for that. */
+  public RandomRules(SplittableRandom random, List<String> sites, long withinMs, boolean nullable) {
+    this.nullable = nullable;
     this.random = random;
     this.sites = List.copyOf(sites);
     this.withinMs = withinMs;
@@ -52,16 +59,18 @@ public final class RandomRules {
 
   /** The values of one event of the given key. */
   public List<Value> eventValues(int key) {
-    return List.of(
-        new Value.Text("k" + key),
-        new Value.Int(key),
-        new Value.Text(oneOf(TEXTS)),
-        new Value.Int(random.nextInt(NUMBERS)),
-        new Value.Int(random.nextInt(oneIn(2) ? 100 : 1000)),
-        chance(),
-        chance(),
-        choice(TEXTS.size(), i -> new Value.Text(TEXTS.get(i))),
-        choice(NUMBERS, Value.Int::new));
+    return Stream.of(
+            new Value.Text("k" + key),
+            new Value.Int(key),
+            new Value.Text(oneOf(TEXTS)),
+            new Value.Int(random.nextInt(NUMBERS)),
+            new Value.Int(random.nextInt(oneIn(2) ? 100 : 1000)),
+            chance(),
+            chance(),
+            choice(TEXTS.size(), i -> new Value.Text(TEXTS.get(i))),
+            choice(NUMBERS, Value.Int::new))
+        .map(value -> nullable && oneIn(5) ? Value.ABSENT : value)
+        .toList();
   }
 
   private String having() {
@@ -114,6 +123,9 @@ public final class RandomRules {
     String text = oneOf("kind", "kind", "label");
     String order = oneOf(" = ", " <> ", " < ", " <= ", " > ", " >= ");
     String not = oneIn(3) ? " NOT" : "";
+    if (nullable && oneIn(6)) {
+      return oneOf(flag, number, text) + " IS" + not + " NULL";
+    }
     return switch (random.nextInt(12)) {
       case 0 -> flag + oneOf(" = ", " != ") + oneOf("TRUE", "FALSE", "remote");
       case 1, 2 -> number + order + numberLiteral();

@@ -108,6 +108,21 @@ final class Stage {
     world.coordinators.forEach(Machine::start);
   }
 
+  /** Restarts all coordinators from a copy of their log that had this length. */
+  void restoreLog(int length) {
+    world.coordinators.forEach(Machine::kill);
+    world.alertLog.restore(length);
+    records.clear();
+    world.coordinators.forEach(Machine::start);
+  }
+
+  List<Command.Gap> gaps() {
+    return records.values().stream()
+        .filter(Command.Gap.class::isInstance)
+        .map(Command.Gap.class::cast)
+        .toList();
+  }
+
   void cut(String site) {
     forEachWay(site, world.fabric::cut);
   }

@@ -15,7 +15,7 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
 
   static Trial of(long seed, int mostEvents) {
     SplittableRandom random = new SplittableRandom(seed);
-    RandomRules rules = new RandomRules(random, SITES, 1000);
+    RandomRules rules = new RandomRules(random, SITES, 1000, seed % 2 == 0);
     Rule rule = Script.parse(RandomRules.SCHEMA_TEXT + rules.ruleText("r")).rules().get(0);
     List<Event> events = new ArrayList<>();
     long time = 0;

@@ -1,0 +1,157 @@
+package dev.insitu.coordinator.alertlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Streams, founding and recovery, as commands of the log. */
+class RulebookTest {
+  private static final String COLUMNS = "a TEXT, b TEXT";
+
+  /** A log whose state is rebuilt from its store after every command, as after a restart. */
+  private static final class Log {
+    final AlertLogStateMachine state =
+        new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
+
+    Log then(Command command) {
+      state.apply(state.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+      Message.Catalog live = state.catalog();
+      state.load();
+      assertThat(state.catalog()).isEqualTo(live);
+      return this;
+    }
+
+    Log vote(String voter, String columns, long atMs) {
+      return then(
+          new Command.Found(
+              voter,
+              2,
+              Plan.ADAPTIVE,
+              List.of(stream(columns)),
+              List.of(rule("first", "b = 'x'")),
+              atMs));
+    }
+
+    Log widen(String added, long atMs) {
+      return then(new Command.PutStream(stream(COLUMNS + ", " + added), atMs));
+    }
+
+    Log put(String name, String where, long atMs) {
+      return then(new Command.PutRule(rule(name, where), atMs));
+    }
+
+    /** Also checks that nothing the site has said can be taken for a statement on a live lane. */
+    Log recover(Message.Catalog lost, long atMs) {
+      assertThat(state.ruleSet().readableSince(lost.version())).isEqualTo(Long.MAX_VALUE);
+      then(new Command.Recover(lost, 0, atMs));
+      assertThat(state.ruleSet().readableSince(lost.version()))
+          .isEqualTo(state.catalog().version())
+          .isGreaterThan(lost.version());
+      assertThat(state.catalog().lanes())
+          .extracting(LaneSpec::id)
+          .doesNotContainAnyElementsOf(lost.lanes().stream().map(LaneSpec::id).toList());
+      return this;
+    }
+
+    List<String> rules() {
+      return state.rules().stream().map(rule -> rule.rule().name() + "/" + rule.version()).toList();
+    }
+
+    long gaps() {
+      return state.records().nextOffset();
+    }
+  }
+
+  private static Log founded() {
+    return new Log().vote("c0", COLUMNS, 10).vote("c1", COLUMNS, 10);
+  }
+
+  private static Schema stream(String columns) {
+    return Script.parseStream("CREATE STREAM s (" + columns + ")");
+  }
+
+  private static String rule(String name, String where) {
+    return "CREATE RULE %s ON s PARTITION BY a WITHIN 1 MINUTE WHERE %s HAVING COUNT(*) >= 2 WITH PROBABILITY >= 1;"
+        .formatted(name, where);
+  }
+
+  @Test
+  void oneVotersFileNeverFoundsTheCluster() {
+    Log log =
+        new Log()
+            .vote("c0", "b TEXT, a TEXT", 1)
+            .vote("c0", "b TEXT, a TEXT", 2)
+            .vote("c1", COLUMNS, 3);
+    assertThat(log.state.isFounded()).isFalse();
+    assertThat(log.state.ruleSet().votes().isSplit()).isTrue();
+    assertThat(log.vote("c2", COLUMNS, 4).state.catalog().streams())
+        .containsExactly(stream(COLUMNS));
+  }
+
+  @Test
+  void ofTwoColumnsAddedAtOnceOnlyTheFirstIsTaken() {
+    Log log = founded().widen("c INT NULL", 20).widen("d INT NULL", 20);
+    assertThat(log.state.catalog().streams()).containsExactly(stream(COLUMNS + ", c INT NULL"));
+    assertThat(log.put("reads_d", "d = 1", 30).put("first", "b = 'x'", 30).rules())
+        .containsExactly("first/1");
+  }
+
+  @Test
+  void aVersionThatTheLogHasHadIsNoLoss() {
+    Log log = founded();
+    Message.Catalog old = log.state.catalog();
+    Message.Catalog latest = log.put("second", "b = 'y'", 20).state.catalog();
+    assertThat(log.then(new Command.Recover(old, 0, 30)).state.catalog()).isEqualTo(latest);
+    assertThat(log.gaps()).isZero();
+  }
+
+  @Test
+  void anOlderLostCatalogUndoesNothing() {
+    Log lost = founded().put("second", "b = 'y'", 20);
+    Message.Catalog older = lost.state.catalog();
+    Message.Catalog newer =
+        lost.then(new Command.DeleteRule("second", 30)).put("first", "b = 'z'", 40).state.catalog();
+
+    Log log = founded().recover(newer, 50).recover(older, 60);
+    assertThat(log.rules()).containsExactly("first/2");
+    assertThat(log.gaps()).isOne();
+    assertThat(founded().recover(older, 50).recover(newer, 60).rules()).containsExactly("first/2");
+  }
+
+  @Test
+  void changesMadeAfterTheRestoreWin() {
+    Log lost =
+        founded()
+            .widen("c INT NULL", 20)
+            .put("first", "b = 'y'", 21)
+            .put("number", "c = 1", 22)
+            .put("kept", "b = 'k'", 23);
+    Log log =
+        founded()
+            .widen("c TEXT NULL", 30)
+            .put("first", "b = 'z'", 31)
+            .recover(lost.state.catalog(), 40);
+
+    assertThat(log.state.catalog().streams()).containsExactly(stream(COLUMNS + ", c TEXT NULL"));
+    assertThat(log.rules()).containsExactlyInAnyOrder("first/2", "kept/1");
+    assertThat(log.state.rules()).anyMatch(rule -> rule.rule().text().contains("'z'"));
+  }
+
+  @Test
+  void theSitesOverruleTheFilesOfEmptiedCoordinators() {
+    Message.Catalog lost = founded().then(new Command.DeleteRule("first", 20)).state.catalog();
+    Log log =
+        new Log().vote("c0", "b TEXT, a INT", 30).vote("c1", "b TEXT, a INT", 30).recover(lost, 40);
+    assertThat(log.state.catalog().streams()).containsExactly(stream(COLUMNS));
+    assertThat(log.rules()).isEmpty();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.site.Batch;
+import dev.insitu.site.SavedEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * An operator who adds columns to the stream of an {@link Ordeal} amid its other faults, tries
+ * changes that must be refused, and at last puts a rule that reads the new columns. Senders use
+ * whichever version their site knows, or an older one.
+ */
+final class StreamChanges {
+  /** Each is like the first version's column whose name it extends, and they are added in order. */
+  private static final List<Schema.Column> ADDED =
+      Script.parseStream(
+              """
+              CREATE STREAM added (
+                label2 TEXT NULL, amount2 INT DEFAULT 1, remote2 UNCERTAIN BOOLEAN NULL,
+                kind2 UNCERTAIN TEXT DEFAULT 'a', size2 UNCERTAIN INT NULL, account2 INT NULL)""")
+          .columns();
+
+  private final World world;
+  private final SplittableRandom random;
+  private final Consumer<String> diary;
+  private final Schema first;
+
+  StreamChanges(World world, SplittableRandom random, Consumer<String> diary) {
+    this.world = world;
+    this.random = random;
+    this.diary = diary;
+    this.first = world.script.streams().get(0);
+  }
+
+  /** In half of all runs, makes about a dozen attempts at a change within this span. */
+  void start(long spanMs, Workload workload) {
+    if (random.nextBoolean()) {
+      RandomRules rules =
+          new RandomRules(random, List.copyOf(world.sites.keySet()), workload.withinMs, true);
+      String rule =
+          rules
+              .ruleText("widened")
+              .replaceAll("\\b(label|amount|remote|kind|size|account)\\b", "$12");
+      for (int attempt = 0; attempt < 12; attempt++) {
+        world.timeline.after(
+            random.nextLong(spanMs), () -> change(workload.allowsNewRules() ? rule : ""));
+      }
+    }
+  }
+
+  private void change(String rule) {
+    CoordinatorMachine machine = world.coordinators.get(random.nextInt(world.coordinators.size()));
+    if (machine.isReady()) {
+      Command command =
+          next(
+              addedIn(machine.coordinator().alertLog().catalog().streams()), rule, machine.nowMs());
+      diary.accept("the operator sends " + command);
+      world.alertLog.append(machine, CommandCodec.encode(List.of(command)));
+    }
+  }
+
+  private Command next(int added, String rule, long nowMs) {
+    if (random.nextInt(5) == 0) {
+      String text = version(added).text();
+      List<String> others =
+          List.of(
+              text.replace("things", "others"),
+              text.replace("subject TEXT, account INT", "account INT, subject TEXT"),
+              text.replace("seconds INT", "seconds TEXT"),
+              text.replace(");", ", required INT);"));
+      return new Command.PutStream(
+          Script.parseStream(others.get(random.nextInt(others.size()))), nowMs);
+    }
+    return added == ADDED.size() && !rule.isEmpty()
+        ? new Command.PutRule(rule, nowMs + 2_000)
+        : new Command.PutStream(
+            version(Math.min(ADDED.size(), added + random.nextInt(1, 5))), nowMs);
+  }
+
+  /** A batch of these events, which have the first version's columns, as a sender now sends it. */
+  Batch batch(Batch.Identity identity, List<Event> events) {
+    List<SiteMachine> members = Objects.requireNonNull(world.sites.get(events.get(0).site()));
+    int known = addedIn(members.get(random.nextInt(members.size())).site().catalog().streams());
+    int added = random.nextInt(4) == 0 ? random.nextInt(known + 1) : known;
+    return new Batch(
+        version(added), identity, 0, events.stream().map(event -> fill(event, added)).toList());
+  }
+
+  private Event fill(Event event, int added) {
+    List<Value> values = new ArrayList<>(event.values());
+    for (Schema.Column column : ADDED.subList(0, added)) {
+      int original = first.indexOf(column.name().replace("2", ""));
+      values.add(random.nextInt(5) == 0 ? column.whenMissing() : values.get(original));
+    }
+    return new Event(event.time(), event.site(), values);
+  }
+
+  /** The checker sees every event with all columns, whichever version it was saved or shown in. */
+  List<SavedEvent> padded(List<SavedEvent> events) {
+    return events.stream()
+        .map(saved -> new SavedEvent(saved.seq(), saved.savedAtMs(), padded(saved.event())))
+        .toList();
+  }
+
+  Command.Published padded(Command.Published record) {
+    if (!(record instanceof Command.Alert alert)) {
+      return record;
+    }
+    return alert.withEvidence(
+        alert.evidence().stream()
+            .map(shown -> new Command.Exhibit(shown.seq(), padded(shown.event())))
+            .toList());
+  }
+
+  private Event padded(Event event) {
+    List<Value> values = new ArrayList<>(event.values());
+    ADDED.stream()
+        .skip(values.size() - first.version())
+        .forEach(column -> values.add(column.whenMissing()));
+    return new Event(event.time(), event.site(), values);
+  }
+
+  private int addedIn(List<Schema> streams) {
+    return Schema.named(first.name(), streams).orElse(first).version() - first.version();
+  }
+
+  private Schema version(int added) {
+    List<Schema.Column> columns = new ArrayList<>(first.columns());
+    columns.addAll(ADDED.subList(0, added));
+    return new Schema(first.name(), columns);
+  }
+}
