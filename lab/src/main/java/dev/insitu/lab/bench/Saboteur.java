@@ -12,6 +12,7 @@ import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
+import dev.insitu.node.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,0 +1,143 @@
+package dev.insitu.lab.bench;
+
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.KeyValueStore;
+import dev.insitu.coordinator.alertlog.RecordLog;
+import dev.insitu.node.alertlog.RocksDbStore;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Compares two embedded stores under the alert log. Arguments: rocksdb or sqlite, FOLDER, ALERTS.
+ */
+public final class AlertStoreBench {
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT, callee TEXT, duration INT, premium UNCERTAIN BOOLEAN);
+          CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES WHERE premium
+          HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;""");
+  private static final SplittableRandom RANDOM = new SplittableRandom(1);
+
+  private AlertStoreBench() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Path folder = Files.createDirectories(Path.of(arguments[1], "store"));
+    long alerts = Long.parseLong(arguments[2]);
+    KeyValueStore store =
+        arguments[0].equals("sqlite")
+            ? new SqliteStore(folder.resolve("db"))
+            : new RocksDbStore(folder, false);
+    AlertLogStateMachine state =
+        new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), store);
+    state.apply(
+        0,
+        CommandCodec.encode(
+            List.of(
+                new Command.Found(
+                    "c0",
+                    1,
+                    Plan.ADAPTIVE,
+                    SCRIPT.streams(),
+                    SCRIPT.rules().stream().map(Rule::text).toList(),
+                    0))));
+    long nanos = 0;
+    long slowest = 0;
+    for (long count = 0; count < alerts; ) {
+      List<Command> commands = new ArrayList<>();
+      while (commands.size() < 500) {
+        commands.add(alert(count++ / 5));
+      }
+      byte[] entry = CommandCodec.encode(commands);
+      long start = System.nanoTime();
+      state.apply(state.appliedIndex() + 1, entry);
+      slowest = Math.max(slowest, System.nanoTime() - start);
+      nanos += System.nanoTime() - start;
+      if (count % (alerts / 5) == 0) {
+        System.out.printf(
+            "%,d alerts: %,.0f a second, slowest entry %d ms%n",
+            count, alerts / 5 * 1e9 / nanos, slowest / 1_000_000);
+        nanos = 0;
+        slowest = 0;
+      }
+    }
+    long start = System.nanoTime();
+    LongStream.range(0, 200_000).forEach(i -> state.alertedEnds("busy", key()).higher(0));
+    System.out.printf("alerted ends: %.1f us%n", (System.nanoTime() - start) / 2e8);
+    RecordLog records = state.records();
+    slowest = 0;
+    for (int i = 0; i < 200; i++) {
+      start = System.nanoTime();
+      AlertFilter filter = new AlertFilter(null, key(), Time.DAWN, Time.FOREVER);
+      for (AlertPage page = records.read(filter, 0, 1000); page.next() < records.nextOffset(); ) {
+        page = records.read(filter, page.next(), 1000);
+      }
+      slowest = Math.max(slowest, System.nanoTime() - start);
+    }
+    System.out.printf("slowest search by key: %.1f ms%n", slowest / 1e6);
+    Path snapshot = Files.createDirectories(Path.of(arguments[1], "snapshot"));
+    start = System.nanoTime();
+    if (store instanceof SqliteStore sqlite) {
+      sqlite.saveSnapshot(snapshot.resolve("db"));
+    } else {
+      ((RocksDbStore) store).saveSnapshot(snapshot);
+    }
+    try (Stream<Path> files = Files.list(snapshot)) {
+      System.out.printf(
+          "snapshot: %d ms, %d MB%n",
+          (System.nanoTime() - start) / 1_000_000,
+          files.mapToLong(file -> file.toFile().length()).sum() >> 20);
+    }
+    ((AutoCloseable) store).close();
+  }
+
+  private static String key() {
+    return "+3859" + (100_000_000 + RANDOM.nextInt(30_000_000));
+  }
+
+  private static Command.Alert alert(long endMs) {
+    String key = key();
+    List<Command.Exhibit> evidence = new ArrayList<>();
+    for (int back = 2; back >= 0; back--) {
+      List<Value> values =
+          List.of(
+              new Value.Text(key),
+              new Value.Text("+882" + RANDOM.nextInt(1_000_000_000)),
+              new Value.Int(RANDOM.nextInt(2000)),
+              new Value.Chance(RANDOM.nextInt(1000) / 1000.0));
+      evidence.add(
+          new Command.Exhibit(
+              RANDOM.nextInt(),
+              new Event(
+                  endMs - back * RANDOM.nextInt(200_000), "s" + RANDOM.nextInt(400), values)));
+    }
+    return new Command.Alert(
+        false,
+        "busy",
+        1,
+        "calls",
+        key,
+        endMs,
+        RANDOM.nextDouble(),
+        endMs + 300,
+        endMs + 500,
+        List.of(),
+        evidence);
+  }
+}
