@@ -150,23 +150,47 @@ public sealed interface Message {
   /** The cores never see these. Each entry is a whole array, wrapped so that it has equality. */
   sealed interface OfLog extends Message {}
 
-  /** Asks for the log's entries from this number on, and for each new one as it is applied. */
-  record Follow(long next) implements OfLog {}
+  /**
+   * A mirror's heartbeat, and its acknowledgement of entries.
+   *
+   * @param applied the index of the last entry that it has, which the checksum is of
+   * @param rewind whether entries that the voter has sent beyond that must be sent again
+   * @param lastCall the id of the last {@link Append} that it has sent
+   */
+  record Follow(long applied, long checksum, boolean rewind, long lastCall) implements OfLog {}
 
   /**
-   * A stretch of committed entries. An empty one is a sign of life.
+   * A voter's answer to each {@link Follow}.
    *
-   * @param applied how many entries the voter has
-   * @param caughtUp whether the voter itself has caught up
+   * @param sent the index of the last entry that it has sent to this mirror
+   * @param applied the index of the last entry that it has
+   * @param trouble why its log is unavailable, or empty
+   * @param finishedCall no {@link Append} up to this id will get a further answer
+   * @param snapshot the id of a snapshot that the mirror must fetch, or 0
    */
-  record Entries(long first, List<ByteBuffer> entries, long applied, boolean caughtUp)
-      implements OfLog {}
+  record VoterStatus(
+      long sent, long applied, boolean caughtUp, String trouble, long finishedCall, long snapshot)
+      implements OfLog {
+    /** Stands for {@code sent} while the voter does not have the mirror's last entry. */
+    public static final long UNMATCHED = -2;
+  }
+
+  /** The committed entries that come next after an index. Indexes rise, but have gaps. */
+  record Entries(long after, List<Entry> entries) implements OfLog {
+    public record Entry(long index, ByteBuffer bytes) {}
+  }
 
   /** Asks the voter to append an entry, or to pass a barrier if the entry is empty. */
   record Append(long id, ByteBuffer entry) implements OfLog {}
 
-  /** How an append ended, and how many entries the voter had by then. */
+  /** How an append ended, and the index of the last entry that the voter had by then. */
   record Outcome(long id, boolean confirmed, long applied) implements OfLog {}
+
+  record FetchSnapshot(long id, int part) implements OfLog {}
+
+  /** The next bytes of one of a snapshot's files. */
+  record SnapshotPart(long id, int number, int parts, String file, ByteBuffer bytes)
+      implements OfLog {}
 
   // For the console and the command line.
 

@@ -157,6 +157,11 @@ public final class AlertLogStateMachine {
     return last != null && last.fromMs() <= fromMs && last.untilMs() >= untilMs;
   }
 
+  /** The log's own idea of the time, which is a minute or two behind. */
+  long settledMs() {
+    return topology.timeOf(lastSettled().beat());
+  }
+
   private Command.Settled lastSettled() {
     return Objects.requireNonNullElseGet(
         settled.get(LATEST), () -> new Command.Settled(topology.beatOf(-Time.KEPT_MS), Map.of()));
@@ -276,7 +281,7 @@ public final class AlertLogStateMachine {
 
   /** No coordinator evaluates a window that ends before this instant. */
   private long horizonMs() {
-    return topology.timeOf(lastSettled().beat()) - Time.KEPT_MS;
+    return settledMs() - Time.KEPT_MS;
   }
 
   private void sweep(Batch batch, int rows) {

@@ -63,21 +63,24 @@ public final class RecordLog {
   }
 
   /** The first offset to keep, if records are kept from this instant on and up to this size. */
-  public long firstToKeep(long raisedFromMs, long mostBytes) {
-    Bounds bounds = visible;
-    long low = bounds.first;
-    for (long high = bounds.next; low < high; ) {
+  long firstToKeep(long raisedFromMs, long mostBytes) {
+    long low = firstOffset();
+    for (long high = nextOffset(); low < high; ) {
       long middle = (low + high) >>> 1;
-      byte[] row = store.get(RECORDS, Rows.of(middle));
-      if (row == null
-          || bounds.bytes - Rows.number(row, 1) > mostBytes
-          || decode(row).raisedAtMs() < raisedFromMs) {
+      if (isExpired(middle, raisedFromMs, mostBytes)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low;
+  }
+
+  boolean isExpired(long offset, long raisedFromMs, long mostBytes) {
+    byte[] row = store.get(RECORDS, Rows.of(offset));
+    return row != null
+        && (visible.bytes - Rows.number(row, 1) > mostBytes
+            || decode(row).raisedAtMs() < raisedFromMs);
   }
 
   /** The size that retention counts: the encoded records that are left, and their indexes. */

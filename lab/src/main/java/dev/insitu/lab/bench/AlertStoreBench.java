@@ -3,7 +3,6 @@ package dev.insitu.lab.bench;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
-import dev.insitu.coordinator.alertlog.KeyValueStore;
 import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.node.alertlog.RocksDbStore;
 import dev.insitu.protocol.Command;
@@ -15,6 +14,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +24,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Compares two embedded stores under the alert log. Arguments: rocksdb or sqlite, FOLDER, ALERTS.
+ * Measures the alert log on its store, without replication. Its arguments are a folder and a number
+ * of alerts.
  */
 public final class AlertStoreBench {
   private static final Script SCRIPT =
@@ -37,13 +38,10 @@ public final class AlertStoreBench {
 
   private AlertStoreBench() {}
 
-  public static void main(String[] arguments) throws Exception {
-    Path folder = Files.createDirectories(Path.of(arguments[1], "store"));
-    long alerts = Long.parseLong(arguments[2]);
-    KeyValueStore store =
-        arguments[0].equals("sqlite")
-            ? new SqliteStore(folder.resolve("db"))
-            : new RocksDbStore(folder, false);
+  public static void main(String[] arguments) throws IOException {
+    Path folder = Files.createDirectories(Path.of(arguments[0], "store"));
+    long alerts = Long.parseLong(arguments[1]);
+    RocksDbStore store = new RocksDbStore(folder, false);
     AlertLogStateMachine state =
         new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), store);
     state.apply(
@@ -91,20 +89,16 @@ public final class AlertStoreBench {
       slowest = Math.max(slowest, System.nanoTime() - start);
     }
     System.out.printf("slowest search by key: %.1f ms%n", slowest / 1e6);
-    Path snapshot = Files.createDirectories(Path.of(arguments[1], "snapshot"));
+    Path snapshot = Files.createDirectories(Path.of(arguments[0], "snapshot"));
     start = System.nanoTime();
-    if (store instanceof SqliteStore sqlite) {
-      sqlite.saveSnapshot(snapshot.resolve("db"));
-    } else {
-      ((RocksDbStore) store).saveSnapshot(snapshot);
-    }
+    store.saveSnapshot(snapshot);
     try (Stream<Path> files = Files.list(snapshot)) {
       System.out.printf(
           "snapshot: %d ms, %d MB%n",
           (System.nanoTime() - start) / 1_000_000,
           files.mapToLong(file -> file.toFile().length()).sum() >> 20);
     }
-    ((AutoCloseable) store).close();
+    store.close();
   }
 
   private static String key() {

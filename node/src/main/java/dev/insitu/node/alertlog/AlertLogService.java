@@ -4,12 +4,17 @@ import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
-import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.alertlog.RecordLog;
+import dev.insitu.coordinator.alertlog.Retention;
+import dev.insitu.node.Folders;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.chassis.CoreThread;
+import dev.insitu.node.chassis.NodeMetrics;
+import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.Webhook;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.node.replication.mirror.MirrorContext;
 import dev.insitu.node.replication.mirror.MirrorFeed;
 import dev.insitu.node.replication.mirror.MirrorLog;
 import dev.insitu.node.replication.mirror.Mirroring;
@@ -18,34 +23,67 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Runs a coordinator's alert log. Entries are applied on a thread that does nothing else, so
  * neither evaluation nor liveness waits for the log, and the log waits for neither.
  */
-public final class AlertLogService implements ReplicatedLog.Replica, Webhook.Progress {
-  private static final byte[] NO_RESULT = {};
-
+public final class AlertLogService implements Webhook.Progress {
   private final Chassis chassis;
+  private final boolean votes;
+  private final Path folder;
   private final CoreThread applyThread;
   private final AlertLogStateMachine state;
+  private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
+  private final Retention retention;
+
+  /** Absent only while the log is being opened. */
   private volatile Optional<Mirroring> mirroring = Optional.empty();
 
   public AlertLogService(Chassis chassis) {
+    NodeConfig config = chassis.config();
     this.chassis = chassis;
-    applyThread = chassis.newThread("alert-log");
-    state = new AlertLogStateMachine(chassis.config().topology(), new InMemoryStore());
+    votes = config.topology().voters().contains(config.name());
+    folder = config.data().resolve("alerts");
+    RocksDbStore store = openStore();
+    state = new AlertLogStateMachine(config.topology(), store);
+    replica = new AlertLogReplica(store, state, new Changes());
     proposer = new AlertProposer(entry -> chassis.log().append(entry));
     reader = new AlertReader(state.records());
-    chassis
-        .metrics()
-        .coreCounter(
-            "insitu_alert_records_total", "Records in the log", () -> state.records().nextOffset());
+    retention =
+        new Retention(
+            state, proposer, config.retention().age().toMillis(), config.retention().bytes());
+    applyThread = chassis.newThread("alert-log");
+    NodeMetrics metrics = chassis.metrics();
+    RecordLog records = state.records();
+    metrics.coreCounter(
+        "insitu_alert_records_total", "Records ever in the log", records::nextOffset);
+    metrics.gauge(
+        "insitu_alert_first_offset", "The oldest record that is kept", records::firstOffset);
+    metrics.gauge("insitu_alert_log_bytes", "The size that retention limits", records::bytes);
+    metrics.gauge(
+        "insitu_alert_backlog_bytes", "Proposed here and not yet applied", proposer::backlogBytes);
+  }
+
+  /**
+   * A voter's state is whatever its replicated log gives it, from a snapshot and later entries. A
+   * mirror goes on from what it has, once its voter has checked that.
+   */
+  private RocksDbStore openStore() {
+    try {
+      Folders.delete(folder.resolve("transfers"));
+      return new RocksDbStore(folder, !votes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure.getMessage(), failure);
+    }
   }
 
   public AlertLogStateMachine state() {
@@ -56,35 +94,29 @@ public final class AlertLogService implements ReplicatedLog.Replica, Webhook.Pro
     return proposer;
   }
 
-  /** Joins the coordinators' log, as a voter or as the mirror of one. */
-  public ReplicatedLog openLog() throws IOException {
-    Topology topology = chassis.config().topology();
-    String self = chassis.config().name();
-    if (!topology.voters().contains(self)) {
-      MirrorLog mirror =
-          new MirrorLog(topology.leadOf(self), chassis.links(), this, chassis::steadyMs);
-      mirror(mirror);
-      return mirror;
-    }
-    List<String> mirrors = topology.mirrorsOf(self);
-    if (mirrors.isEmpty()) {
-      return chassis.joinGroup(this, applyThread);
-    }
-    MirrorFeed feed =
-        new MirrorFeed(
-            mirrors, chassis.links(), this, chassis::log, applyThread, chassis::steadyMs);
-    mirror(feed);
-    return chassis.joinGroup(feed, applyThread);
-  }
-
-  private void mirror(Mirroring end) {
+  /** Joins the coordinators' log. Without a vote, it follows the voter that the supplier names. */
+  public ReplicatedLog openLog(Supplier<String> voter) throws IOException {
+    MirrorContext context =
+        new MirrorContext(
+            replica,
+            replica.tail(),
+            folder.resolve("transfers"),
+            chassis.links(),
+            chassis::steadyMs);
+    ReplicatedLog log =
+        votes ? chassis.joinGroup(replica, applyThread) : new MirrorLog(voter, context);
+    Mirroring end =
+        log instanceof MirrorLog mirror ? mirror : new MirrorFeed(context, log, applyThread);
     mirroring = Optional.of(end);
     applyThread.repeat(Chassis.POLL_MS, end::poll);
+    return log;
   }
 
-  /** Takes a message between a voter and a mirror, on any thread. */
+  /** Takes a message between a voter and a mirror, on any thread. Sites may send none. */
   public void receive(String from, Message.OfLog message) {
-    mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
+    if (Topology.indexOf(chassis.config().topology().teams(), from) >= 0) {
+      mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
+    }
   }
 
   /** See {@link AlertReader#read}. It needs only the log, and works while no team evaluates. */
@@ -123,26 +155,34 @@ public final class AlertLogService implements ReplicatedLog.Replica, Webhook.Pro
         "the coordinators' log did not confirm an entry");
   }
 
-  @Override
-  public byte[] apply(long index, byte[] entry) {
-    state.apply(index, entry);
-    proposer.onApplied(entry);
-    reader.wake();
-    return NO_RESULT;
-  }
-
-  @Override
-  public void reset() {
-    throw new IllegalStateException("the coordinators' log was trimmed without a snapshot");
-  }
-
-  /** Which team evaluates has nothing to do with who leads the log. */
-  @Override
-  public void onLeadership(boolean leading) {}
-
   /** Call it once the replicated log is closed. */
   public void close() {
     applyThread.close();
     reader.close();
+    replica.close();
+  }
+
+  private final class Changes implements AlertLogReplica.Listener {
+    @Override
+    public void onApplied(byte[] entry) {
+      proposer.onApplied(entry);
+      reader.wake();
+      mirroring.ifPresent(Mirroring::onApplied);
+      ReplicatedLog log = chassis.log();
+      if (log.isCaughtUp() && log.leader().equals(Optional.of(chassis.config().name()))) {
+        retention.check();
+      }
+    }
+
+    @Override
+    public void onSnapshotLoaded() {
+      proposer.onSnapshotLoaded();
+      reader.wake();
+    }
+
+    @Override
+    public void onSnapshotDue() {
+      chassis.log().snapshot();
+    }
   }
 }

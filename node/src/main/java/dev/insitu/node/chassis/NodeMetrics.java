@@ -69,7 +69,7 @@ public final class NodeMetrics {
   }
 
   /** A figure that any thread may read. */
-  void gauge(String name, String help, DoubleSupplier figure) {
+  public void gauge(String name, String help, DoubleSupplier figure) {
     GaugeWithCallback.builder()
         .name(name)
         .help(help)

@@ -33,7 +33,8 @@ public record NodeConfig(
     Endpoints listen,
     Topology topology,
     AddressBook peers,
-    Connections connections) {
+    Connections connections,
+    RetentionSettings retention) {
 
   /**
    * Reads a node's file.
@@ -53,7 +54,8 @@ public record NodeConfig(
                 "listen",
                 "dial",
                 "kafka",
-                "webhook");
+                "webhook",
+                "retention");
     Path deploymentFile = root.get("deployment").readableFile();
     FileTime version = Files.getLastModifiedTime(deploymentFile);
     Deployment deployment = Deployment.read(deploymentFile);
@@ -62,6 +64,7 @@ public record NodeConfig(
     Map<String, Setting> detours = root.find("dial").map(Setting::fields).orElse(Map.of());
     // Applying each detour once makes a mistake in it show now, and not at some later dial.
     detours.forEach((peer, detour) -> listed(deployment, peer, detour).overriddenBy(detour));
+    boolean coordinator = deployment.topology().coordinators().contains(name);
     return new NodeConfig(
         name,
         root.get("data").path(),
@@ -76,7 +79,10 @@ public record NodeConfig(
         root.find("listen").map(anyInterface::overriddenBy).orElse(anyInterface),
         deployment.topology(),
         new FileAddressBook(deploymentFile, version, deployment, detours),
-        Connections.read(root, deployment.topology().coordinators().contains(name)));
+        Connections.read(root, coordinator),
+        root.find("retention")
+            .map(kept -> RetentionSettings.read(kept, coordinator))
+            .orElse(RetentionSettings.DEFAULT));
   }
 
   private static Endpoints listed(Deployment deployment, String node, Setting mention) {

@@ -143,7 +143,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public ReplicatedLog openLog() throws IOException {
-    return logService.openLog();
+    NodeConfig config = chassis.config();
+    return logService.openLog(() -> config.topology().leadOf(config.name()));
   }
 
   @Override

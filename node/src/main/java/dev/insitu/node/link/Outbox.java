@@ -2,7 +2,6 @@ package dev.insitu.node.link;
 
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -76,7 +75,11 @@ final class Outbox {
       return guessBytes(relay.message());
     }
     if (message instanceof Message.Entries stretch) {
-      return MESSAGE_GUESS_BYTES + stretch.entries().stream().mapToInt(ByteBuffer::limit).sum();
+      return MESSAGE_GUESS_BYTES
+          + stretch.entries().stream().mapToInt(entry -> entry.bytes().limit()).sum();
+    }
+    if (message instanceof Message.SnapshotPart part) {
+      return MESSAGE_GUESS_BYTES + part.bytes().limit();
     }
     if (message instanceof Message.Append append) {
       return MESSAGE_GUESS_BYTES + append.entry().limit();

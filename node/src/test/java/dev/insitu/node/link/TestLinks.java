@@ -8,6 +8,7 @@ import dev.insitu.node.config.Connections;
 import dev.insitu.node.config.Endpoints;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.config.PortBlocks;
+import dev.insitu.node.config.RetentionSettings;
 import dev.insitu.node.config.TlsFiles;
 import dev.insitu.node.config.Tokens;
 import dev.insitu.protocol.Message;
@@ -89,7 +90,8 @@ final class TestLinks implements AutoCloseable {
             own,
             TOPOLOGY,
             peer -> addresses.getOrDefault(peer, NOWHERE),
-            Connections.NONE);
+            Connections.NONE,
+            RetentionSettings.DEFAULT);
     BlockingQueue<Received> received = new LinkedBlockingQueue<>();
     made.add(new Links(config, executor, (from, what) -> received.add(new Received(from, what))));
     return new End(made.get(made.size() - 1), received);

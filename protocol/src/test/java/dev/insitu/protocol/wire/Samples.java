@@ -60,10 +60,14 @@ final class Samples {
   }
 
   private Message ofLog() {
-    return switch (random.nextInt(4)) {
-      case 0 -> new Message.Follow(number());
-      case 1 -> new Message.Entries(number(), few(this::entry), number(), flag());
+    return switch (random.nextInt(7)) {
+      case 0 -> new Message.Follow(number(), number(), flag(), number());
+      case 1 ->
+          new Message.Entries(number(), few(() -> new Message.Entries.Entry(number(), entry())));
       case 2 -> new Message.Append(number(), entry());
+      case 3 -> new Message.VoterStatus(number(), number(), flag(), text(), number(), number());
+      case 4 -> new Message.FetchSnapshot(number(), (int) number());
+      case 5 -> new Message.SnapshotPart(number(), (int) number(), (int) number(), text(), entry());
       default -> new Message.Outcome(number(), flag(), number());
     };
   }

@@ -2,118 +2,179 @@ package dev.insitu.node.replication.mirror;
 
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between a voter's log and its replica, and pushes each entry on to the {@link MirrorLog}s
- * of its team. Entries are numbered by counting them from the first. The log is never trimmed, so
- * every replay gives the same numbers.
- *
- * <p>Nothing is acknowledged. Each message says where it starts, and a mirror that sees a gap, or
- * hears nothing, asks to go back.
+ * A voter's side of mirroring. It pushes each applied entry to every {@link MirrorLog} that follows
+ * it, and appends for them. Only a few messages to a mirror are ever unacknowledged, so a slow
+ * mirror costs no memory here or there: it falls behind in the {@link EntryTail}.
  */
-public final class MirrorFeed implements ReplicatedLog.Replica, Mirroring {
-  /** The longest that a mirror is left without a message, and so unaware of a lost one. */
-  static final long BEAT_MS = 200;
-
+public final class MirrorFeed implements Mirroring {
   /** A message takes no further entry once it has reached this size. */
-  private static final int BATCH_BYTES = 64 << 10;
+  static final int BATCH_BYTES = 64 << 10;
+
+  static final int MOST_UNACKNOWLEDGED = 16;
 
   private static final class Follower {
-    int next;
-    long dueMs;
+    /** Whether the mirror's last entry is known to be in the tail, so that it can be fed. */
+    boolean matched;
+
+    long sentIndex;
+    long heardMs;
+
+    /** The last index in each message that is unacknowledged. */
+    final Queue<Long> unacknowledged = new ArrayDeque<>();
+
+    final NavigableSet<Long> openCalls = new TreeSet<>();
+    @Nullable SnapshotUpload upload;
+
+    /** A barrier that shows whether entries that only the mirror has were ever committed. */
+    @Nullable CompletableFuture<Void> barrier;
+
+    long barrierForIndex;
+
+    void discardUpload() {
+      if (upload != null) {
+        upload.discard();
+        upload = null;
+      }
+    }
   }
 
-  private final List<String> mirrors;
-  private final Network network;
-  private final ReplicatedLog.Replica replica;
-  private final Supplier<ReplicatedLog> log;
+  private final MirrorContext context;
+  private final EntryTail tail;
+  private final ReplicatedLog log;
   private final Executor executor;
-  private final LongSupplier steadyMs;
-  private final List<ByteBuffer> entries = new ArrayList<>();
   private final Map<String, Follower> followers = new HashMap<>();
 
-  /** The executor is the replica's. The log is first asked for when a mirror calls. */
-  public MirrorFeed(
-      List<String> mirrors,
-      Network network,
-      ReplicatedLog.Replica replica,
-      Supplier<ReplicatedLog> log,
-      Executor executor,
-      LongSupplier steadyMs) {
-    this.mirrors = mirrors;
-    this.network = network;
-    this.replica = replica;
+  /** The executor is the replica's. */
+  public MirrorFeed(MirrorContext context, ReplicatedLog log, Executor executor) {
+    this.context = context;
+    this.tail = context.tail();
     this.log = log;
     this.executor = executor;
-    this.steadyMs = steadyMs;
-  }
-
-  @Override
-  public byte[] apply(long index, byte[] entry) {
-    entries.add(ByteBuffer.wrap(entry));
-    followers.forEach(this::feed);
-    return replica.apply(index, entry);
-  }
-
-  @Override
-  public void reset() {
-    throw new IllegalStateException("a log that has mirrors was trimmed");
-  }
-
-  @Override
-  public void onLeadership(boolean leading) {
-    replica.onLeadership(leading);
   }
 
   @Override
   public void receive(String from, Message.OfLog message) {
-    if (!mirrors.contains(from)) {
-      return;
-    }
+    Follower follower = followers.computeIfAbsent(from, unused -> new Follower());
+    follower.heardMs = context.nowMs();
     if (message instanceof Message.Follow follow) {
-      Follower follower = new Follower();
-      // While this voter replays, a mirror may be ahead of it, and skips what it has.
-      follower.next = (int) Math.max(0, Math.min(follow.next(), entries.size()));
-      follower.dueMs = steadyMs.getAsLong();
-      followers.put(from, follower);
+      follow(from, follower, follow);
     } else if (message instanceof Message.Append append) {
-      byte[] entry = append.entry().array();
-      CompletableFuture<?> call = entry.length == 0 ? log.get().barrier() : log.get().append(entry);
-      call.whenCompleteAsync(
-          (result, failure) ->
-              network.send(from, new Message.Outcome(append.id(), failure == null, entries.size())),
-          executor);
+      append(from, follower, append);
+    } else if (message instanceof Message.FetchSnapshot fetch
+        && follower.upload != null
+        && follower.upload.idIfReady() == fetch.id()) {
+      context.network().send(from, follower.upload.read(fetch.part()));
+    }
+  }
+
+  private void follow(String mirror, Follower follower, Message.Follow follow) {
+    if (follow.rewind() || !follower.matched || follow.applied() > follower.sentIndex) {
+      match(follower, follow);
+    }
+    follower.unacknowledged.removeIf(index -> index <= follow.applied());
+    feed(mirror, follower);
+    long finishedCall =
+        follower.openCalls.isEmpty()
+            ? follow.lastCall()
+            : Math.min(follow.lastCall(), follower.openCalls.first() - 1);
+    context
+        .network()
+        .send(
+            mirror,
+            new Message.VoterStatus(
+                follower.matched ? follower.sentIndex : Message.VoterStatus.UNMATCHED,
+                tail.lastIndex(),
+                log.isCaughtUp(),
+                log.unavailability().orElse(""),
+                finishedCall,
+                follower.upload == null ? 0 : follower.upload.idIfReady()));
+  }
+
+  /** Goes on from the mirror's last entry if the tail has it, and otherwise offers a snapshot. */
+  private void match(Follower follower, Message.Follow follow) {
+    boolean ahead = follow.applied() > tail.lastIndex();
+    follower.matched = !ahead && tail.has(follow.applied(), follow.checksum());
+    follower.sentIndex = follow.applied();
+    follower.unacknowledged.clear();
+    if (follower.matched) {
+      follower.discardUpload();
+    } else if (follower.upload == null
+        && log.isCaughtUp()
+        && (!ahead || wasNeverCommitted(follower, follow.applied()))) {
+      follower.upload = new SnapshotUpload(context.folder(), context.replica());
+    }
+  }
+
+  /**
+   * A mirror is usually ahead only because it has followed a quicker voter. If it is still ahead
+   * after a barrier, its entry is of a log that all voters have lost.
+   */
+  private boolean wasNeverCommitted(Follower follower, long index) {
+    if (follower.barrier == null
+        || follower.barrier.isCompletedExceptionally()
+        || follower.barrierForIndex != index) {
+      follower.barrier = log.barrier();
+      follower.barrierForIndex = index;
+      return false;
+    }
+    return follower.barrier.isDone() && !follower.barrier.isCompletedExceptionally();
+  }
+
+  private void append(String mirror, Follower follower, Message.Append append) {
+    byte[] entry = append.entry().array();
+    CompletableFuture<?> call = entry.length == 0 ? log.barrier() : log.append(entry);
+    follower.openCalls.add(append.id());
+    call.whenCompleteAsync(
+        (result, failure) -> {
+          follower.openCalls.remove(append.id());
+          context
+              .network()
+              .send(mirror, new Message.Outcome(append.id(), failure == null, tail.lastIndex()));
+        },
+        executor);
+  }
+
+  @Override
+  public void onApplied() {
+    followers.forEach(this::feed);
+    // A mirror will need every entry that follows the snapshot which it is fetching.
+    if (followers.values().stream().allMatch(follower -> follower.upload == null)) {
+      tail.trim();
     }
   }
 
   @Override
   public void poll() {
-    followers.forEach(this::feed);
+    for (var all = followers.values().iterator(); all.hasNext(); ) {
+      Follower follower = all.next();
+      if (context.nowMs() - follower.heardMs >= MirrorLog.STALE_MS) {
+        follower.discardUpload();
+        all.remove();
+      }
+    }
   }
 
-  /** A beat goes out even on a congested link, so that other traffic can't starve the log. */
   private void feed(String mirror, Follower follower) {
-    long nowMs = steadyMs.getAsLong();
-    while (nowMs >= follower.dueMs
-        || (follower.next < entries.size() && !network.isCongested(mirror))) {
-      int first = follower.next;
-      for (int bytes = 0; bytes < BATCH_BYTES && follower.next < entries.size(); ) {
-        bytes += entries.get(follower.next++).limit();
-      }
-      follower.dueMs = nowMs + BEAT_MS;
-      List<ByteBuffer> batch = List.copyOf(entries.subList(first, follower.next));
-      network.send(
-          mirror, new Message.Entries(first, batch, entries.size(), log.get().isCaughtUp()));
+    follower.matched &= follower.sentIndex >= tail.firstIndex();
+    while (follower.matched
+        && follower.sentIndex < tail.lastIndex()
+        && follower.unacknowledged.size() < MOST_UNACKNOWLEDGED) {
+      List<Message.Entries.Entry> entries = tail.after(follower.sentIndex, BATCH_BYTES);
+      context.network().send(mirror, new Message.Entries(follower.sentIndex, entries));
+      follower.sentIndex = entries.get(entries.size() - 1).index();
+      follower.unacknowledged.add(follower.sentIndex);
     }
   }
 }

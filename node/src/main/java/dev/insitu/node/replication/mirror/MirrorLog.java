@@ -1,75 +1,59 @@
 package dev.insitu.node.replication.mirror;
 
-import dev.insitu.node.replication.RatisLog;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Time;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.security.SecureRandom;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The alert log as a coordinator without a vote sees it: a copy of what one voter has applied, fed
- * by that voter's {@link MirrorFeed}. It keeps nothing, and starts from the first entry each time.
+ * by that voter's {@link MirrorFeed}. Entries have the same index at every voter, so it can change
+ * voters at any moment.
  *
  * <p>The replica of that log answers nothing, so neither does an append.
  */
 public final class MirrorLog implements ReplicatedLog, Mirroring {
-  /** After so long without a word, the voter may have restarted, and calls to it are given up. */
-  static final long SILENCE_MS = 4 * MirrorFeed.BEAT_MS;
+  /** How often a mirror tells its voter where it stands. The answer shows any lost message. */
+  static final long HEARTBEAT_MS = 200;
 
   /** A mirror that has not been level with its voter for this long stops serving. */
   static final long STALE_MS = 3000;
 
-  static final long CALL_PATIENCE_MS = 4000;
-  private static final long ASK_EVERY_MS = 100;
-  private static final int MAX_BYTES_IN_FLIGHT = 2 * RatisLog.MAX_ENTRY_BYTES;
+  private final Supplier<String> chosenVoter;
+  private final MirrorContext context;
+  private final EntryTail tail;
+  private final SnapshotDownload download;
+  private final MirrorCalls calls = new MirrorCalls(this::send);
 
-  /** What a call counts for besides its entry, so that at most 1,024 are in flight. */
-  private static final int CALL_BYTES = MAX_BYTES_IN_FLIGHT / 1024;
+  private long followedMs = Time.DAWN;
+  private boolean rewind = true;
 
-  private static final byte[] NOTHING = {};
+  // The voter had this entry at this time, so the mirror is level as of then once it has it too.
+  private long targetIndex;
+  private long targetMs = Time.DAWN;
 
-  /** An append or a barrier. Once confirmed, it waits until so many entries are applied here. */
-  private record Call(CompletableFuture<byte[]> outcome, long sentMs, long awaitedEntries) {}
-
-  private final String voter;
-  private final Network network;
-  private final Replica replica;
-  private final LongSupplier steadyMs;
-  private final Map<Long, Call> calls = new ConcurrentHashMap<>();
-  private final Semaphore room = new Semaphore(MAX_BYTES_IN_FLIGHT);
-
-  /** Starts anywhere, so that an outcome meant for an earlier process matches no call. */
-  private final AtomicLong lastId = new AtomicLong(new SecureRandom().nextLong());
-
-  private long applied;
-  private long askedMs = Time.DAWN;
+  private volatile String voter;
+  private volatile String voterTrouble = "";
   private volatile long heardMs = Time.DAWN;
   private volatile long levelMs = Time.DAWN;
   private volatile boolean closed;
 
-  public MirrorLog(String voter, Network network, Replica replica, LongSupplier steadyMs) {
-    this.voter = voter;
-    this.network = network;
-    this.replica = replica;
-    this.steadyMs = steadyMs;
+  /** The supplier names the voter to follow now. It is asked at every poll. */
+  public MirrorLog(Supplier<String> voter, MirrorContext context) {
+    this.chosenVoter = voter;
+    this.voter = voter.get();
+    this.context = context;
+    this.tail = context.tail();
+    this.download = new SnapshotDownload(context.folder(), context.replica(), this::send);
   }
 
   @Override
   public CompletableFuture<byte[]> append(byte[] entry) {
-    return entry.length == 0 || entry.length > RatisLog.MAX_ENTRY_BYTES
-        ? CompletableFuture.failedFuture(
-            new IllegalArgumentException("an entry cannot have " + entry.length + " bytes"))
+    return entry.length == 0
+        ? CompletableFuture.failedFuture(new IllegalArgumentException("an entry can't be empty"))
         : call(entry);
   }
 
@@ -80,30 +64,13 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
 
   @Override
   public CompletableFuture<Void> barrier() {
-    return call(NOTHING).thenAccept(nothing -> {});
+    return call(new byte[0]).thenAccept(nothing -> {});
   }
 
-  /** A call is sent only once, which is why no entry is appended twice. */
   private CompletableFuture<byte[]> call(byte[] entry) {
-    if (closed || isSilent()) {
-      return CompletableFuture.failedFuture(unanswered());
-    }
-    int bytes = CALL_BYTES + entry.length;
-    if (!room.tryAcquire(bytes)) {
-      return CompletableFuture.failedFuture(
-          new RejectedExecutionException("too many entries are on their way to " + voter));
-    }
-    long id = lastId.incrementAndGet();
-    Call call = new Call(new CompletableFuture<>(), steadyMs.getAsLong(), Long.MAX_VALUE);
-    calls.put(id, call);
-    network.send(voter, new Message.Append(id, ByteBuffer.wrap(entry)));
-    return call.outcome()
-        .whenComplete(
-            (result, failure) -> {
-              calls.remove(id);
-              room.release(bytes);
-            })
-        .copy();
+    return closed || isStale(heardMs)
+        ? CompletableFuture.failedFuture(new IOException(voter + " does not answer"))
+        : calls.start(entry);
   }
 
   @Override
@@ -111,80 +78,93 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
     if (closed || !from.equals(voter)) {
       return;
     }
-    if (message instanceof Message.Entries stretch) {
-      take(stretch);
+    heardMs = context.nowMs();
+    if (message instanceof Message.Entries entries) {
+      take(entries);
+    } else if (message instanceof Message.VoterStatus status) {
+      take(status);
     } else if (message instanceof Message.Outcome outcome) {
-      take(outcome);
+      calls.take(outcome);
+    } else if (message instanceof Message.SnapshotPart part && download.take(part)) {
+      rewind = true;
+      follow();
     }
-    for (Call call : calls.values()) {
-      if (call.awaitedEntries() <= applied) {
-        call.outcome().complete(NOTHING);
-      }
+    calls.onApplied(tail.lastIndex());
+    if (targetMs != Time.DAWN && tail.lastIndex() >= targetIndex) {
+      levelMs = targetMs;
+      targetMs = Time.DAWN;
     }
   }
 
-  private void take(Message.Entries stretch) {
-    heardMs = steadyMs.getAsLong();
-    long number = stretch.first();
-    if (number > applied) {
-      ask();
+  private void take(Message.Entries entries) {
+    if (entries.after() > tail.lastIndex()) {
+      rewind = true;
+      return;
     }
-    for (ByteBuffer entry : stretch.entries()) {
-      if (number++ == applied) {
-        replica.apply(applied++, entry.array());
+    for (Message.Entries.Entry entry : entries.entries()) {
+      if (entry.index() > tail.lastIndex()) {
+        context.replica().apply(entry.index(), entry.bytes().array());
       }
     }
-    if (!stretch.caughtUp()) {
+    follow();
+  }
+
+  private void take(Message.VoterStatus status) {
+    voterTrouble = status.trouble();
+    rewind |= status.sent() > tail.lastIndex();
+    calls.failUpTo(status.finishedCall());
+    if (status.snapshot() != 0) {
+      download.onOffer(status.snapshot());
+    }
+    if (!status.caughtUp() || status.snapshot() != 0) {
       levelMs = Time.DAWN;
-    } else if (applied >= stretch.applied()) {
-      levelMs = heardMs;
+      targetMs = Time.DAWN;
+    } else if (status.sent() != Message.VoterStatus.UNMATCHED
+        && (targetMs == Time.DAWN || tail.lastIndex() >= status.applied())) {
+      targetIndex = status.applied();
+      targetMs = heardMs;
     }
   }
 
-  private void take(Message.Outcome outcome) {
-    Call call = calls.get(outcome.id());
-    if (call != null && outcome.confirmed()) {
-      calls.replace(outcome.id(), new Call(call.outcome(), call.sentMs(), outcome.applied()));
-    } else if (call != null) {
-      call.outcome().completeExceptionally(new IOException(voter + " could not reach a majority"));
-    }
+  @Override
+  public void onApplied() {
+    tail.trim();
   }
 
   @Override
   public void poll() {
-    boolean silent = isSilent();
-    if (silent) {
-      ask();
+    String chosen = chosenVoter.get();
+    if (!chosen.equals(voter)) {
+      voter = chosen;
+      calls.failAll();
+      heardMs = context.nowMs();
+      rewind = true;
+      follow();
+    } else if (context.nowMs() - followedMs >= HEARTBEAT_MS) {
+      follow();
     }
-    for (Call call : calls.values()) {
-      if (silent || isPast(call.sentMs(), CALL_PATIENCE_MS)) {
-        call.outcome().completeExceptionally(unanswered());
-      }
-    }
-  }
-
-  private void ask() {
-    if (isPast(askedMs, ASK_EVERY_MS) && !network.isCongested(voter)) {
-      askedMs = steadyMs.getAsLong();
-      network.send(voter, new Message.Follow(applied));
+    if (isStale(heardMs)) {
+      calls.failAll();
     }
   }
 
-  private boolean isSilent() {
-    return isPast(heardMs, SILENCE_MS);
+  private void follow() {
+    followedMs = context.nowMs();
+    send(new Message.Follow(tail.lastIndex(), tail.lastChecksum(), rewind, calls.lastId()));
+    rewind = false;
   }
 
-  private boolean isPast(long sinceMs, long spanMs) {
-    return steadyMs.getAsLong() >= sinceMs + spanMs;
+  private void send(Message message) {
+    context.network().send(voter, message);
   }
 
-  private IOException unanswered() {
-    return new IOException(closed ? "the log is closed" : voter + " does not answer");
+  private boolean isStale(long sinceMs) {
+    return context.nowMs() - sinceMs >= STALE_MS;
   }
 
   @Override
   public boolean isCaughtUp() {
-    return !closed && !isPast(levelMs, STALE_MS);
+    return !closed && !isStale(levelMs);
   }
 
   /** There is nothing to forget. */
@@ -203,7 +183,7 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
 
   @Override
   public Optional<String> failure() {
-    return isPast(heardMs, STALE_MS)
+    return isStale(heardMs)
         ? Optional.of("this node gets the log from " + voter + ", which does not answer")
         : Optional.empty();
   }
@@ -211,14 +191,18 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   /** A mirror knows no leader. Its voter says whether the group has a majority. */
   @Override
   public Optional<String> unavailability() {
-    return isCaughtUp()
-        ? Optional.empty()
-        : failure().or(() -> Optional.of("this node is catching up with " + voter));
+    String trouble = voterTrouble;
+    if (failure().isPresent()) {
+      return failure();
+    } else if (!trouble.isEmpty()) {
+      return Optional.of("this node gets the log from " + voter + ", which says: " + trouble);
+    }
+    return isCaughtUp() ? Optional.empty() : Optional.of("this node is catching up with " + voter);
   }
 
   @Override
   public void close() {
     closed = true;
-    calls.values().forEach(call -> call.outcome().completeExceptionally(unanswered()));
+    calls.failAll();
   }
 }

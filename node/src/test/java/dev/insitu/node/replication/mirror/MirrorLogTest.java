@@ -3,19 +3,33 @@ package dev.insitu.node.replication.mirror;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.node.Folders;
 import dev.insitu.protocol.Message;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorLogTest {
-  private final MirrorPair pair = new MirrorPair(1);
+  @TempDir private Path folder;
+  private MirrorGroup group;
+
+  @BeforeEach
+  void start() {
+    group = new MirrorGroup(1, folder);
+    group.pass(50);
+  }
 
   static LongStream seeds() {
     return LongStream.range(0, 30);
@@ -24,8 +38,9 @@ class MirrorLogTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void entriesComeInOrderAndOnceThroughLossReorderingAndRestarts(long seed) {
-    MirrorPair lossy = new MirrorPair(seed);
+    MirrorGroup lossy = new MirrorGroup(seed, folder);
     Random random = new Random(seed);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
     List<String> confirmed = new ArrayList<>();
     List<Boolean> barriersHeld = new ArrayList<>();
     lossy.lossShare = 0.2;
@@ -35,104 +50,164 @@ class MirrorLogTest {
       int committed = lossy.committed.size();
       switch (random.nextInt(4)) {
         case 0 -> lossy.committed.add(entry);
-        case 1 -> lossy.mirror.append(entry.getBytes(UTF_8)).thenRun(() -> confirmed.add(entry));
+        case 1 ->
+            calls.add(
+                lossy.mirror.append(entry.getBytes(UTF_8)).thenRun(() -> confirmed.add(entry)));
         case 2 ->
-            lossy
-                .mirror
-                .barrier()
-                .thenRun(() -> barriersHeld.add(lossy.mirrored.size() >= committed));
-        default -> lossy.congested = random.nextInt(4) == 0;
+            calls.add(
+                lossy
+                    .mirror
+                    .barrier()
+                    .thenRun(() -> barriersHeld.add(lossy.mirrored.entries.size() >= committed)));
+        default -> {}
       }
+      String voter = random.nextBoolean() ? "a" : "b";
       switch (random.nextInt(400)) {
-        case 0 -> lossy.restartMirror();
-        case 1 -> lossy.restartVoter();
+        case 0 -> lossy.restartMirror(random.nextBoolean());
+        case 1 -> lossy.restartVoter(voter);
+        case 2 -> lossy.followed = voter;
         default -> lossy.pass(10);
       }
-      assertThat(lossy.mirrored.equals(lossy.committed.subList(0, lossy.mirrored.size()))).isTrue();
+      List<String> mirrored = lossy.mirrored.entries;
+      assertThat(mirrored.equals(lossy.committed.subList(0, mirrored.size()))).isTrue();
     }
     lossy.lossShare = 0;
-    lossy.congested = false;
     lossy.pass(5000);
 
-    assertThat(lossy.mirrored)
+    assertThat(lossy.mirrored.entries)
         .isEqualTo(lossy.committed)
         .doesNotHaveDuplicates()
         .containsAll(confirmed);
+    assertThat(calls).allMatch(CompletableFuture::isDone);
     assertThat(confirmed).isNotEmpty();
     assertThat(barriersHeld).containsOnly(true);
     assertThat(lossy.mirror.isCaughtUp()).isTrue();
   }
 
   @Test
-  void anEntryIsPushedWithoutWaitingForABeat() {
-    pair.pass(50);
-    pair.committed.add("alert");
-    pair.pass(20);
+  void anEntryIsPushedWithoutWaitingForAHeartbeat() {
+    group.committed.add("alert");
+    group.pass(20);
 
-    assertThat(pair.mirrored).containsExactly("alert");
+    assertThat(group.mirrored.entries).containsExactly("alert");
   }
 
   @Test
-  void aCongestedLinkGetsOneBatchABeatAndTheMirrorWaitsToServe() {
-    for (int i = 0; i < 5; i++) {
-      pair.committed.add(i + " ".repeat(70_000));
-    }
-    pair.congested = true;
-    pair.pass(2 * MirrorFeed.BEAT_MS);
-    assertThat(pair.mirrored).hasSize(2);
-    assertThat(pair.mirror.isCaughtUp()).isFalse();
+  void aSilentMirrorIsSentOnlyAWindowAndThenCatchesUpWithoutASnapshot() {
+    group.lossShare = 1;
+    commit(100, 10);
+    assertThat(group.entriesSentToMirror).isEqualTo(MirrorFeed.MOST_UNACKNOWLEDGED);
 
-    pair.congested = false;
-    pair.pass(20);
-    assertThat(pair.mirror.isCaughtUp()).isTrue();
+    group.lossShare = 0;
+    group.pass(3 * MirrorLog.HEARTBEAT_MS);
+    assertThat(group.mirrored.entries).isEqualTo(group.committed);
+    assertThat(group.mirrored.snapshotsLoaded).isZero();
+  }
+
+  @Test
+  void aMirrorThatTheTailNoLongerReachesServesOnlyAfterASnapshot() throws IOException {
+    commit(30, ListReplica.TAIL_BYTES / 20);
+    group.restartMirror(false);
+    awaitService();
+
+    assertThat(group.mirrored.entries).isEqualTo(group.committed);
+    assertThat(group.mirrored.snapshotsLoaded).isOne();
+    assertThat(Folders.list(folder.resolve("a"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 8})
+  void aMirrorWithEntriesOfALostLogDropsThemBeforeItServes(int entriesOfNewLog) {
+    commit(5, 1);
+    group.restartMirror(true);
+    group.committed.clear();
+    group.restartVoter("a");
+    group.restartVoter("b");
+    IntStream.range(0, entriesOfNewLog).forEach(i -> group.committed.add("new " + i));
+    awaitService();
+
+    assertThat(group.mirrored.entries).isEqualTo(group.committed);
+  }
+
+  @Test
+  void aChangeOfVoterFailsCallsAtOnceAndInterruptsNoService() {
+    group.lossShare = 1;
+    CompletableFuture<byte[]> lost = group.mirror.append(new byte[] {1});
+    group.lossShare = 0;
+    group.followed = "b";
+    group.pass(10);
+    assertThat(lost).isCompletedExceptionally();
+    assertThat(group.mirror.isCaughtUp()).isTrue();
+
+    CompletableFuture<byte[]> again = group.mirror.append(new byte[] {1});
+    group.pass(40);
+    assertThat(again).isCompleted();
+    assertThat(group.mirrored.entries).hasSize(1);
+  }
+
+  @Test
+  void aLostCallFailsWithTheNextHeartbeat() {
+    group.lossShare = 1;
+    CompletableFuture<byte[]> append = group.mirror.append(new byte[] {1});
+    group.lossShare = 0;
+    group.pass(MirrorLog.HEARTBEAT_MS);
+
+    assertThat(append).isCompletedExceptionally();
   }
 
   @Test
   void aMirrorFollowsItsVoterOutOfService() {
-    pair.pass(50);
-    pair.hasMajority = false;
-    CompletableFuture<byte[]> append = pair.mirror.append(new byte[] {1});
-    pair.pass(30);
+    group.hasMajority = false;
+    CompletableFuture<byte[]> append = group.mirror.append(new byte[] {1});
+    group.pass(30);
     assertThat(append).isCompletedExceptionally();
 
-    pair.pass(MirrorFeed.BEAT_MS);
-    assertThat(pair.mirror.isCaughtUp()).isFalse();
+    group.pass(MirrorLog.HEARTBEAT_MS);
+    assertThat(group.mirror.isCaughtUp()).isFalse();
   }
 
   @Test
-  void aSilentVoterFailsCallsAndThenTheMirror() {
-    pair.pass(50);
-    pair.lossShare = 1;
-    CompletableFuture<byte[]> append = pair.mirror.append(new byte[] {1});
-    pair.pass(MirrorLog.SILENCE_MS);
-    assertThat(append).isCompletedExceptionally();
-    assertThat(pair.mirror.barrier()).isCompletedExceptionally();
-    assertThat(pair.mirror.isCaughtUp()).isTrue();
+  void aSilentVoterFailsTheMirrorAndItsCalls() {
+    group.lossShare = 1;
+    CompletableFuture<byte[]> append = group.mirror.append(new byte[] {1});
+    group.pass(MirrorLog.STALE_MS / 2);
+    assertThat(group.mirror.isCaughtUp()).isTrue();
 
-    pair.pass(MirrorLog.STALE_MS);
-    assertThat(pair.mirror.isCaughtUp()).isFalse();
-    assertThat(pair.mirror.failure()).isPresent();
+    group.pass(MirrorLog.STALE_MS / 2);
+    assertThat(append).isCompletedExceptionally();
+    assertThat(group.mirror.barrier()).isCompletedExceptionally();
+    assertThat(group.mirror.isCaughtUp()).isFalse();
+    assertThat(group.mirror.failure()).isPresent();
   }
 
   @Test
   void callsInFlightAreBounded() {
-    pair.pass(50);
     for (int i = 0; i < 1024; i++) {
-      assertThat(pair.mirror.barrier()).isNotDone();
+      assertThat(group.mirror.barrier()).isNotDone();
     }
-    assertThat(pair.mirror.barrier()).isCompletedExceptionally();
+    assertThat(group.mirror.barrier()).isCompletedExceptionally();
 
-    pair.pass(30);
-    assertThat(pair.mirror.barrier()).isNotDone();
+    group.pass(30);
+    assertThat(group.mirror.barrier()).isNotDone();
   }
 
   @Test
-  void strangersAreIgnored() {
-    ByteBuffer entry = ByteBuffer.wrap(new byte[] {1});
-    pair.mirror.receive("stranger", new Message.Entries(0, List.of(entry), 1, true));
-    pair.feed.receive("stranger", new Message.Append(1, entry));
+  void onlyTheFollowedVoterIsHeard() {
+    Message.Entries.Entry entry = new Message.Entries.Entry(0, ByteBuffer.wrap(new byte[] {1}));
+    group.mirror.receive("b", new Message.Entries(EntryTail.START, List.of(entry)));
 
-    assertThat(pair.mirrored).isEmpty();
-    assertThat(pair.committed).isEmpty();
+    assertThat(group.mirrored.entries).isEmpty();
+  }
+
+  private void awaitService() {
+    for (int ticks = 0; !group.mirror.isCaughtUp(); ticks++) {
+      assertThat(ticks).isLessThan(500);
+      group.pass(10);
+    }
+  }
+
+  private void commit(int entries, int bytesEach) {
+    IntStream.range(0, entries).forEach(i -> group.committed.add(i + " ".repeat(bytesEach)));
+    group.pass(10L * entries);
   }
 }

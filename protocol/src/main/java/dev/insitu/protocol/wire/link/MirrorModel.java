@@ -4,9 +4,12 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
+import dev.insitu.protocol.wire.coding.TextModel;
 import java.nio.ByteBuffer;
 
-/** Codes what passes between a voter and a mirror. It stays in one location, so it is plain. */
+/**
+ * Codes what passes between a voter and a mirror. It mostly stays in one location, so it is plain.
+ */
 final class MirrorModel {
   static final ByteBuffer BLANK_ENTRY = ByteBuffer.allocate(0);
 
@@ -18,22 +21,50 @@ final class MirrorModel {
   private final Coder coder;
   private final NumberModel numbers;
   private final FlagModel flags;
+  private final TextModel texts;
 
   MirrorModel(Coder coder) {
     this.coder = coder;
     this.numbers = new NumberModel(coder, SIZE + 1);
     this.flags = new FlagModel(coder, 1);
+    this.texts = new TextModel(coder, 1);
   }
 
   Message.OfLog code(Message.OfLog given) {
     if (given instanceof Message.Follow follow) {
-      return new Message.Follow(numbers.code(POSITION, follow.next()));
+      return new Message.Follow(
+          numbers.code(POSITION, follow.applied()),
+          numbers.code(ID, follow.checksum()),
+          flags.code(0, follow.rewind()),
+          numbers.code(ID, follow.lastCall()));
+    } else if (given instanceof Message.VoterStatus status) {
+      return new Message.VoterStatus(
+          numbers.code(POSITION, status.sent()),
+          numbers.code(POSITION, status.applied()),
+          flags.code(0, status.caughtUp()),
+          text(status.trouble()),
+          numbers.code(ID, status.finishedCall()),
+          numbers.code(ID, status.snapshot()));
     } else if (given instanceof Message.Entries stretch) {
       return new Message.Entries(
-          numbers.code(POSITION, stretch.first()),
-          numbers.list(SIZE, stretch.entries(), BLANK_ENTRY, this::entry),
-          numbers.code(POSITION, stretch.applied()),
-          flags.code(0, stretch.caughtUp()));
+          numbers.code(POSITION, stretch.after()),
+          numbers.list(
+              SIZE,
+              stretch.entries(),
+              new Message.Entries.Entry(0, BLANK_ENTRY),
+              one ->
+                  new Message.Entries.Entry(
+                      numbers.code(POSITION, one.index()), entry(one.bytes()))));
+    } else if (given instanceof Message.FetchSnapshot fetch) {
+      return new Message.FetchSnapshot(
+          numbers.code(ID, fetch.id()), (int) numbers.code(POSITION, fetch.part()));
+    } else if (given instanceof Message.SnapshotPart part) {
+      return new Message.SnapshotPart(
+          numbers.code(ID, part.id()),
+          (int) numbers.code(POSITION, part.number()),
+          (int) numbers.code(POSITION, part.parts()),
+          text(part.file()),
+          entry(part.bytes()));
     } else if (given instanceof Message.Append append) {
       return new Message.Append(numbers.code(ID, append.id()), entry(append.entry()));
     }
@@ -42,6 +73,10 @@ final class MirrorModel {
         numbers.code(ID, outcome.id()),
         flags.code(0, outcome.confirmed()),
         numbers.code(POSITION, outcome.applied()));
+  }
+
+  private String text(String given) {
+    return texts.code(0, given);
   }
 
   private ByteBuffer entry(ByteBuffer given) {

@@ -1,0 +1,80 @@
+package dev.insitu.coordinator.alertlog;
+
+import static dev.insitu.coordinator.alertlog.TestLog.DAY_MS;
+import static dev.insitu.coordinator.alertlog.TestLog.alert;
+import static dev.insitu.coordinator.alertlog.TestLog.settled;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  private final TestLog log = new TestLog(new InMemoryStore());
+  private final RecordLog records = log.state.records();
+  private final List<byte[]> proposed = new ArrayList<>();
+  private final AlertProposer proposer =
+      new AlertProposer(entry -> CompletableFuture.completedFuture(proposed.add(entry)));
+
+  private void enforce(Retention retention) {
+    retention.check();
+    proposer.flush();
+    for (byte[] entry : proposed) {
+      log.apply(CommandCodec.decode(entry).get(0));
+      proposer.onApplied(entry);
+    }
+    proposed.clear();
+  }
+
+  @Test
+  void recordsGoOnceTheyAreOlderThanTheLimit() {
+    Retention retention = new Retention(log.state, proposer, 7 * DAY_MS, Long.MAX_VALUE);
+    for (int day = 0; day < 10; day++) {
+      log.apply(alert("each", "+1", day * DAY_MS), settled(day * DAY_MS));
+      enforce(retention);
+      assertThat(records.firstOffset()).isEqualTo(Math.max(0, day - 7));
+    }
+    log.apply(settled(100 * DAY_MS));
+    enforce(retention);
+
+    assertThat(records.firstOffset()).isEqualTo(records.nextOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void theLogStaysJustUnderItsSize() {
+    Retention retention = new Retention(log.state, proposer, DAY_MS, 50_000);
+    for (int i = 0; i < 3000; i++) {
+      log.apply(alert("each", "+" + i, i));
+      enforce(retention);
+      assertThat(records.bytes()).isLessThanOrEqualTo(50_000);
+    }
+
+    assertThat(records.bytes()).isGreaterThan(45_000);
+    assertThat(log.readAll(AlertFilter.ALL, 0, 100).get(0).offset())
+        .isEqualTo(records.firstOffset());
+  }
+
+  @Test
+  void anAlertStandsForItsWholeQuietAfterItsRecordIsGone() {
+    log.apply(alert("monthly", "+1", 0), alert("each", "+1", 0), new Command.Trim(2));
+    assertThat(log.apply(alert("each", "+1", 0))).isFalse();
+
+    log.apply(settled(30 * DAY_MS));
+    assertThat(log.apply(alert("monthly", "+1", 30 * DAY_MS - 1))).isFalse();
+    assertThat(log.apply(alert("monthly", "+1", 30 * DAY_MS))).isTrue();
+  }
+
+  @Test
+  void endsAreForgottenInTheEndAndAVeryLateDuplicateIsStillRefused() {
+    for (int i = 0; i < 5; i++) {
+      log.apply(alert("each", "+1", i));
+    }
+    log.apply(settled(DAY_MS));
+
+    assertThat(log.state.alertedEnds("each", "+1").isEmpty()).isTrue();
+    assertThat(log.apply(alert("each", "+1", 4))).isFalse();
+  }
+}

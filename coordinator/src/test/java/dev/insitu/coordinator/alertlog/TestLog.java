@@ -1,0 +1,59 @@
+package dev.insitu.coordinator.alertlog;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A state machine with two rules, and the entries that it has applied. */
+final class TestLog {
+  static final Topology TOPOLOGY = new Topology(List.of(), List.of(), 500);
+  static final long DAY_MS = 86_400_000;
+  static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT);
+          CREATE RULE each ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.8;
+          CREATE RULE monthly ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8 QUIET 720 HOURS;""");
+
+  final List<byte[]> entries = new ArrayList<>();
+  final AlertLogStateMachine state;
+
+  TestLog(KeyValueStore store) {
+    state = new AlertLogStateMachine(TOPOLOGY, store);
+    List<String> rules = SCRIPT.rules().stream().map(Rule::text).toList();
+    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0));
+  }
+
+  static Command.Alert alert(String rule, String key, long endMs, String... unheard) {
+    return new Command.Alert(
+        false, rule, 1, "calls", key, endMs, 1, endMs, endMs, List.of(unheard), List.of());
+  }
+
+  static Command.Settled settled(long timeMs) {
+    return new Command.Settled(TOPOLOGY.beatOf(timeMs), Map.of());
+  }
+
+  /** Returns whether the entry added a record. */
+  boolean apply(Command... commands) {
+    long before = state.records().nextOffset();
+    entries.add(CommandCodec.encode(List.of(commands)));
+    state.apply(entries.size() - 1, entries.get(entries.size() - 1));
+    return state.records().nextOffset() > before;
+  }
+
+  List<AlertPage.Item> readAll(AlertFilter filter, long offset, int limit) {
+    List<AlertPage.Item> items = new ArrayList<>();
+    while (offset < state.records().nextOffset()) {
+      AlertPage page = state.records().read(filter, offset, limit);
+      items.addAll(page.items());
+      offset = page.next();
+    }
+    return items;
+  }
+}

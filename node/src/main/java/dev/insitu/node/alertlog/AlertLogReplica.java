@@ -1,0 +1,95 @@
+package dev.insitu.node.alertlog;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.node.replication.mirror.EntryTail;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Applies the replicated log to the state machine and its store, and decides on snapshots. */
+final class AlertLogReplica implements ReplicatedLog.Replica {
+  /** A start replays at most about this much, which takes a few seconds. */
+  private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
+
+  /** What an entry counts for besides its bytes, so that a quiet log gets snapshots too. */
+  private static final int ENTRY_BYTES = 1 << 10;
+
+  /** A mirror may be away for about three minutes at 5,000 alerts a second without a snapshot. */
+  private static final long TAIL_BYTES = 128 << 20;
+
+  /** Is told of each change, on the thread that made it. */
+  interface Listener {
+    void onApplied(byte[] entry);
+
+    void onSnapshotLoaded();
+
+    void onSnapshotDue();
+  }
+
+  private final RocksDbStore store;
+  private final AlertLogStateMachine state;
+  private final EntryTail tail;
+  private final Listener listener;
+  private final ExecutorService snapshotThread =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("alert-snapshot", true));
+  private long bytesSinceSnapshot;
+
+  AlertLogReplica(RocksDbStore store, AlertLogStateMachine state, Listener listener) {
+    this.store = store;
+    this.state = state;
+    this.listener = listener;
+    tail = new EntryTail(store, TAIL_BYTES);
+    tail.load(state.appliedIndex());
+  }
+
+  EntryTail tail() {
+    return tail;
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    tail.append(index, entry);
+    state.apply(index, entry);
+    listener.onApplied(entry);
+    bytesSinceSnapshot += ENTRY_BYTES + entry.length;
+    if (bytesSinceSnapshot >= SNAPSHOT_EVERY_BYTES) {
+      bytesSinceSnapshot = 0;
+      listener.onSnapshotDue();
+    }
+    return new byte[0];
+  }
+
+  /**
+   * Entries go on being applied meanwhile, so the snapshot may hold later ones too. It says which,
+   * and the state machine skips them when they are replayed.
+   */
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path folder) {
+    return CompletableFuture.runAsync(() -> store.saveSnapshot(folder), snapshotThread);
+  }
+
+  @Override
+  public void loadSnapshot(long index, Path folder) {
+    store.loadSnapshot(folder);
+    state.load();
+    tail.load(state.appliedIndex());
+    listener.onSnapshotLoaded();
+  }
+
+  @Override
+  public void reset() {
+    throw new IllegalStateException("the coordinators' log was trimmed without a snapshot");
+  }
+
+  /** Which team evaluates has nothing to do with who leads the log. */
+  @Override
+  public void onLeadership(boolean leading) {}
+
+  void close() {
+    snapshotThread.shutdownNow();
+    store.close();
+  }
+}

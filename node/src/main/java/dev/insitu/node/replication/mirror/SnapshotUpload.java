@@ -1,0 +1,81 @@
+package dev.insitu.node.replication.mirror;
+
+import dev.insitu.node.Folders;
+import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.protocol.Message;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A snapshot that a voter has made for one mirror, cut into parts that the mirror asks for. */
+final class SnapshotUpload {
+  static final int PART_BYTES = 256 << 10;
+
+  private record Part(Path file, long position, int length) {}
+
+  private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final Path folder;
+  private final CompletableFuture<List<Part>> parts;
+
+  SnapshotUpload(Path parent, ReplicatedLog.Replica replica) {
+    folder = parent.resolve(Long.toHexString(id));
+    try {
+      parts = replica.saveSnapshot(Files.createDirectories(folder)).thenApply(saved -> cut());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private List<Part> cut() {
+    List<Part> all = new ArrayList<>();
+    try {
+      for (Path file : Folders.list(folder)) {
+        long size = Files.size(file);
+        for (long position = 0; position == 0 || position < size; position += PART_BYTES) {
+          all.add(new Part(file, position, (int) Math.min(PART_BYTES, size - position)));
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return all;
+  }
+
+  /** Its id once it is saved, and 0 before. This throws if saving it has failed. */
+  long idIfReady() {
+    return parts.isDone() && !parts.join().isEmpty() ? id : 0;
+  }
+
+  Message.SnapshotPart read(int number) {
+    List<Part> all = parts.join();
+    Part part = all.get(number);
+    byte[] bytes = new byte[part.length];
+    try (RandomAccessFile file = new RandomAccessFile(part.file.toFile(), "r")) {
+      file.seek(part.position);
+      file.readFully(bytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return new Message.SnapshotPart(
+        id, number, all.size(), part.file.getFileName().toString(), ByteBuffer.wrap(bytes));
+  }
+
+  /** What this fails to delete goes with the voter's next start. */
+  void discard() {
+    parts.whenComplete(
+        (saved, failure) -> {
+          try {
+            Folders.delete(folder);
+          } catch (IOException undeleted) {
+            throw new UncheckedIOException(undeleted);
+          }
+        });
+  }
+}
