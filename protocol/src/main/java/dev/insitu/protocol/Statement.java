@@ -3,7 +3,10 @@ package dev.insitu.protocol;
 import dev.insitu.rules.Value;
 import java.util.List;
 
-/** What a site tells the coordinators. Only the order of statements on the same key matters. */
+/**
+ * What a site tells the coordinators. Only the order of statements on the same key matters, and not
+ * even that among the pushes which come before all others.
+ */
 public sealed interface Statement {
   /** The {@link LaneSpec#id} of the lane that it is about. */
   int lane();

@@ -10,6 +10,7 @@ import dev.insitu.lab.simulator.Usage;
 import dev.insitu.lab.traffic.Trace;
 import dev.insitu.node.api.RecordJson;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -17,7 +18,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,6 +71,13 @@ public final class SimulateCommand implements Callable<Integer> {
           "How many sites run at once, which changes no result. Default: the cores, up to 8.")
   int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
+  @Option(
+      names = "--late",
+      arity = "2",
+      paramLabel = "SECONDS",
+      description = "Saves each event late, by a random delay between these two, of up to an hour.")
+  int[] lateSeconds = {0, 0};
+
   @Parameters(
       paramLabel = "TRACE",
       description = "A CSV in time order, with time and site columns.")
@@ -89,6 +99,7 @@ public final class SimulateCommand implements Callable<Integer> {
             sites,
             new Replay.Settings(plan, coordinators, beatMs, seed, Math.max(1, threads)),
             record -> command.commandLine().getOut().println(json.render(records++, record)));
+    replay.delay(delaysMs());
     Replay.Outcome outcome;
     try (Trace trace = Trace.open(traceFile, stream, timeUnit.newColumn());
         Progress progress = new Progress("simulate", Files.size(traceFile) >> 20, " MB")) {
@@ -113,5 +124,16 @@ public final class SimulateCommand implements Callable<Integer> {
             "%,d events, %,d alerts, the slowest in %,d ms; %,d bytes of records and %,d of upkeep%n",
             total.events, records, outcome.slowestAlertMs(), total.recordBytes, total.upkeepBytes);
     return 0;
+  }
+
+  private LongSupplier delaysMs() {
+    long leastMs = 1000L * lateSeconds[0];
+    long mostMs = 1000L * lateSeconds[1];
+    if (leastMs < 0 || mostMs < leastMs || mostMs > Time.LATEST_MS) {
+      throw new IllegalArgumentException(
+          "--late takes the least and the most delay, from 0 to 3600");
+    }
+    SplittableRandom random = new SplittableRandom(seed);
+    return () -> random.nextLong(leastMs, mostMs + 1);
   }
 }

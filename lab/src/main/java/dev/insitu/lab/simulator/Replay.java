@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Plays events, each saved at its own time, through a simulated cluster in which nothing fails. */
@@ -42,6 +43,7 @@ public final class Replay {
   private final World world;
   private final Schema stream;
   private final int threads;
+  private LongSupplier delaysMs = () -> 0;
   private long published;
   private long slowestAlertMs;
 
@@ -79,6 +81,12 @@ public final class Replay {
     return this;
   }
 
+  /** Has each event saved so long after its time. The slowest alert then includes that delay. */
+  public Replay delay(LongSupplier nextDelayMs) {
+    delaysMs = nextDelayMs;
+    return this;
+  }
+
   /** The events must be in time order, from 0. */
   public Outcome play(Iterator<Event> events) {
     List<Partition> sites =
@@ -88,16 +96,18 @@ public final class Replay {
       sites.forEach(Partition::flush);
       Map<String, List<Event>> instant = new LinkedHashMap<>();
       long lastMs = 0;
-      for (long read = 0; events.hasNext(); read++) {
-        Event event = events.next();
-        if (event.time() - lastMs > LONGEST_SILENCE_MS) {
+      ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
+      for (long read = 0; arrivals.hasNext(); read++) {
+        ArrivalOrder.Arrival arrival = arrivals.next();
+        Event event = arrival.event();
+        if (arrival.atMs() - lastMs > LONGEST_SILENCE_MS) {
           throw new IllegalArgumentException(
               "over 30 days pass before the event at %d; count a trace's times in milliseconds from 0"
                   .formatted(event.time()));
         }
-        if (event.time() > lastMs) {
+        if (arrival.atMs() > lastMs) {
           offer(instant, lastMs);
-          lastMs = event.time();
+          lastMs = arrival.atMs();
         }
         if (read % EVENTS_READ_AHEAD == 0) {
           scheduler.runUntil(lastMs);

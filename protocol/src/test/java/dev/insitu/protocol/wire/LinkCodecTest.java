@@ -11,10 +11,13 @@ import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.protocol.wire.link.LinkEncoder;
 import dev.insitu.rules.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -27,13 +30,15 @@ class LinkCodecTest {
   void everySequenceOfMessagesSurvives(@ForAll long seed) {
     LinkEncoder encoder = new LinkEncoder(BEAT_MS);
     LinkDecoder decoder = new LinkDecoder(BEAT_MS);
+    Set<List<Long>> instants = new HashSet<>();
     for (Message message : Samples.many(60, new Samples(seed)::message)) {
       byte[] bytes = encoder.encode(message);
       assertThat(inKeyOrder(decoder.decode(bytes))).isEqualTo(inKeyOrder(message));
-      assertThat(encoder.lastRecords()).isEqualTo(recordsIn(message));
+      long mayRepeat = pushesAtKnownInstants(message, instants);
+      assertThat((long) encoder.lastRecords())
+          .isBetween(recordsIn(message) - mayRepeat, recordsIn(message));
       assertThat(encoder.lastRecordBytes())
-          .isBetween(
-              Math.min(1, encoder.lastRecords()), encoder.lastRecords() > 0 ? bytes.length : 0);
+          .isBetween(Math.min(1, encoder.lastRecords()), recordsIn(message) > 0 ? bytes.length : 0);
     }
   }
 
@@ -109,9 +114,25 @@ class LinkCodecTest {
           reports.lateMinutes(),
           reports.catalog(),
           reports.answers(),
-          reports.statements().stream().sorted(order).toList());
+          withLeadingPushesSorted(reports.statements(), order));
     }
     return message;
+  }
+
+  /** The pushes that come before all else of their key may pass each other. */
+  private static List<Statement> withLeadingPushesSorted(
+      List<Statement> statements, Comparator<Statement> order) {
+    List<Statement> sorted = new ArrayList<>(statements);
+    sorted.sort(order);
+    for (int first = 0, next = 0; first < sorted.size(); first = next) {
+      while (next < sorted.size() && order.compare(sorted.get(first), sorted.get(next)) == 0) {
+        next++;
+      }
+      long pushes =
+          sorted.subList(first, next).stream().takeWhile(Statement.Push.class::isInstance).count();
+      sorted.subList(first, first + (int) pushes).sort(Comparator.comparing(Statement::toString));
+    }
+    return sorted;
   }
 
   private static String subject(Request request) {
@@ -121,6 +142,19 @@ class LinkCodecTest {
       return request.lane() + "/" + shrink.key();
     }
     return request.lane() + (request instanceof Request.Rest rest ? "/" + rest.key() : "");
+  }
+
+  /** Only such a push can be another lane's copy of an event, which is no record of its own. */
+  private static long pushesAtKnownInstants(Message message, Set<List<Long>> instants) {
+    Message content = message instanceof Message.Relay relay ? relay.message() : message;
+    return content instanceof Message.Reports reports
+        ? reports.statements().stream()
+            .filter(
+                one ->
+                    one instanceof Statement.Push push
+                        && !instants.add(List.of(push.timeMs(), push.savedBeat())))
+            .count()
+        : 0;
   }
 
   private static long recordsIn(Message message) {

@@ -7,11 +7,12 @@ import dev.insitu.protocol.wire.coding.RangeEncoder;
  * Encodes the messages of one direction of one reliable, ordered connection. One {@link
  * LinkDecoder}, with the same beat, must get every one of them, in order. Not thread-safe.
  *
- * <p>Statements and requests arrive sorted by lane and key; those of one key keep their order.
+ * <p>Statements and requests arrive sorted by lane and key; those of one key keep their order. Only
+ * a push that repeats another lane's event comes earlier: see {@link RepeatModel}.
  */
 public final class LinkEncoder {
   /** Both ends must have the same. It changes whenever any model does. */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   private final RangeEncoder coder = new RangeEncoder();
   private final RecordMeter meter;

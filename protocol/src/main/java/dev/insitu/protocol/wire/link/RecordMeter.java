@@ -27,6 +27,11 @@ final class RecordMeter {
     }
   }
 
+  /** Adds bits that belong to records which have been counted. */
+  void extend(double moreBits) {
+    bits += moreBits;
+  }
+
   int records() {
     return records;
   }

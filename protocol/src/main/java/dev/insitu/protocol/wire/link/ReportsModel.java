@@ -23,6 +23,7 @@ final class ReportsModel {
   private final SteadyModel lateMinutes;
   private final SteadyModel catalogs;
   private final StatementModel stream;
+  private final RepeatModel repeats;
   private long next;
   private long closedBeat;
 
@@ -31,6 +32,7 @@ final class ReportsModel {
     this.meter = meter;
     this.beatMs = beatMs;
     this.kinds = new SymbolModel(coder, 2, 1);
+    this.repeats = new RepeatModel(coder, meter);
     this.answers = new FlagModel(coder, 1);
     this.firsts = new NumberModel(coder, 1);
     this.lengths = new SteadyModel(coder, 1);
@@ -47,19 +49,25 @@ final class ReportsModel {
     long first = firsts.near(0, next, given.first());
     next = lengths.near(0, first, given.next());
     int edition = kind == Reports.Kind.STREAM ? 0 : (int) editions.code(0, given.edition());
+    long beatBefore = closedBeat;
     closedBeat = beats.near(answering ? 1 : 0, closedBeat, given.closedBeat());
     // A snapshot's thousands of old statements would teach the stream's model the wrong odds.
     StatementModel statements =
         kind == Reports.Kind.STREAM ? stream : new StatementModel(coder, meter, beatMs);
-    return new Reports(
-        kind,
-        first,
-        next,
-        edition,
-        closedBeat,
-        (int) lateMinutes.code(0, given.lateMinutes()),
-        catalogs.code(0, given.catalog()),
-        answering,
-        statements.code(closedBeat, answering, given.statements()));
+    Reports coded =
+        new Reports(
+            kind,
+            first,
+            next,
+            edition,
+            closedBeat,
+            (int) lateMinutes.code(0, given.lateMinutes()),
+            catalogs.code(0, given.catalog()),
+            answering,
+            repeats.code(given.statements(), full -> statements.code(closedBeat, answering, full)));
+    if (closedBeat != beatBefore) {
+      repeats.endBeat();
+    }
+    return coded;
   }
 }

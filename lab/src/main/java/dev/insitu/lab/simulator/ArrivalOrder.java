@@ -1,0 +1,44 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.rules.Event;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
+
+/** Puts events that are in time order into the order in which they reach their sites. */
+final class ArrivalOrder implements Iterator<ArrivalOrder.Arrival> {
+  record Arrival(long atMs, long number, Event event) {}
+
+  private final Iterator<Event> events;
+  private final LongSupplier delaysMs;
+  private final PriorityQueue<Arrival> underway =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Arrival::atMs).thenComparingLong(Arrival::number));
+  private long readUntilMs;
+  private long count;
+
+  ArrivalOrder(Iterator<Event> events, LongSupplier delaysMs) {
+    this.events = events;
+    this.delaysMs = delaysMs;
+  }
+
+  @Override
+  public boolean hasNext() {
+    return !underway.isEmpty() || events.hasNext();
+  }
+
+  @Override
+  public Arrival next() {
+    while (events.hasNext() && (underway.isEmpty() || underway.peek().atMs() > readUntilMs)) {
+      Event event = events.next();
+      readUntilMs = event.time();
+      underway.add(new Arrival(event.time() + delaysMs.getAsLong(), count++, event));
+    }
+    if (underway.isEmpty()) {
+      throw new NoSuchElementException();
+    }
+    return underway.remove();
+  }
+}
