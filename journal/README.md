@@ -33,3 +33,4 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and [adding and removing sites](changing-sites.md).
+- [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).

@@ -22,21 +22,21 @@ Only the last was built. The others' figures are worked out from their formats, 
 | **AES-GCM under a key sent inside TLS** | **46, and 2 for confirmations** | |
 
 We don't like framing of our own around a cipher. It is the construction of SRTP with keys from the signalling
-channel: one key for each direction, a counter as the nonce, and no negotiation. `Seal` is all of it.
+channel: one key for each direction, a counter as the nonce, and no negotiation. `DatagramCipher` is all of it.
 
 ## Keeping it a link
 
 The encoder learns from every message, so the other end must get all of them, in order. We could have given datagrams
 a model of their own that learns nothing, but at full size the beats carry nearly all records. So messages are numbered,
-a datagram is kept until a confirmation every 30 s, and a hole is asked for and filled over TCP. The cores
+a datagram is kept until a confirmation every minute, and a hole is asked for and filled over TCP. The cores
 can't tell that anything changed.
 
 A lost datagram shows only when something follows it, or after 1.5 s of silence
 ([added in review](review-of-the-cores.md#a-second-review)). So at first only beats and pulses went this way. Requests, answers,
-snapshots and detours stay on TCP, and so does a link that has lost a datagram, for two minutes. A lossy path thus
+snapshots and detours stay on TCP, and so does a link that has lost a datagram, for a minute. A lossy path thus
 behaves much as before. A new connection first sends a *copy* as a datagram, so a firewall costs bytes and no time.
 
-The price: a site that is cut off no longer notices by its own TCP within 2.5 s, but within 45 s. The coordinator's
+The price: a site that is cut off no longer notices by its own TCP within 2.5 s, but within 90 s. The coordinator's
 probes still do, and it dials again.
 
 ## Measured
@@ -97,8 +97,8 @@ forged one either, and would let a far smaller flood drop it.
 
 ## In the simulator
 
-Its `WireCostModel` used to restate the rules for leases, confirmations and silence. It now drives a link's own `Departures`,
-`Arrivals` and `Lookout`. On a storm at 40 sites (`insitu traffic --sites 40 --phones 20000 --minutes 15 STORM`) upkeep went
+Its `WireCostModel` used to restate the rules for leases, confirmations and silence. It now drives a link's own `RetransmitSender`,
+`ReorderBuffer` and `DatagramLossDetector`. On a storm at 40 sites (`insitu traffic --sites 40 --phones 20000 --minutes 15 STORM`) upkeep went
 from 8,949,729 to 8,947,772 bytes, and under `central` from 8,402,853 to 8,401,216: 0.02% less. Records and alerts were the
 same. It still loses no datagrams, and does not send by TCP what a real link would batch or find congested.
 

@@ -52,12 +52,12 @@ more than 100 ms.
 ## Delays of our own making
 
 The guard below first lasted 250 ms after any pause. A member on two cores then needed a second to read what had waited
-for ten, and saved 43 batches up to 3.1 s off ([run 6](independent-check.md#run-6)). It now lasts half as long as
-the pause, up to 3 s (d55bc78). A sender whose offset is known is served meanwhile, so that costs little.
+for ten, and saved 43 batches up to 3.1 s off ([run 6](independent-check.md#run-6)). It now lasts as long as
+the pause, up to 4 s. A sender whose offset is known is served meanwhile, so that costs little.
 
 A stopped or starved process leaves requests in the kernel, and they seem to arrive when it wakes.
 The clock is read when a request's head is decoded, before its body. The HTTP thread also ticks every
-50 ms. A gap of over 150 ms marks what arrives in the next 250 ms as possibly late, and such a
+50 ms. A gap of over 150 ms marks what arrives just afterwards as possibly late, and such a
 request can neither found an estimate nor challenge one. It is still saved if it agrees with the
 estimate or the estimate is fresh, so a collector's pause refuses nothing that a busy sender sends.
 
@@ -67,7 +67,7 @@ sample, and a later, faster request corrects it.
 ## Order
 
 Changing the shift can swap two events that are close in time. So the estimate stays put unless it is
-at least 20 ms too high, or a step is proven, and it only falls between steps. Across a backward step,
+over 15 ms too high, or a step is proven, and it only falls between steps. Across a backward step,
 events are stamped early for up to 4 seconds, which [the API](../docs/http-api.md) allows for.
 
 ## What was checked
@@ -81,7 +81,7 @@ error of at most 250 ms.
 
 The property test failed once on a fresh seed. A sender with a request every 1.5 s, whose clock was set
 back by about 90 ms, hovered at the edge of agreement and got a 503 long after the 5 s. An estimate that
-is within 240 ms of the sample is now used even when it is not trusted. In six million cases aimed at such
+is within 235 ms of the sample is now used even when it is not trusted. In six million cases aimed at such
 senders, failures fell from 8,473 to 53. We blamed the rest on unlucky delays. In truth a request from before
 the step and one from after it bore the same `Sent-At`, and the second passed for a retry that seconded
 the first. A retry no longer seconds anything: 19 failures in three million cases became none.

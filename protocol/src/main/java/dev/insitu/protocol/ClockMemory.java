@@ -2,30 +2,29 @@ package dev.insitu.protocol;
 
 /** What a node keeps on its disk about cluster time: one reading, beside its machine's clocks. */
 public record ClockMemory(long clusterMs, String boot, long bootMs, long wallMs) {
-  /** A clock that has moved this far against cluster time calls for a new memory. */
-  private static final long SLACK_MS = 30;
-
-  private static final long RENEW_MS = 60_000;
 
   /**
-   * Steady clocks drift apart by some 200 ms in this time. An older memory is also likely to be
-   * from an old copy of the disk, and must not outrank the fresh ones of machines that rebooted.
+   * Whether a later memory is worth a write to the disk. A node may have to resume from its memory,
+   * so that is never older than an event may be ahead.
    */
-  private static final long EXACT_FOR_MS = 3_600_000;
-
-  /** Whether a later memory is worth a write to the disk. */
   public boolean isOutdatedBy(ClockMemory later) {
     long passedMs = later.clusterMs - clusterMs;
     return !boot.equals(later.boot)
-        || passedMs >= RENEW_MS
-        || Math.abs(later.bootMs - bootMs - passedMs) > SLACK_MS
-        || Math.abs(later.wallMs - wallMs - passedMs) > SLACK_MS;
+        || passedMs >= Time.EARLIEST_MS
+        || Math.abs(later.bootMs - bootMs - passedMs) > 2 * Time.CLOCK_NOISE_MS
+        || Math.abs(later.wallMs - wallMs - passedMs) > 2 * Time.CLOCK_NOISE_MS;
   }
 
   Recollection recall(Moment now) {
     long ranMs = now.bootMs() - bootMs;
     if (!boot.isEmpty() && boot.equals(now.boot()) && ranMs >= 0) {
-      return recollection(ranMs < EXACT_FOR_MS ? Trust.BOOT_MEMORY : Trust.WALL_MEMORY, ranMs, now);
+      // An older memory may have drifted too far, or be from an old copy of the disk.
+      return recollection(
+          ranMs < Time.timeToDrift(Time.CLOCK_TOLERANCE_MS - ClusterClock.ownErrorMs())
+              ? Trust.BOOT_MEMORY
+              : Trust.WALL_MEMORY,
+          ranMs,
+          now);
     }
     long passedMs = now.wallMs() - wallMs;
     // A wall clock that was set back past the memory says nothing, but time did not run backwards.

@@ -14,22 +14,13 @@ import java.util.Set;
  */
 public final class ClusterClock {
   private static final long RETRY_MS = 250;
-  private static final long GUESS_AFTER_MS = 3_000;
   private static final long GUESS_ERROR_MS = 15_000;
 
-  /** Steady clocks drift apart by some 30 ms in this time. */
-  private static final long REFRESH_MS = 600_000;
-
-  /** A takeover or a reconnection prompts a refresh, unless the last was this recent. */
-  private static final long FRESH_MS = 2_000;
-
   /**
-   * A smaller correction is not made. Each one shifts senders' times against their earlier ones.
+   * Long enough for links to open and peers to answer. A site waits so long before it guesses, and
+   * a reading that is younger is not taken again after a takeover or a reconnection.
    */
-  private static final long NOISE_MS = 15;
-
-  /** A reading errs by at most half its round trip. */
-  private static final long SLOWEST_ROUND_TRIP_MS = 400;
+  private static final long FRESH_MS = 3_000;
 
   private final Network network;
   private final List<String> peers;
@@ -65,6 +56,11 @@ public final class ClusterClock {
         memory.map(kept -> kept.recall(start)).orElse(new Recollection(Trust.WALL, offsetMs, 0));
     this.recollections = new Recollections(node, own);
     this.trust = own.trust();
+  }
+
+  /** What a clock adds to a reading's error: noise left uncorrected, and drift until the next. */
+  static long ownErrorMs() {
+    return 3 * Time.CLOCK_NOISE_MS;
   }
 
   /** Cluster time. This and the next three methods may be called from any thread. */
@@ -104,7 +100,7 @@ public final class ClusterClock {
 
   /** Asks peers for the time when that is due, and returns when to call again at the latest. */
   public long poll(long steadyMs) {
-    guessAtMs = Math.min(guessAtMs, steadyMs + GUESS_AFTER_MS);
+    guessAtMs = Math.min(guessAtMs, steadyMs + FRESH_MS);
     if (!set && atSite && steadyMs >= guessAtMs) {
       guess();
     }
@@ -131,7 +127,10 @@ public final class ClusterClock {
     }
     if (message instanceof Message.Pong pong) {
       long roundTripMs = steadyMs - pong.sentMs();
-      if (pong.sentMs() >= startedMs && roundTripMs >= 0 && roundTripMs <= SLOWEST_ROUND_TRIP_MS) {
+      // A reading errs by at most half its round trip.
+      if (pong.sentMs() >= startedMs
+          && roundTripMs >= 0
+          && roundTripMs <= 2 * (Time.CLOCK_TOLERANCE_MS - ownErrorMs())) {
         Trust theirs = Trust.of(pong.trust());
         long theirOffsetMs = pong.clusterMs() + roundTripMs / 2 - steadyMs;
         if (theirs.isRecollection()) {
@@ -208,12 +207,12 @@ public final class ClusterClock {
   private void learn(String from, Trust theirs, long theirOffsetMs, long steadyMs) {
     boolean fromCoordinator = coordinators.contains(from);
     // A first reading may have waited for its link, so one that moves the clock is soon checked.
-    boolean steady = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) < 30;
+    boolean steady = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) < 2 * Time.CLOCK_NOISE_MS;
     boolean refreshes =
         !leading && fromCoordinator && (atSite ? theirs.isLive() : theirs == Trust.AUTHORITY);
     Trust gained = theirs.isLive() ? Trust.LEARNED : theirs;
     if (refreshes || gained.outranks(trust)) {
-      boolean noise = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) <= NOISE_MS;
+      boolean noise = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) <= Time.CLOCK_NOISE_MS;
       adopt(noise ? offsetMs : theirOffsetMs, gained);
     } else if (leading && !fromCoordinator && gained == trust) {
       adopt(offsetMs, Trust.LEARNED);
@@ -221,7 +220,7 @@ public final class ClusterClock {
     if (refreshes) {
       source = from;
       refreshedMs = steadyMs;
-      nextPingMs = steadyMs + (steady ? REFRESH_MS : FRESH_MS);
+      nextPingMs = steadyMs + (steady ? Time.timeToDrift(2 * Time.CLOCK_NOISE_MS) : FRESH_MS);
       retryMs = RETRY_MS;
     }
   }

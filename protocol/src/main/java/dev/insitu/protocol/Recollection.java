@@ -7,10 +7,8 @@ package dev.insitu.protocol;
  * @param roundTripMs of the reading that brought it here
  */
 record Recollection(Trust trust, long offsetMs, long roundTripMs) {
-  /** What senders are promised. */
-  private static final long AGREEMENT_MS = 250;
 
   boolean agreesWith(Recollection other) {
-    return trust == other.trust && Math.abs(offsetMs - other.offsetMs) <= AGREEMENT_MS;
+    return trust == other.trust && Math.abs(offsetMs - other.offsetMs) <= Time.CLOCK_TOLERANCE_MS;
   }
 }

@@ -31,7 +31,15 @@ public final class Time {
   /** A clock is not corrected by less, since each correction can reorder neighbouring events. */
   public static final long CLOCK_NOISE_MS = 15;
 
+  /** Two machines' monotonic clocks drift apart by up to one part in so many (50 ppm). */
+  private static final long DRIFT_ONE_IN = 20_000;
+
   private Time() {}
+
+  /** The time in which two clocks may drift apart by this much. */
+  public static long timeToDrift(long errorMs) {
+    return errorMs * DRIFT_ONE_IN;
+  }
 
   /** Whether it is from 1985 to 2286 as seconds. As milliseconds, it would be in early 1970. */
   public static boolean looksLikeEpochSeconds(long time) {

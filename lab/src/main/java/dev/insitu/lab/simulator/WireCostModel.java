@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.link.Arrivals;
+import dev.insitu.node.link.DatagramLossDetector;
 import dev.insitu.node.link.Datagrams;
-import dev.insitu.node.link.Departures;
 import dev.insitu.node.link.Frames;
-import dev.insitu.node.link.Lookout;
+import dev.insitu.node.link.ReorderBuffer;
+import dev.insitu.node.link.RetransmitSender;
 import dev.insitu.node.link.Signal;
 import dev.insitu.protocol.Message;
 
@@ -13,21 +13,22 @@ import dev.insitu.protocol.Message;
  * link's one end to its other, over a path that loses nothing and takes no time. What the other end
  * says in return is charged with the message that prompts it, or else with the next.
  */
-final class WireCostModel implements Departures.Ways {
+final class WireCostModel implements RetransmitSender.Ways {
   private final Timeline timeline;
-  private final Departures departures = new Departures(this);
-  private final Arrivals arrivals = new Arrivals(payload -> {});
-  private final Lookout lookout;
+  private final RetransmitSender sender = new RetransmitSender(this);
+  private final ReorderBuffer reorderBuffer = new ReorderBuffer(payload -> {});
+  private final DatagramLossDetector lossDetector;
   private int unflushedBytes;
   private int unchargedBytes;
 
   WireCostModel(Timeline timeline) {
     this.timeline = timeline;
-    this.lookout = new Lookout(arrivals, timeline::nowMs, timeline::after, this::reply);
+    this.lossDetector =
+        new DatagramLossDetector(reorderBuffer, timeline::nowMs, timeline::after, this::reply);
   }
 
   int wireBytes(Message message, byte[] payload) {
-    departures.send(payload, Datagrams.isRoutine(message), timeline.nowMs());
+    sender.send(payload, Datagrams.isRoutine(message), timeline.nowMs());
     int bytes = unchargedBytes + (unflushedBytes == 0 ? 0 : TrafficMeter.wireBytes(unflushedBytes));
     unflushedBytes = 0;
     unchargedBytes = 0;
@@ -37,31 +38,31 @@ final class WireCostModel implements Departures.Ways {
   @Override
   public void stream(byte[] payload) {
     unflushedBytes += Frames.bytesOf(payload);
-    arrivals.fromStream(payload);
-    lookout.onMessage();
+    reorderBuffer.fromStream(payload);
+    lossDetector.onMessage();
   }
 
   @Override
   public void signal(Signal signal) {
     unflushedBytes += Frames.bytesOf(signal);
     if (signal instanceof Signal.Jump jump) {
-      arrivals.jump(jump.number());
+      reorderBuffer.jump(jump.number());
     }
   }
 
   @Override
   public void datagram(long number, byte[] payload) {
     unchargedBytes += Datagrams.wireBytes(payload.length);
-    arrivals.fromDatagram(number, payload);
-    arrivals.confirmation(timeline.nowMs()).ifPresent(this::reply);
-    lookout.onDatagram();
+    reorderBuffer.fromDatagram(number, payload);
+    reorderBuffer.confirmation(timeline.nowMs()).ifPresent(this::reply);
+    lossDetector.onDatagram();
   }
 
   /** As nothing is lost, asking for what is missing costs bytes but changes nothing. */
   private void reply(Signal signal) {
     unchargedBytes += TrafficMeter.wireBytes(Frames.bytesOf(signal));
     if (signal instanceof Signal.Confirmation confirmation) {
-      departures.confirm(confirmation.number(), timeline.nowMs());
+      sender.confirm(confirmation.number(), timeline.nowMs());
     }
   }
 }

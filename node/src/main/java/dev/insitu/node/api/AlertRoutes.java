@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.node.http.HttpLimits;
 import dev.insitu.node.http.Json;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.Reply;
@@ -18,7 +19,6 @@ import java.util.function.Supplier;
 final class AlertRoutes {
   private static final String EVENT_STREAM = "text/event-stream";
   private static final int MAX_PAGE = 1000;
-  private static final long MAX_WAIT_MS = 60_000;
 
   /** A page ends with the record that takes it past this size. */
   private static final int PAGE_BYTES = 1 << 20;
@@ -60,7 +60,7 @@ final class AlertRoutes {
           .records(filter, resumed, 1, 0)
           .thenApply(unused -> new Reply.Endless(EVENT_STREAM, new EventStream(filter, resumed)));
     }
-    long waitMs = Math.min(request.number("wait", 0), MAX_WAIT_MS);
+    long waitMs = Math.min(request.number("wait", 0), HttpLimits.DEFAULT.timeoutMs());
     return coordinator
         .records(filter, offset, request.limit(MAX_PAGE, MAX_PAGE), waitMs)
         .thenApply(this::reply);

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.node.console.Asset;
 import dev.insitu.node.console.Observatory;
-import dev.insitu.node.console.Rise;
+import dev.insitu.node.console.ProbabilityTimeline;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.Reply;
 import dev.insitu.node.http.Request;
@@ -128,11 +128,11 @@ final class ConsoleRoutes {
               }
               return coordinator
                   .ruleOf(alert)
-                  .thenApplyAsync(rule -> reply(Rise.of(rule, alert)), calculator);
+                  .thenApplyAsync(rule -> reply(ProbabilityTimeline.of(rule, alert)), calculator);
             });
   }
 
-  private static Reply reply(Rise rise) {
+  private static Reply reply(ProbabilityTimeline rise) {
     return Reply.json(
         json -> {
           json.writeStringField("text", rise.rule().text());
@@ -140,7 +140,7 @@ final class ConsoleRoutes {
           json.writeNumberField("threshold", rise.rule().threshold());
           json.writeBooleanField("complete", rise.complete());
           json.writeArrayFieldStart("steps");
-          for (Rise.Step step : rise.steps()) {
+          for (ProbabilityTimeline.Step step : rise.steps()) {
             json.writeStartObject();
             json.writeStringField("site", step.exhibit().event().site());
             json.writeNumberField("seq", step.exhibit().seq());

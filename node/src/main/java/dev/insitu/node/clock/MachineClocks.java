@@ -1,6 +1,7 @@
 package dev.insitu.node.clock;
 
 import dev.insitu.protocol.Moment;
+import dev.insitu.protocol.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,8 +14,6 @@ import java.util.OptionalLong;
  * has a name, and every start counts as a reboot.
  */
 public final class MachineClocks {
-  /** The uptime is given in hundredths of a second, so a small difference proves nothing. */
-  private static final long SHORTEST_SLEEP_MS = 1_000;
 
   private final Clock wall;
   private final Path uptimeFile;
@@ -48,7 +47,7 @@ public final class MachineClocks {
     if (uptimeMs.isPresent() && sleptBeforeMs.isPresent()) {
       // The clocks are read in such an order that a delay between them never looks like sleep.
       long sleptInAllMs = uptimeMs.getAsLong() - bootMs;
-      if (sleptInAllMs - sleptBeforeMs.getAsLong() >= sleptMs + SHORTEST_SLEEP_MS) {
+      if (sleptInAllMs - sleptBeforeMs.getAsLong() >= sleptMs + Time.CLOCK_TOLERANCE_MS) {
         sleptMs = sleptInAllMs - sleptBeforeMs.getAsLong();
       }
       boot = bootId.isEmpty() ? "" : bootId + "+" + Math.round(sleptInAllMs / 1000.0);

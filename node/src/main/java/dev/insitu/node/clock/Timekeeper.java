@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.protocol.ClockMemory;
 import dev.insitu.protocol.ClusterClock;
+import dev.insitu.protocol.Time;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.Optional;
@@ -15,8 +16,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps the memory of cluster time up to date, on a thread of its own since a disk may hang. */
 public final class Timekeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
-  private static final long TICK_MS = 250;
-  private static final long CLOSE_PATIENCE_MS = 1_000;
 
   private final MachineClocks machine;
   private final ClusterClock clock;
@@ -32,8 +31,9 @@ public final class Timekeeper implements AutoCloseable {
     this.file = file;
   }
 
+  /** Reading the clocks this often also finds a suspension before it costs the tolerance. */
   public void start() {
-    thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+    thread.scheduleWithFixedDelay(this::tick, 0, Time.CLOCK_TOLERANCE_MS, MILLISECONDS);
   }
 
   private void tick() {
@@ -60,7 +60,7 @@ public final class Timekeeper implements AutoCloseable {
   public void close() {
     thread.shutdown();
     try {
-      thread.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS);
+      thread.awaitTermination(Time.CLOCK_TOLERANCE_MS, MILLISECONDS);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     }

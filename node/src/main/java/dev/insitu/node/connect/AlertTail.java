@@ -11,9 +11,6 @@ import org.slf4j.LoggerFactory;
 final class AlertTail {
   private static final Logger LOG = LoggerFactory.getLogger(AlertTail.class);
 
-  /** A read returns after this long, so that the connector notices the end of its shift. */
-  private static final long WAIT_MS = 500;
-
   private AlertTail() {}
 
   /** The next records from an offset on, or from the oldest that is left. */
@@ -27,6 +24,8 @@ final class AlertTail {
           first - 1,
           connector.name());
     }
-    return coordinator.records(AlertFilter.ALL, Math.max(offset, first), limit, WAIT_MS).get();
+    return coordinator
+        .records(AlertFilter.ALL, Math.max(offset, first), limit, Connector.POLL_MS)
+        .get();
   }
 }

@@ -8,8 +8,19 @@ import java.util.concurrent.ExecutionException;
  * only to save work: a connector must stay right when several nodes run it at once.
  */
 public interface Connector {
+  /**
+   * No wait for records is longer, so that a connector soon notices when its turn begins or ends.
+   */
+  long POLL_MS = 250;
+
+  /** How long the other system may take to answer, and the longest wait before another try. */
+  long TIMEOUT_MS = 10_000;
+
+  /** How often a connector records its position at the least, or looks for new partitions. */
+  long CHECKPOINT_MS = 5_000;
+
   /** A turn at the work. */
-  interface Shift {
+  interface Assignment {
     boolean lasts();
 
     /** Notes that so many more records have been dealt with for good. */
@@ -23,5 +34,5 @@ public interface Connector {
    * Finds out how far the work has come, and goes on from there. It may block. After it returns or
    * throws, it is called again.
    */
-  void work(Shift shift) throws IOException, ExecutionException, InterruptedException;
+  void work(Assignment assignment) throws IOException, ExecutionException, InterruptedException;
 }

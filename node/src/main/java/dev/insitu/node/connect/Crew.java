@@ -13,8 +13,6 @@ import org.slf4j.LoggerFactory;
 /** Runs each connector on a thread of its own while this node is on duty, and retries for ever. */
 public final class Crew implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Crew.class);
-  private static final long FIRST_PAUSE_MS = 100;
-  private static final long LONGEST_PAUSE_MS = 10_000;
 
   private final BooleanSupplier onDuty;
   private final Counter records;
@@ -26,7 +24,7 @@ public final class Crew implements AutoCloseable {
     this.onDuty = onDuty;
     records = counter("insitu_connector_records_total", "Records carried in or out", metrics);
     failures = counter("insitu_connector_failures_total", "Tries that failed", metrics);
-    threads = connectors.stream().map(each -> new Thread(new Hand(each), each.name())).toList();
+    threads = connectors.stream().map(each -> new Thread(new Worker(each), each.name())).toList();
     for (Thread thread : threads) {
       thread.setDaemon(true);
       thread.start();
@@ -48,14 +46,14 @@ public final class Crew implements AutoCloseable {
     threads.forEach(Thread::interrupt);
   }
 
-  private final class Hand implements Runnable, Connector.Shift {
+  private final class Worker implements Runnable, Connector.Assignment {
     private final Connector connector;
-    private long pauseMs = FIRST_PAUSE_MS;
+    private long pauseMs = Connector.POLL_MS;
 
     /** Why the last try failed, so that the log says it only once. */
     private String trouble = "";
 
-    Hand(Connector connector) {
+    Worker(Connector connector) {
       this.connector = connector;
       records.initLabelValues(connector.name());
       failures.initLabelValues(connector.name());
@@ -68,7 +66,7 @@ public final class Crew implements AutoCloseable {
           if (lasts()) {
             work();
           } else {
-            pauseMs = FIRST_PAUSE_MS;
+            pauseMs = Connector.POLL_MS;
           }
           Thread.sleep(pauseMs);
         }
@@ -82,7 +80,7 @@ public final class Crew implements AutoCloseable {
         connector.work(this);
       } catch (IOException | ExecutionException | RuntimeException failure) {
         failures.labelValues(connector.name()).inc();
-        pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+        pauseMs = Math.min(2 * pauseMs, Connector.TIMEOUT_MS);
         String reason = reason(failure);
         if (!closed && !reason.equals(trouble)) {
           LOG.warn("{} will keep trying: {}", connector.name(), reason);
@@ -99,7 +97,7 @@ public final class Crew implements AutoCloseable {
     @Override
     public void carried(int count) {
       records.labelValues(connector.name()).inc(count);
-      pauseMs = FIRST_PAUSE_MS;
+      pauseMs = Connector.POLL_MS;
       if (!trouble.isEmpty()) {
         LOG.info("{} works again", connector.name());
         trouble = "";

@@ -15,8 +15,8 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
- * The consumer and the producer of one shift. The operator's properties prevail over our defaults,
- * but not over what our promises rest on.
+ * The consumer and the producer of one assignment. The operator's properties prevail over our
+ * defaults, but not over what our promises rest on.
  */
 record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> producer)
     implements AutoCloseable {
@@ -66,7 +66,7 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
     return partitions;
   }
 
-  /** Abandons what has not been confirmed, for the next shift to do again. */
+  /** Abandons what has not been confirmed, for the next assignment to do again. */
   @Override
   public void close() {
     try (consumer) {

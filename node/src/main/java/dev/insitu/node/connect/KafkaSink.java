@@ -25,9 +25,6 @@ import org.apache.kafka.common.TopicPartition;
 public final class KafkaSink implements Connector {
   private static final int RECORDS_PER_TRANSACTION = 500;
 
-  /** A broker forgets an offset that nobody commits, by default after a week. */
-  private static final long RENEW_EVERY_MS = 600_000;
-
   private final KafkaSettings kafka;
   private final String topic;
   private final String id;
@@ -50,20 +47,22 @@ public final class KafkaSink implements Connector {
   }
 
   @Override
-  public void work(Shift shift) throws IOException, ExecutionException, InterruptedException {
+  public void work(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
     try (var clients = KafkaClients.open(kafka, Map.of("transactional.id", id, "group.id", id))) {
       clients.producer().initTransactions();
       long offset = position(clients);
       // Written before any record, so that a topic with records and no position is never normal.
       commit(clients, new AlertPage(List.of(), offset));
       long committedMs = coordinator.steadyMs();
-      while (shift.lasts()) {
+      while (assignment.lasts()) {
         AlertPage page = AlertTail.read(coordinator, this, offset, RECORDS_PER_TRANSACTION);
-        if (page.next() > offset || coordinator.steadyMs() - committedMs > RENEW_EVERY_MS) {
+        // A broker forgets an offset that nobody commits, so it is renewed even without records.
+        if (page.next() > offset || coordinator.steadyMs() - committedMs > CHECKPOINT_MS) {
           commit(clients, page);
           committedMs = coordinator.steadyMs();
           offset = page.next();
-          shift.carried(page.items().size());
+          assignment.carried(page.items().size());
         }
       }
     }

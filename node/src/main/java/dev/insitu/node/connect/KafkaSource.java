@@ -28,8 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaSource implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
-  private static final Duration POLL = Duration.ofMillis(250);
-  private static final long NEW_PARTITIONS_EVERY_MS = 30_000;
 
   private final KafkaSettings kafka;
   private final KafkaSettings.Source source;
@@ -53,18 +51,19 @@ public final class KafkaSource implements Connector {
   }
 
   @Override
-  public void work(Shift shift) throws IOException, ExecutionException, InterruptedException {
+  public void work(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
     if (site.hindrance().isPresent()) {
       return;
     }
     try (KafkaClients clients = KafkaClients.open(kafka, Map.of())) {
       Map<TopicPartition, Long> bookmarks = resume(clients);
       long countedMs = site.steadyMs();
-      while (shift.lasts()) {
-        if (!save(clients, bookmarks, shift)) {
+      while (assignment.lasts()) {
+        if (!save(clients, bookmarks, assignment)) {
           return;
         }
-        if (site.steadyMs() - countedMs > NEW_PARTITIONS_EVERY_MS) {
+        if (site.steadyMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.steadyMs();
           if (clients.partitionsOf(source.topic()).size() != bookmarks.size()) {
             return;
@@ -96,9 +95,10 @@ public final class KafkaSource implements Connector {
   }
 
   /** Saves the next records. Returns false if the bookmarks must be looked up again. */
-  private boolean save(KafkaClients clients, Map<TopicPartition, Long> bookmarks, Shift shift)
+  private boolean save(
+      KafkaClients clients, Map<TopicPartition, Long> bookmarks, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
-    ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(POLL);
+    ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(Duration.ofMillis(POLL_MS));
     long nowMs = site.clusterMs(site.steadyMs());
     Schema stream =
         Schema.named(source.stream(), site.streams())
@@ -111,17 +111,17 @@ public final class KafkaSource implements Connector {
     List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
     int count = 0;
     for (TopicPartition partition : records.partitions()) {
-      Haul haul = Haul.of(records.records(partition), intake);
-      if (haul.records() < records.records(partition).size()) {
-        clients.consumer().seek(partition, haul.nextOffset());
+      PartitionBatch batch = PartitionBatch.of(records.records(partition), intake);
+      if (batch.records() < records.records(partition).size()) {
+        clients.consumer().seek(partition, batch.nextOffset());
       }
       // Dead letters go first: once the bookmark has moved, nobody reads their records again.
-      haul.sendDeadLetters(clients.producer(), source.deadLetters());
+      batch.sendDeadLetters(clients.producer(), source.deadLetters());
       long bookmark = Objects.requireNonNull(bookmarks.get(partition));
-      var move = new Batch.Bookmark(partition.toString(), bookmark, haul.nextOffset());
-      receipts.add(site.save(new Batch(stream, null, move, 0, haul.events())));
-      bookmarks.put(partition, haul.nextOffset());
-      count += haul.records();
+      var move = new Batch.Bookmark(partition.toString(), bookmark, batch.nextOffset());
+      receipts.add(site.save(new Batch(stream, null, move, 0, batch.events())));
+      bookmarks.put(partition, batch.nextOffset());
+      count += batch.records();
     }
     for (CompletableFuture<Receipt> receipt : receipts) {
       if (!(receipt.get() instanceof Receipt.Saved)) {
@@ -129,7 +129,7 @@ public final class KafkaSource implements Connector {
       }
     }
     if (count > 0) {
-      shift.carried(count);
+      assignment.carried(count);
     }
     return true;
   }

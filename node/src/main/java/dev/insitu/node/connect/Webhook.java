@@ -23,10 +23,6 @@ import java.util.concurrent.ExecutionException;
  */
 public final class Webhook implements Connector {
   private static final int PAGE = 100;
-  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
-
-  /** Each note is an entry that crosses between the coordinators' locations. */
-  private static final long NOTE_EVERY_MS = 5_000;
 
   /** How many records have been accepted, as the coordinators' log has it. */
   public interface Progress {
@@ -42,7 +38,7 @@ public final class Webhook implements Connector {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** Outlives a shift, so that a retry repeats only the record that failed. */
+  /** Outlives an assignment, so that a retry repeats only the record that failed. */
   private long offset;
 
   private long notedMs;
@@ -60,24 +56,25 @@ public final class Webhook implements Connector {
   }
 
   @Override
-  public void work(Shift shift) throws IOException, ExecutionException, InterruptedException {
+  public void work(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
     long noted = progress.posted().get();
     offset = Math.max(offset, noted);
-    while (shift.lasts()) {
-      if (offset > noted && coordinator.steadyMs() - notedMs >= NOTE_EVERY_MS) {
+    while (assignment.lasts()) {
+      if (offset > noted && coordinator.steadyMs() - notedMs >= CHECKPOINT_MS) {
         progress.notePosted(offset).get();
         noted = offset;
         notedMs = coordinator.steadyMs();
       }
       AlertPage page = AlertTail.read(coordinator, this, offset, PAGE);
       for (AlertPage.Item item : page.items()) {
-        if (!shift.lasts()) {
+        if (!assignment.lasts()) {
           return;
         }
         offset = item.offset();
         post(cloudEvent(item.record()));
         offset++;
-        shift.carried(1);
+        assignment.carried(1);
       }
       offset = page.next();
     }
@@ -108,7 +105,7 @@ public final class Webhook implements Connector {
   private void post(ObjectNode event) throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(settings.url())
-            .timeout(ANSWER_LIMIT)
+            .timeout(Duration.ofMillis(TIMEOUT_MS))
             .header("Content-Type", "application/cloudevents+json; charset=UTF-8")
             .POST(HttpRequest.BodyPublishers.ofString(event.toString()));
     settings.token().ifPresent(token -> request.header("Authorization", "Bearer " + token));

@@ -1,6 +1,7 @@
 package dev.insitu.node.console;
 
 import dev.insitu.coordinator.Coordinator.Contact;
+import dev.insitu.node.health.HealthCollector;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Vitals;
 import dev.insitu.protocol.Network;
@@ -23,13 +24,11 @@ import java.util.function.Supplier;
  * calls must come from the core thread.
  */
 public final class Observatory {
-  private static final long SAMPLE_EVERY_MS = 5_000;
-  private static final int MOST_SAMPLES = 720;
-  private static final long GIVE_UP_MS = 2_000;
-  private static final int MOST_OPEN = 256;
+  /** A site's new leader also measures this often, so that there is soon something to show. */
+  static final long SAMPLE_EVERY_MS = 5_000;
 
-  /** A standby hears each site a few times a minute; older vitals mean that this team is spare. */
-  private static final long STALE_MS = 150_000;
+  private static final int MOST_SAMPLES = 720;
+  private static final int MOST_OPEN = 256;
 
   /** The whole overview, and the team that gave it. */
   public record View(String team, Overview overview) {}
@@ -104,12 +103,12 @@ public final class Observatory {
     open.values()
         .removeIf(
             asked ->
-                Math.abs(nowMs - asked.atMs) > GIVE_UP_MS
+                Math.abs(nowMs - asked.atMs) > 2 * HealthCollector.ATTEMPT_MS
                     && asked.view.completeExceptionally(new IllegalStateException("no answer")));
     long dueMs = nowMs - Math.floorMod(nowMs, SAMPLE_EVERY_MS);
     if (dueMs != sampledMs) {
       sampledMs = dueMs;
-      heard.values().removeIf(last -> nowMs - last.atMs > STALE_MS);
+      heard.values().removeIf(last -> nowMs - last.atMs > 3 * Stethoscope.LONGEST_PERIOD_MS);
       samples.removeIf(sample -> sample.timeMs() >= dueMs);
       sample(dueMs);
     }

@@ -19,10 +19,8 @@ import java.util.stream.Collectors;
  * to each team, where they need no packet of their own. All calls must come from the core thread.
  */
 public final class Stethoscope implements Network {
-  /** A new leader measures this often, so that a new cluster soon has something to show. */
-  private static final long SHORTEST_PERIOD_MS = 5_000;
 
-  private static final long LONGEST_PERIOD_MS = 60_000;
+  static final long LONGEST_PERIOD_MS = 60_000;
 
   /** The period grows to this share of the time that the member has led. */
   private static final double SHARE_OF_TENURE = 0.1;
@@ -91,7 +89,7 @@ public final class Stethoscope implements Network {
 
   private double periodMs(long steadyMs) {
     double grownMs = SHARE_OF_TENURE * (steadyMs - leadingSinceMs);
-    return Math.max(SHORTEST_PERIOD_MS, Math.min(LONGEST_PERIOD_MS, grownMs));
+    return Math.max(Observatory.SAMPLE_EVERY_MS, Math.min(LONGEST_PERIOD_MS, grownMs));
   }
 
   private static double centralBytesPerEvent(Site site, long fromSeq, long untilSeq) {

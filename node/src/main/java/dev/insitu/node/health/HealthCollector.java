@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 public final class HealthCollector {
   /** How long each of the two attempts waits. It allows for two wide-area round trips. */
-  static final long ATTEMPT_MS = 1_000;
+  public static final long ATTEMPT_MS = 1_000;
 
   private static final int MOST_WAITING = 256;
   private static final int LONGEST_DETAIL = 600;

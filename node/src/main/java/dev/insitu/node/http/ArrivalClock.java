@@ -1,5 +1,7 @@
 package dev.insitu.node.http;
 
+import dev.insitu.node.ingest.SenderClocks;
+import dev.insitu.protocol.Time;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,16 +11,6 @@ import java.util.function.LongSupplier;
  */
 public final class ArrivalClock {
   static final long TICK_MS = 50;
-
-  /** A longer time between two ticks is a pause. */
-  private static final long PAUSE_MS = 150;
-
-  /**
-   * To accept and read all that waited takes longer after a longer pause: half of it is allowed.
-   */
-  private static final long SHORTEST_AFTERMATH_MS = 250;
-
-  private static final long LONGEST_AFTERMATH_MS = 3_000;
 
   /** A reading of the steady clock, and whether it was taken as soon as the request came. */
   public record Arrival(long steadyMs, boolean prompt) {}
@@ -35,16 +27,23 @@ public final class ArrivalClock {
 
   void tick() {
     long nowMs = steadyMs.getAsLong();
-    if (nowMs - tickedMs > PAUSE_MS) {
-      long aftermathMs =
-          Math.max(SHORTEST_AFTERMATH_MS, Math.min(LONGEST_AFTERMATH_MS, (nowMs - tickedMs) / 2));
+    if (isPause(nowMs)) {
+      // Reading all that waited takes longer after a longer pause, but senders can't wait for ever.
+      long aftermathMs = Math.min(nowMs - tickedMs, SenderClocks.TRUSTED_MS);
       doubtedUntilMs = Math.max(doubtedUntilMs, nowMs + aftermathMs);
     }
     tickedMs = nowMs;
   }
 
+  /**
+   * A shorter delay keeps a sample within the tolerance, even on top of the delay that is usual.
+   */
+  private boolean isPause(long nowMs) {
+    return nowMs - tickedMs > Time.CLOCK_TOLERANCE_MS - SenderClocks.AGREEMENT_MS;
+  }
+
   Arrival read() {
     long nowMs = steadyMs.getAsLong();
-    return new Arrival(nowMs, nowMs - tickedMs <= PAUSE_MS && nowMs >= doubtedUntilMs);
+    return new Arrival(nowMs, !isPause(nowMs) && nowMs >= doubtedUntilMs);
   }
 }

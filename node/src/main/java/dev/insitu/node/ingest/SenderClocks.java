@@ -20,13 +20,13 @@ public final class SenderClocks {
   private static final long UNKNOWN = Long.MIN_VALUE / 2;
 
   /** A sample at most this far above the estimate confirms it. */
-  private static final long AGREEMENT_MS = 100;
+  public static final long AGREEMENT_MS = 100;
 
   /**
    * How long after its last confirmation an estimate outweighs all higher samples. With the
    * probation that follows, a step is followed within the 5 s that senders are promised.
    */
-  private static final long TRUSTED_MS = 4000;
+  public static final long TRUSTED_MS = 4000;
 
   /** How long higher samples must persist to be believed. A burst of held-up ones doesn't. */
   private static final long PROBATION_MS = 400;

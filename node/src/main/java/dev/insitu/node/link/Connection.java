@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-  private static final long ANSWER_LIMIT_MS = 10_000;
 
   private final Channel channel;
   private final Map<String, Peer> welcome;
@@ -36,7 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final int beatMs;
   private @Nullable Peer dialed;
   private @Nullable Peer peer;
-  private @Nullable Courier courier;
+  private @Nullable OrderedTransport transport;
   private boolean greeted;
 
   // Made on first use, since most links are spares and these hold adaptive models.
@@ -68,16 +67,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Sends messages from the peer's outbox, in one flush. */
   void write(List<Message> messages) {
     Peer peer = identified();
-    Courier courier = courier();
+    OrderedTransport transport = transport();
     try {
       boolean routine = messages.size() == 1 && Datagrams.isRoutine(messages.get(0));
-      messages.forEach(message -> courier.send(encode(message, peer.counters), routine));
-      courier.flush();
+      messages.forEach(message -> transport.send(encode(message, peer.counters), routine));
+      transport.flush();
     } catch (RuntimeException unfit) {
       // The encoder remembers what the decoder will never see, so the connection is of no more use.
       peer.counters.add(Count.DROPPED_MESSAGES, messages.size());
       refuse(unfit.toString());
-      courier.flush();
+      transport.flush();
     } finally {
       peer.outbox.adjust(-messages.stream().mapToLong(Outbox::guessBytes).sum());
     }
@@ -86,8 +85,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Stops sending, but reads on until the other end has done the same, so nothing is lost. */
   void retire() {
     identified().onGone(this);
-    courier().finish();
-    channel.eventLoop().schedule(() -> channel.close(), ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
+    transport().finish();
+    channel
+        .eventLoop()
+        .schedule(() -> channel.close(), LinkTimeouts.HANDSHAKE_MS, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -109,10 +110,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       endDial();
     } else if (frame instanceof Signal.Farewell) {
       peer.onGone(this);
-      courier().finish();
+      transport().finish();
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     } else {
-      courier().receive(frame);
+      transport().receive(frame);
     }
   }
 
@@ -135,18 +136,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer.distant) {
       Sockets.narrow(channel);
     }
-    courier =
-        new Courier(channel, peer, datagrams, payload -> inbox.deliver(name, decode(payload)));
-    courier.greet();
-    channel.eventLoop().schedule(this::requireGreeting, ANSWER_LIMIT_MS, TimeUnit.MILLISECONDS);
+    transport =
+        new OrderedTransport(
+            channel, peer, datagrams, payload -> inbox.deliver(name, decode(payload)));
+    transport.greet();
+    channel
+        .eventLoop()
+        .schedule(this::requireGreeting, LinkTimeouts.HANDSHAKE_MS, TimeUnit.MILLISECONDS);
   }
 
   private Peer identified() {
     return Objects.requireNonNull(peer, "the connection is not live");
   }
 
-  private Courier courier() {
-    return Objects.requireNonNull(courier);
+  private OrderedTransport transport() {
+    return Objects.requireNonNull(transport);
   }
 
   private void requireGreeting() {

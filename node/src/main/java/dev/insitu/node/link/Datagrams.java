@@ -53,7 +53,7 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
 
   /** The bytes on the wire of a message that goes as a datagram. */
   public static int wireBytes(int payloadBytes) {
-    return HEADER_BYTES + Seal.OVERHEAD_BYTES + payloadBytes;
+    return HEADER_BYTES + DatagramCipher.OVERHEAD_BYTES + payloadBytes;
   }
 
   /** May be called from any other thread, and returns when the socket is open or has failed. */
@@ -85,14 +85,14 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
     return addresses.apply(peer);
   }
 
-  /** Draws a seal, and hands on the datagrams that claim to bear it until the channel closes. */
-  Seal admit(Channel connection, Consumer<byte[]> receiver) {
+  /** Draws a cipher, and hands on the datagrams that claim to bear it until the channel closes. */
+  DatagramCipher admit(Channel connection, Consumer<byte[]> receiver) {
     do {
-      lastId = (lastId + 1) % Seal.IDS;
+      lastId = (lastId + 1) % DatagramCipher.IDS;
     } while (receivers.putIfAbsent(lastId, receiver) != null);
-    Seal seal = Seal.draw(lastId);
-    connection.closeFuture().addListener(closed -> receivers.remove(seal.id()));
-    return seal;
+    DatagramCipher cipher = DatagramCipher.draw(lastId);
+    connection.closeFuture().addListener(closed -> receivers.remove(cipher.id()));
+    return cipher;
   }
 
   void send(byte[] datagram, InetSocketAddress address) {
@@ -104,8 +104,8 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   @Override
   protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
     byte[] datagram = ByteBufUtil.getBytes(packet.content());
-    if (datagram.length > Seal.OVERHEAD_BYTES) {
-      receivers.getOrDefault(Seal.idOf(datagram), stray -> {}).accept(datagram);
+    if (datagram.length > DatagramCipher.OVERHEAD_BYTES) {
+      receivers.getOrDefault(DatagramCipher.idOf(datagram), stray -> {}).accept(datagram);
     }
   }
 

@@ -20,8 +20,6 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  * bytes, which is more than a quiet site's whole report.
  */
 final class LinkSecurity {
-  /** Long enough for machines that start dozens of nodes at once. */
-  private static final long HANDSHAKE_LIMIT_MS = 10_000;
 
   static {
     // Both providers read this once. No link resumes a session, so tickets would be 1 KB wasted.
@@ -49,7 +47,7 @@ final class LinkSecurity {
 
   SslHandler newHandler(Channel channel, boolean dialed) {
     SslHandler handler = (dialed ? dialing : accepting).newHandler(channel.alloc());
-    handler.setHandshakeTimeoutMillis(HANDSHAKE_LIMIT_MS);
+    handler.setHandshakeTimeoutMillis(LinkTimeouts.HANDSHAKE_MS);
     return handler;
   }
 

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * blocks, and any thread may do it; all the rest happens on one event loop.
  */
 public final class Links implements Network, AutoCloseable {
-  /** Allows for one repeated SYN. The kernel's later ones come too far apart to wait for. */
-  private static final int CONNECT_LIMIT_MS = 1_400;
 
   /** Accepted beyond two for each peer. A stranger holds one only until its handshake fails. */
   static final int SPARE_CONNECTIONS = 256;
@@ -137,7 +135,7 @@ public final class Links implements Network, AutoCloseable {
       return;
     }
     Sockets.dialer(loop)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, LinkTimeouts.SILENCE_MS)
         .handler(pipeline(peer))
         .connect(address)
         .addListener(

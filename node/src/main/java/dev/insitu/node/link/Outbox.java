@@ -18,7 +18,6 @@ final class Outbox {
 
   static final int FULL_BYTES = 4 * 1024 * 1024;
   private static final int BATCH_BYTES = 64 * 1024;
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MESSAGE_GUESS_BYTES = 32;
   private static final int RECORD_GUESS_BYTES = 10;
 
@@ -55,7 +54,9 @@ final class Outbox {
   /** Drops the messages that have waited too long to be of use, and tells whether any are left. */
   synchronized boolean hasMessages() {
     long now = System.nanoTime();
-    while (!waiting.isEmpty() && now - waiting.element().sinceNanos() > PATIENCE_NANOS) {
+    while (!waiting.isEmpty()
+        && now - waiting.element().sinceNanos()
+            > TimeUnit.MILLISECONDS.toNanos(LinkTimeouts.DELIVERY_MS)) {
       backlogBytes -= guessBytes(waiting.remove().message());
       counters.add(Count.DROPPED_MESSAGES, 1);
     }

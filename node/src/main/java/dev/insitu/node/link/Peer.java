@@ -25,11 +25,6 @@ final class Peer {
   /** Lets messages that are sent together share a TLS record and a TCP segment. */
   private static final long LINGER_MICROS = 1_000;
 
-  private static final long FIRST_BACKOFF_MS = 50;
-  private static final long BUSY_BACKOFF_LIMIT_MS = 1_000;
-  private static final long IDLE_BACKOFF_LIMIT_MS = 60_000;
-  private static final long SETTLING_MS = 10_000;
-
   final String name;
   final boolean distant;
   final LinkCounters counters;
@@ -41,9 +36,11 @@ final class Peer {
   private final Deque<Connection> live = new ArrayDeque<>();
   private @Nullable Future<?> nextDial;
   private boolean dialing;
-  private long dialedAtMs = nowMs() - IDLE_BACKOFF_LIMIT_MS;
+  private long dialedAtMs = nowMs();
   private long connectedAtMs;
-  private long backoffMs = FIRST_BACKOFF_MS;
+
+  /** Since when there has been no connection that lasted. */
+  private long downSinceMs = nowMs();
 
   /**
    * A link that has yet to be dialed.
@@ -106,7 +103,10 @@ final class Peer {
     }
     live.addLast(newest);
     if (live.size() > 1) {
-      loop.schedule(() -> retireBefore(newest), arbiter ? 0 : SETTLING_MS, TimeUnit.MILLISECONDS);
+      loop.schedule(
+          () -> retireBefore(newest),
+          arbiter ? 0 : LinkTimeouts.HANDSHAKE_MS,
+          TimeUnit.MILLISECONDS);
     }
     flush();
   }
@@ -114,8 +114,8 @@ final class Peer {
   void onGone(Connection connection) {
     if (live.remove(connection) && live.isEmpty()) {
       LOG.info("Lost the link to {}", name);
-      if (nowMs() - connectedAtMs > BUSY_BACKOFF_LIMIT_MS) {
-        backoffMs = FIRST_BACKOFF_MS;
+      if (nowMs() - connectedAtMs > LinkTimeouts.REDIAL_MS) {
+        downSinceMs = nowMs();
       }
       planDial();
     }
@@ -139,8 +139,12 @@ final class Peer {
     }
     boolean busy = outbox.hasMessages();
     if (live.isEmpty() && !dialing && !loop.isShuttingDown()) {
-      long pauseMs = busy ? Math.min(backoffMs, BUSY_BACKOFF_LIMIT_MS) : backoffMs;
-      long jitterMs = ThreadLocalRandom.current().nextLong(pauseMs / 4);
+      // Waiting as long as the link had been down at the last dial doubles the wait each time.
+      long pauseMs =
+          Math.min(
+              Math.max(0, dialedAtMs - downSinceMs),
+              busy ? LinkTimeouts.REDIAL_MS : LinkTimeouts.PROBE_MS);
+      long jitterMs = ThreadLocalRandom.current().nextLong(pauseMs / 4 + 1);
       long waitMs = dialedAtMs + pauseMs - jitterMs - nowMs();
       nextDial = loop.schedule(this::dial, waitMs, TimeUnit.MILLISECONDS);
     }
@@ -150,7 +154,6 @@ final class Peer {
     if (live.isEmpty()) {
       dialing = true;
       dialedAtMs = nowMs();
-      backoffMs = Math.min(2 * backoffMs, IDLE_BACKOFF_LIMIT_MS);
       dialer.accept(this);
     }
   }

@@ -12,8 +12,8 @@ public sealed interface Signal {
   /** The sender has moved on to a newer connection. */
   record Farewell() implements Signal {}
 
-  /** The sender takes datagrams that are sealed like this. */
-  record Offer(Seal seal) implements Signal {}
+  /** The sender takes datagrams that are encrypted with this. */
+  record Offer(DatagramCipher cipher) implements Signal {}
 
   /** The next message in the stream has this number: others went as datagrams, or it did. */
   record Jump(long number) implements Signal {}
@@ -28,8 +28,8 @@ public sealed interface Signal {
     ByteWriter out = new ByteWriter();
     if (signal instanceof Offer offer) {
       out.writeByte('O');
-      out.writeVarLong(offer.seal().id());
-      out.writeBytes(offer.seal().key().getEncoded());
+      out.writeVarLong(offer.cipher().id());
+      out.writeBytes(offer.cipher().key().getEncoded());
     } else if (signal instanceof Jump jump) {
       out.writeByte('J');
       out.writeVarLong(jump.number());
@@ -48,7 +48,7 @@ public sealed interface Signal {
   static Signal decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return switch (in.readByte()) {
-      case 'O' -> new Offer(Seal.of(in.readVarInt(), in.readBytes()));
+      case 'O' -> new Offer(DatagramCipher.of(in.readVarInt(), in.readBytes()));
       case 'J' -> new Jump(in.readVarLong());
       case 'C' -> new Confirmation(in.readVarLong());
       case 'M' -> new Missing(in.readVarLong());

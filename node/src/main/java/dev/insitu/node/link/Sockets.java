@@ -25,9 +25,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 public final class Sockets {
   private static final boolean NATIVE = Epoll.isAvailable();
 
-  /** TCP doubles its wait with each retry, so after this long a new connection is quicker. */
-  private static final int UNACKNOWLEDGED_LIMIT_MS = 2_500;
-
   private static final int KEEPALIVE_SECONDS = 300;
 
   /** Linux doubles this. It is then half a second of a 1 Mbit/s link. */
@@ -69,7 +66,7 @@ public final class Sockets {
   /** Has the kernel end a connection that leads nowhere. One end's probes serve both. */
   static void watch(Channel channel, boolean probing) {
     if (channel.config() instanceof EpollSocketChannelConfig config) {
-      config.setTcpUserTimeout(UNACKNOWLEDGED_LIMIT_MS).setTcpKeepIdle(KEEPALIVE_SECONDS);
+      config.setTcpUserTimeout(LinkTimeouts.DELIVERY_MS).setTcpKeepIdle(KEEPALIVE_SECONDS);
     }
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, probing);
   }

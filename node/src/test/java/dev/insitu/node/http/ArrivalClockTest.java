@@ -10,7 +10,7 @@ class ArrivalClockTest {
   private final ArrivalClock clock = new ArrivalClock(() -> nowMs);
 
   @ParameterizedTest
-  @CsvSource({"100, 0", "200, 250", "2000, 1000", "60000, 3000"})
+  @CsvSource({"100, 0", "200, 200", "2000, 2000", "60000, 4000"})
   void aLongerPauseLeavesArrivalsInDoubtForLonger(long pauseMs, long doubtMs) {
     nowMs += pauseMs;
     long resumedMs = nowMs;

@@ -100,7 +100,7 @@ class DatagramsTest {
       for (int length = 0; length < 3_000; length += 1 + length / 8) {
         byte[] forged = new byte[Short.BYTES + length];
         random.nextBytes(forged);
-        // The ids of seals are easy to guess.
+        // The ids of ciphers are easy to guess.
         ByteBuffer.wrap(forged).putShort((short) 1);
         stranger.send(new DatagramPacket(forged, length, real.resolve()));
       }

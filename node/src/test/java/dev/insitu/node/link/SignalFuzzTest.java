@@ -41,12 +41,13 @@ class SignalFuzzTest {
     Datagrams datagrams =
         new Datagrams(
             name -> CompletableFuture.completedFuture(new InetSocketAddress("127.0.0.1", 1)));
-    Courier courier = new Courier(channel, peer, datagrams, it -> assertThat(it).isNotEmpty());
-    channel.pipeline().addLast(new Frames(), answering(courier));
+    OrderedTransport transport =
+        new OrderedTransport(channel, peer, datagrams, it -> assertThat(it).isNotEmpty());
+    channel.pipeline().addLast(new Frames(), answering(transport));
     try {
       channel.writeInbound(Unpooled.wrappedBuffer(bytes));
       channel.advanceTimeBy(1, TimeUnit.MINUTES);
-      courier.finish();
+      transport.finish();
       channel.runPendingTasks();
       channel.checkException();
     } catch (DecoderException refused) {
@@ -80,7 +81,7 @@ class SignalFuzzTest {
       long number = random.nextInt(4) == 0 ? random.nextLong() : random.nextInt(frame + 1);
       List<Signal> signals =
           List.of(
-              new Signal.Offer(Seal.of((int) number, new byte[16])),
+              new Signal.Offer(DatagramCipher.of((int) number, new byte[16])),
               new Signal.Jump(number),
               new Signal.Confirmation(number),
               new Signal.Missing(number));
@@ -91,13 +92,13 @@ class SignalFuzzTest {
   }
 
   /** Sends a routine message for each frame, so that the signals have datagrams to act on. */
-  private static ChannelInboundHandlerAdapter answering(Courier courier) {
+  private static ChannelInboundHandlerAdapter answering(OrderedTransport transport) {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object frame) {
-        courier.receive(frame);
-        courier.send(MESSAGE, true);
-        courier.flush();
+        transport.receive(frame);
+        transport.send(MESSAGE, true);
+        transport.flush();
       }
     };
   }

@@ -15,7 +15,7 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 
-class HaulTest {
+class PartitionBatchTest {
   private static final long NOW_MS = 1_000_000_000_000L;
   private static final String GOOD = "{\"n\":1}";
   private static final Schema STREAM = Script.parse("CREATE STREAM s (n INT);").streams().get(0);
@@ -23,28 +23,28 @@ class HaulTest {
 
   @Test
   void anEventWithoutATimeHasItsRecordsButNeverAFutureOne() {
-    Haul haul =
-        haul(
+    PartitionBatch batch =
+        batch(
             record(0, NOW_MS - 900, GOOD),
             record(1, NOW_MS + 900_000, GOOD),
             record(2, 0, "{\"n\":1,\"time\":" + (NOW_MS - 5) + "}"));
-    assertThat(haul.events())
+    assertThat(batch.events())
         .extracting(Event::time)
         .containsExactly(NOW_MS - 900, NOW_MS, NOW_MS - 5);
   }
 
   @Test
   void aBadRecordIsADeadLetterAsAWholeAndHoldsUpNoOther() {
-    Haul haul =
-        haul(
+    PartitionBatch batch =
+        batch(
             record(3, NOW_MS, GOOD + "\n{\"m\":1}"),
             record(4, NOW_MS, null),
             record(5, NOW_MS - 7_200_000, GOOD),
             record(9, NOW_MS, GOOD));
-    assertThat(haul.events()).hasSize(1);
-    assertThat(haul.nextOffset()).isEqualTo(10);
-    assertThat(haul.deadLetters())
-        .extracting(Haul.DeadLetter::reason)
+    assertThat(batch.events()).hasSize(1);
+    assertThat(batch.nextOffset()).isEqualTo(10);
+    assertThat(batch.deadLetters())
+        .extracting(PartitionBatch.DeadLetter::reason)
         .satisfiesExactly(
             reason -> assertThat(reason).startsWith("line 2: unknown column 'm'"),
             reason -> assertThat(reason).contains("no events"),
@@ -53,16 +53,17 @@ class HaulTest {
 
   @Test
   void aHugeRecordEndsItsHaulAndIsCutToFitADeadLetter() {
-    Haul haul = haul(record(0, NOW_MS, " ".repeat(2 << 20) + GOOD), record(1, NOW_MS, GOOD));
-    assertThat(haul.nextOffset()).isEqualTo(1);
-    var letter = haul.deadLetters().get(0).addressedTo("dead");
-    assertThat(letter.value()).hasSize(Haul.MAX_BYTES);
+    PartitionBatch batch =
+        batch(record(0, NOW_MS, " ".repeat(2 << 20) + GOOD), record(1, NOW_MS, GOOD));
+    assertThat(batch.nextOffset()).isEqualTo(1);
+    var letter = batch.deadLetters().get(0).addressedTo("dead");
+    assertThat(letter.value()).hasSize(PartitionBatch.MAX_BYTES);
     assertThat(letter.headers().lastHeader("insitu-origin").value()).asString().isEqualTo("t/2/0");
   }
 
   @SafeVarargs
-  private static Haul haul(ConsumerRecord<byte[], byte[]>... records) {
-    return Haul.of(List.of(records), INTAKE);
+  private static PartitionBatch batch(ConsumerRecord<byte[], byte[]>... records) {
+    return PartitionBatch.of(List.of(records), INTAKE);
   }
 
   private static ConsumerRecord<byte[], byte[]> record(long offset, long timeMs, String value) {

@@ -8,11 +8,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Puts the messages of one connection back in order, once each, whichever way they came. */
-public final class Arrivals {
-  /** The receiver confirms after so many datagrams, or with the first after so long. */
+public final class ReorderBuffer {
+  /** The receiver confirms after so many datagrams, or with the first in each probe interval. */
   static final int CONFIRM_EVERY = 128;
-
-  static final long CONFIRM_EVERY_MS = 30_000;
 
   /** A round trip's worth of any line, many times over. */
   private static final int MOST_HELD_BYTES = 2 * Frames.LIMIT_BYTES;
@@ -28,7 +26,7 @@ public final class Arrivals {
   private int unconfirmed;
   private long confirmedMs = Time.DAWN;
 
-  public Arrivals(Consumer<byte[]> receiver) {
+  public ReorderBuffer(Consumer<byte[]> receiver) {
     this.receiver = receiver;
   }
 
@@ -52,7 +50,7 @@ public final class Arrivals {
 
   /** What to tell the other end after a datagram, if that is due. */
   public Optional<Signal> confirmation(long nowMs) {
-    if (unconfirmed < CONFIRM_EVERY && nowMs - confirmedMs < CONFIRM_EVERY_MS) {
+    if (unconfirmed < CONFIRM_EVERY && nowMs - confirmedMs < LinkTimeouts.PROBE_MS) {
       return Optional.empty();
     }
     unconfirmed = 0;

@@ -15,13 +15,13 @@ import java.util.List;
  *
  * @param complete whether the evidence accounts for all of the alert's probability
  */
-public record Rise(Rule rule, List<Step> steps, boolean complete) {
+public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete) {
   private static final double TOLERANCE = 1e-9;
 
   /** The probability on the evidence up to this exhibit. */
   public record Step(Exhibit exhibit, double probability) {}
 
-  public static Rise of(Rule rule, Command.Alert alert) {
+  public static ProbabilityTimeline of(Rule rule, Command.Alert alert) {
     Evaluator evaluator = Evaluator.of(rule);
     List<Exhibit> exhibits = new ArrayList<>(alert.evidence());
     exhibits.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
@@ -35,6 +35,6 @@ public record Rise(Rule rule, List<Step> steps, boolean complete) {
       }
       steps.add(new Step(exhibit, probability));
     }
-    return new Rise(rule, steps, alert.probability() - probability <= TOLERANCE);
+    return new ProbabilityTimeline(rule, steps, alert.probability() - probability <= TOLERANCE);
   }
 }

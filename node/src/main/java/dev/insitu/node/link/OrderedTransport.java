@@ -10,40 +10,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the encoded messages of one connection, in order and once each: most in its TLS stream,
- * and the routine ones between distant peers as datagrams. {@link Departures} chooses the way,
- * {@link Arrivals} restores the order, and the {@link Lookout} asks for what was lost.
+ * and the routine ones between distant peers as datagrams. {@link RetransmitSender} chooses the
+ * way, {@link ReorderBuffer} restores the order, and the {@link DatagramLossDetector} asks for what
+ * was lost.
  */
-final class Courier implements Departures.Ways {
+final class OrderedTransport implements RetransmitSender.Ways {
   private final Channel channel;
   private final Peer peer;
-  private final SealedPath path;
-  private final Departures departures = new Departures(this);
-  private final Arrivals arrivals;
-  private final Lookout lookout;
+  private final EncryptedDatagramPath path;
+  private final RetransmitSender sender = new RetransmitSender(this);
+  private final ReorderBuffer reorderBuffer;
+  private final DatagramLossDetector lossDetector;
   private @Nullable ByteBuf unflushed;
 
-  Courier(Channel channel, Peer peer, Datagrams datagrams, Consumer<byte[]> receiver) {
+  OrderedTransport(Channel channel, Peer peer, Datagrams datagrams, Consumer<byte[]> receiver) {
     this.channel = channel;
     this.peer = peer;
-    this.path = new SealedPath(channel, peer, datagrams);
-    this.arrivals = new Arrivals(receiver);
-    this.lookout = new Lookout(arrivals, Peer::nowMs, this::after, this::ask);
+    this.path = new EncryptedDatagramPath(channel, peer, datagrams);
+    this.reorderBuffer = new ReorderBuffer(receiver);
+    this.lossDetector =
+        new DatagramLossDetector(reorderBuffer, Peer::nowMs, this::after, this::ask);
   }
 
   void greet() {
     buffer().writeByte(LinkEncoder.VERSION);
-    path.listen(arrivals::next, this::receiveDatagram).ifPresent(this::signal);
+    path.listen(reorderBuffer::next, this::receiveDatagram).ifPresent(this::signal);
     flush();
   }
 
   /** The message leaves at once as a datagram, or else with the next {@link #flush}. */
   void send(byte[] payload, boolean routine) {
-    departures.send(payload, routine && path.canSend() && !peer.outbox.isCongested(), Peer.nowMs());
+    sender.send(payload, routine && path.canSend() && !peer.outbox.isCongested(), Peer.nowMs());
   }
 
   /** Says farewell, behind all that may not have arrived yet. */
   void finish() {
-    departures.repeatAll();
+    sender.repeatAll();
     signal(new Signal.Farewell());
     flush();
   }
@@ -62,14 +64,14 @@ final class Courier implements Departures.Ways {
   /** Takes a message or a signal from the stream. */
   void receive(Object frame) {
     if (frame instanceof byte[] payload) {
-      arrivals.fromStream(payload);
-      lookout.onMessage();
+      reorderBuffer.fromStream(payload);
+      lossDetector.onMessage();
     } else if (frame instanceof Signal.Jump jump) {
-      arrivals.jump(jump.number());
+      reorderBuffer.jump(jump.number());
     } else if (frame instanceof Signal.Confirmation confirmation) {
-      departures.confirm(confirmation.number(), Peer.nowMs());
+      sender.confirm(confirmation.number(), Peer.nowMs());
     } else if (frame instanceof Signal.Missing missing
-        && departures.repeatFrom(missing.number(), Peer.nowMs())) {
+        && sender.repeatFrom(missing.number(), Peer.nowMs())) {
       peer.counters.add(Count.DATAGRAM_LOSSES, 1);
       flush();
     } else if (frame instanceof Signal.Offer offer) {
@@ -92,19 +94,19 @@ final class Courier implements Departures.Ways {
     path.send(number, payload);
   }
 
-  private void receiveDatagram(Seal.Opened datagram) {
+  private void receiveDatagram(DatagramCipher.Opened datagram) {
     try {
-      arrivals.fromDatagram(datagram.number(), datagram.payload());
+      reorderBuffer.fromDatagram(datagram.number(), datagram.payload());
     } catch (RuntimeException unfit) {
       channel.pipeline().fireExceptionCaught(unfit);
       return;
     }
     // While the inbox is full nothing is confirmed, which stops the datagrams too.
     if (channel.config().isAutoRead()) {
-      arrivals.confirmation(Peer.nowMs()).ifPresent(this::signal);
+      reorderBuffer.confirmation(Peer.nowMs()).ifPresent(this::signal);
       flush();
     }
-    lookout.onDatagram();
+    lossDetector.onDatagram();
   }
 
   private void ask(Signal question) {

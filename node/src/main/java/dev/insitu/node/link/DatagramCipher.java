@@ -13,11 +13,11 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Protects the datagrams of one direction of one connection with AES-GCM. The receiver draws the
- * key and sends it inside TLS. A message's number is its nonce, and is sealed at most once.
+ * key and sends it inside TLS. A message's number is its nonce, and is encrypted at most once.
  *
- * <p>A datagram is the seal's id, the low bits of the number, the ciphertext and the tag.
+ * <p>A datagram is the cipher's id, the low bits of the number, the ciphertext and the tag.
  */
-record Seal(int id, SecretKey key) {
+record DatagramCipher(int id, SecretKey key) {
   static final int IDS = 1 << Short.SIZE;
   private static final int KEY_BYTES = 16;
   private static final int NONCE_BYTES = 12;
@@ -32,17 +32,17 @@ record Seal(int id, SecretKey key) {
 
   record Opened(long number, byte[] payload) {}
 
-  static Seal draw(int id) {
+  static DatagramCipher draw(int id) {
     byte[] key = new byte[KEY_BYTES];
     RANDOM.nextBytes(key);
     return of(id, key);
   }
 
-  static Seal of(int id, byte[] key) {
+  static DatagramCipher of(int id, byte[] key) {
     if (key.length != KEY_BYTES) {
       throw new CorruptedFrameException("a key is of the wrong length");
     }
-    return new Seal(id, new SecretKeySpec(key, "AES"));
+    return new DatagramCipher(id, new SecretKeySpec(key, "AES"));
   }
 
   static int idOf(byte[] datagram) {

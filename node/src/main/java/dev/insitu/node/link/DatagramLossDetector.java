@@ -7,19 +7,16 @@ import java.util.function.LongSupplier;
  * Asks for a connection's lost datagrams. A loss shows as a hole before later messages, or, if
  * datagrams stop getting through altogether, only as silence.
  */
-public final class Lookout {
+public final class DatagramLossDetector {
   /** A datagram and the stream may pass each other by this much before one counts as lost. */
   private static final long REORDERING_MS = 25;
-
-  /** Too short for a lead to stand down. */
-  private static final long SILENCE_MS = 1_500;
 
   /** Runs a task later, on the thread that makes all other calls. */
   public interface Timer {
     void after(long delayMs, Runnable task);
   }
 
-  private final Arrivals arrivals;
+  private final ReorderBuffer reorderBuffer;
   private final LongSupplier clockMs;
   private final Timer timer;
   private final Consumer<Signal> otherEnd;
@@ -27,8 +24,9 @@ public final class Lookout {
   private boolean watchingSilence;
   private long heardMs;
 
-  public Lookout(Arrivals arrivals, LongSupplier clockMs, Timer timer, Consumer<Signal> otherEnd) {
-    this.arrivals = arrivals;
+  public DatagramLossDetector(
+      ReorderBuffer reorderBuffer, LongSupplier clockMs, Timer timer, Consumer<Signal> otherEnd) {
+    this.reorderBuffer = reorderBuffer;
     this.clockMs = clockMs;
     this.timer = timer;
     this.otherEnd = otherEnd;
@@ -49,27 +47,27 @@ public final class Lookout {
   }
 
   private void watchForSilence() {
-    long leftMs = heardMs + SILENCE_MS - clockMs.getAsLong();
+    long leftMs = heardMs + LinkTimeouts.SILENCE_MS - clockMs.getAsLong();
     watchingSilence = leftMs > 0;
     if (watchingSilence) {
       timer.after(leftMs, this::watchForSilence);
     } else {
-      otherEnd.accept(new Signal.Missing(arrivals.next()));
+      otherEnd.accept(new Signal.Missing(reorderBuffer.next()));
     }
   }
 
   private void watchForHole() {
-    if (arrivals.hasNewHole() && !watchingHole) {
+    if (reorderBuffer.hasNewHole() && !watchingHole) {
       watchingHole = true;
-      long hole = arrivals.next();
+      long hole = reorderBuffer.next();
       timer.after(REORDERING_MS, () -> askIfStillMissing(hole));
     }
   }
 
   private void askIfStillMissing(long hole) {
     watchingHole = false;
-    if (arrivals.next() == hole) {
-      otherEnd.accept(arrivals.askForHole());
+    if (reorderBuffer.next() == hole) {
+      otherEnd.accept(reorderBuffer.askForHole());
     }
     watchForHole();
   }

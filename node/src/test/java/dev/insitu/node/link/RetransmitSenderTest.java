@@ -14,13 +14,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Both ends of a connection, over a stream that lags and datagrams that stray. */
-class DeparturesTest implements Departures.Ways {
+class RetransmitSenderTest implements RetransmitSender.Ways {
   private record Datagram(long number, byte[] payload) {}
 
-  private final Departures departures = new Departures(this);
+  private final RetransmitSender sender = new RetransmitSender(this);
   private final List<Integer> received = new ArrayList<>();
-  private final Arrivals arrivals =
-      new Arrivals(payload -> received.add(ByteBuffer.wrap(payload).getInt()));
+  private final ReorderBuffer reorderBuffer =
+      new ReorderBuffer(payload -> received.add(ByteBuffer.wrap(payload).getInt()));
   private final ArrayDeque<Object> stream = new ArrayDeque<>();
   private final ArrayDeque<Signal> replies = new ArrayDeque<>();
   private final List<Datagram> inFlight = new ArrayList<>();
@@ -67,7 +67,7 @@ class DeparturesTest implements Departures.Ways {
       settle();
     }
     assertThat(received).hasSize(1_000);
-    assertThat(streamed).isEqualTo(Cadence.STEADY_AFTER + 1);
+    assertThat(streamed).isEqualTo(SteadyFlowDetector.STEADY_AFTER + 1);
   }
 
   @Test
@@ -89,13 +89,13 @@ class DeparturesTest implements Departures.Ways {
   }
 
   private void send(int number, boolean routine) {
-    departures.send(ByteBuffer.allocate(Integer.BYTES).putInt(number).array(), routine, nowMs);
+    sender.send(ByteBuffer.allocate(Integer.BYTES).putInt(number).array(), routine, nowMs);
   }
 
   private void settle() {
     inFlight.forEach(this::land);
     inFlight.clear();
-    while (!stream.isEmpty() || !replies.isEmpty() || arrivals.hasNewHole()) {
+    while (!stream.isEmpty() || !replies.isEmpty() || reorderBuffer.hasNewHole()) {
       readStream();
       askForHole();
       readReply();
@@ -103,31 +103,31 @@ class DeparturesTest implements Departures.Ways {
   }
 
   private void land(Datagram datagram) {
-    arrivals.fromDatagram(datagram.number(), datagram.payload());
-    arrivals.confirmation(nowMs).ifPresent(replies::add);
+    reorderBuffer.fromDatagram(datagram.number(), datagram.payload());
+    reorderBuffer.confirmation(nowMs).ifPresent(replies::add);
   }
 
   private void askForHole() {
-    if (arrivals.hasNewHole()) {
-      replies.add(arrivals.askForHole());
+    if (reorderBuffer.hasNewHole()) {
+      replies.add(reorderBuffer.askForHole());
     }
   }
 
   private void readStream() {
     Object frame = stream.poll();
     if (frame instanceof Signal.Jump jump) {
-      arrivals.jump(jump.number());
+      reorderBuffer.jump(jump.number());
     } else if (frame instanceof byte[] payload) {
-      arrivals.fromStream(payload);
+      reorderBuffer.fromStream(payload);
     }
   }
 
   private void readReply() {
     Signal reply = replies.poll();
     if (reply instanceof Signal.Confirmation confirmation) {
-      departures.confirm(confirmation.number(), nowMs);
+      sender.confirm(confirmation.number(), nowMs);
     } else if (reply instanceof Signal.Missing missing) {
-      departures.repeatFrom(missing.number(), nowMs);
+      sender.repeatFrom(missing.number(), nowMs);
     }
   }
 

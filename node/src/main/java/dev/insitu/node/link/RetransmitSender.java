@@ -10,16 +10,11 @@ import java.util.ArrayDeque;
  * used only while the other end keeps confirming that they get through, and is kept until then, to
  * be sent again in the stream. After a loss the stream carries everything for a while.
  */
-public final class Departures {
+public final class RetransmitSender {
   /** With its headers this fits any path's packets. */
   private static final int LONGEST_DATAGRAM_PAYLOAD = 1_184;
 
-  /** For so long after a confirmation, the sender relies on datagrams. */
-  private static final long LEASE_MS = 3 * Arrivals.CONFIRM_EVERY_MS / 2;
-
-  private static final int MOST_UNCONFIRMED = 2 * Arrivals.CONFIRM_EVERY;
-  private static final long TRIAL_EVERY_MS = 60_000;
-  private static final long PAUSE_AFTER_LOSS_MS = 120_000;
+  private static final int MOST_UNCONFIRMED = 2 * ReorderBuffer.CONFIRM_EVERY;
 
   /** The two ways to the other end. */
   public interface Ways {
@@ -33,7 +28,7 @@ public final class Departures {
   private record Sent(long number, byte[] payload) {}
 
   private final Ways ways;
-  private final Cadence cadence = new Cadence();
+  private final SteadyFlowDetector flow = new SteadyFlowDetector();
   private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
   private long next;
 
@@ -44,14 +39,14 @@ public final class Departures {
   private long pausedUntilMs = Time.DAWN;
   private long nextTrialMs = Time.DAWN;
 
-  public Departures(Ways ways) {
+  public RetransmitSender(Ways ways) {
     this.ways = ways;
   }
 
   public void send(byte[] payload, boolean mayBeDatagram, long nowMs) {
     long number = next++;
     boolean fits =
-        mayBeDatagram && cadence.admits(nowMs) && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
+        mayBeDatagram && flow.admits(nowMs) && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
     if (fits && nowMs < leasedUntilMs && unconfirmed.size() < MOST_UNCONFIRMED) {
       unconfirmed.add(new Sent(number, payload));
       ways.datagram(number, payload);
@@ -59,7 +54,7 @@ public final class Departures {
     }
     if (fits && nowMs >= Math.max(nextTrialMs, pausedUntilMs)) {
       // Only a copy, so that a path without datagrams costs no time.
-      nextTrialMs = nowMs + TRIAL_EVERY_MS;
+      nextTrialMs = nowMs + LinkTimeouts.PROBE_MS;
       ways.datagram(number, payload);
     }
     stream(number, payload);
@@ -67,7 +62,8 @@ public final class Departures {
 
   public void confirm(long number, long nowMs) {
     forgetBefore(number);
-    leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + LEASE_MS;
+    // The sender relies on datagrams until the next confirmation is well overdue.
+    leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + 3L * LinkTimeouts.PROBE_MS / 2;
   }
 
   /** Returns whether the missing message was a datagram. If not, it is in the stream or unsent. */
@@ -78,7 +74,7 @@ public final class Departures {
     forgetBefore(missing);
     repeatAll();
     leasedUntilMs = Time.DAWN;
-    pausedUntilMs = nowMs + PAUSE_AFTER_LOSS_MS;
+    pausedUntilMs = nowMs + LinkTimeouts.PROBE_MS;
     return true;
   }
 

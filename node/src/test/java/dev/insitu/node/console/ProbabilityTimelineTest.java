@@ -11,7 +11,7 @@ import dev.insitu.rules.Value;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RiseTest {
+class ProbabilityTimelineTest {
   private static final Rule TWO_CALLS =
       Script.parse(
               """
@@ -23,10 +23,12 @@ class RiseTest {
 
   @Test
   void followsTheEvidenceInTimeOrder() {
-    Rise rise = riseOf(call(3), call(1), call(2));
+    ProbabilityTimeline rise = riseOf(call(3), call(1), call(2));
 
     assertThat(rise.steps()).extracting(step -> step.exhibit().seq()).containsExactly(1L, 2L, 3L);
-    assertThat(rise.steps()).extracting(Rise.Step::probability).containsExactly(0.0, 0.25, 0.5);
+    assertThat(rise.steps())
+        .extracting(ProbabilityTimeline.Step::probability)
+        .containsExactly(0.0, 0.25, 0.5);
     assertThat(rise.complete()).isTrue();
   }
 
@@ -35,8 +37,8 @@ class RiseTest {
     assertThat(riseOf(call(1), call(3)).complete()).isFalse();
   }
 
-  private static Rise riseOf(Exhibit... evidence) {
-    return Rise.of(
+  private static ProbabilityTimeline riseOf(Exhibit... evidence) {
+    return ProbabilityTimeline.of(
         TWO_CALLS,
         new Command.Alert(
             false, "two", 1, "calls", "a", 3, 0.5, 3, 3, List.of(), List.of(evidence)));

@@ -17,8 +17,9 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Consecutive records of one partition, sorted into events and dead letters. */
-record Haul(int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters) {
-  /** A haul ends with the record that takes it past this size. A larger record is refused. */
+record PartitionBatch(
+    int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters) {
+  /** A batch ends with the record that takes it past this size. A larger record is refused. */
   static final int MAX_BYTES = 512 << 10;
 
   private static final int MAX_KEY_BYTES = 1024;
@@ -41,7 +42,7 @@ record Haul(int records, long nextOffset, List<Event> events, List<DeadLetter> d
   }
 
   /** As many of the records, from the first on, as make one batch. */
-  static Haul of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
+  static PartitionBatch of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
     int taken = 0;
@@ -62,7 +63,7 @@ record Haul(int records, long nextOffset, List<Event> events, List<DeadLetter> d
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
       }
     }
-    return new Haul(taken, fetched.get(taken - 1).offset() + 1, events, deadLetters);
+    return new PartitionBatch(taken, fetched.get(taken - 1).offset() + 1, events, deadLetters);
   }
 
   /** Returns once the broker has them all. */

@@ -9,16 +9,18 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's use of the node's UDP socket: a seal for each direction, and where to send. */
-final class SealedPath {
+/**
+ * One connection's use of the node's UDP socket: a cipher for each direction, and where to send.
+ */
+final class EncryptedDatagramPath {
   private final Channel connection;
   private final Peer peer;
   private final Datagrams datagrams;
-  private @Nullable Seal ownSeal;
-  private @Nullable Seal theirSeal;
+  private @Nullable DatagramCipher ownSeal;
+  private @Nullable DatagramCipher theirCipher;
   private @Nullable InetSocketAddress address;
 
-  SealedPath(Channel connection, Peer peer, Datagrams datagrams) {
+  EncryptedDatagramPath(Channel connection, Peer peer, Datagrams datagrams) {
     this.connection = connection;
     this.peer = peer;
     this.datagrams = datagrams;
@@ -30,7 +32,7 @@ final class SealedPath {
    * @param expected gives the number of the first message that has not arrived
    * @return what the other end must be told
    */
-  Optional<Signal> listen(LongSupplier expected, Consumer<Seal.Opened> receiver) {
+  Optional<Signal> listen(LongSupplier expected, Consumer<DatagramCipher.Opened> receiver) {
     if (!peer.distant || !datagrams.isOpen()) {
       return Optional.empty();
     }
@@ -42,8 +44,8 @@ final class SealedPath {
 
   /** Only the first offer counts. */
   void accept(Signal.Offer offer) {
-    if (theirSeal == null) {
-      theirSeal = offer.seal();
+    if (theirCipher == null) {
+      theirCipher = offer.cipher();
       datagrams
           .addressOf(peer.name)
           .thenAcceptAsync(
@@ -56,14 +58,15 @@ final class SealedPath {
   }
 
   void send(long number, byte[] payload) {
-    byte[] datagram = Objects.requireNonNull(theirSeal).close(number, payload);
+    byte[] datagram = Objects.requireNonNull(theirCipher).close(number, payload);
     peer.counters.add(Count.SENT_DATAGRAMS, 1);
     peer.counters.add(Count.SENT_DATAGRAM_BYTES, Datagrams.wireBytes(payload.length));
     datagrams.send(datagram, Objects.requireNonNull(address));
   }
 
-  private Optional<Seal.Opened> open(byte[] datagram, long expected) {
-    Optional<Seal.Opened> opened = Objects.requireNonNull(ownSeal).open(datagram, expected);
+  private Optional<DatagramCipher.Opened> open(byte[] datagram, long expected) {
+    Optional<DatagramCipher.Opened> opened =
+        Objects.requireNonNull(ownSeal).open(datagram, expected);
     if (opened.isPresent()) {
       peer.counters.add(Count.RECEIVED_DATAGRAM_BYTES, Datagrams.HEADER_BYTES + datagram.length);
     }

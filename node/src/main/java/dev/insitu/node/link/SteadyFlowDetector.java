@@ -6,9 +6,7 @@ import dev.insitu.protocol.Time;
  * Tells whether a connection's routine messages come in a steady flow. Only then does the next one
  * soon show that a datagram was lost, and the flow save more than asking about its end costs.
  */
-final class Cadence {
-  /** A little longer than the slowest pulse. */
-  private static final long LONGEST_GAP_MS = 1_200;
+final class SteadyFlowDetector {
 
   static final int STEADY_AFTER = 3;
 
@@ -17,7 +15,7 @@ final class Cadence {
 
   /** Notes a routine message, and returns whether it is part of such a flow. */
   boolean admits(long nowMs) {
-    streak = nowMs - lastMs > LONGEST_GAP_MS ? 0 : Math.min(STEADY_AFTER, streak + 1);
+    streak = nowMs - lastMs > LinkTimeouts.SILENCE_MS ? 0 : Math.min(STEADY_AFTER, streak + 1);
     lastMs = nowMs;
     return streak == STEADY_AFTER;
   }
