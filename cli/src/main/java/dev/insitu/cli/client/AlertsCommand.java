@@ -3,6 +3,7 @@ package dev.insitu.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.TimeUnitOption;
+import dev.insitu.protocol.Command.Gap;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -106,7 +107,9 @@ public final class AlertsCommand implements Callable<Integer> {
     String type = record.get("type").asText();
     if (type.equals("gap")) {
       output.line(
-          "%-7s %-20s %-9s matches at %s since %s may be missing"
+          (record.get("site").asText().equals(Gap.ALL_SITES)
+                  ? "%-7s %-20s %-9s the log was restored or emptied, and lost its latest records"
+                  : "%-7s %-20s %-9s matches at %s since %s may be missing")
               .formatted(
                   record.get("offset"),
                   Output.time(record.get("until").asLong()),

@@ -47,7 +47,7 @@ public final class RulesCommand {
           .isEmpty()) {
         throw new IllegalArgumentException(
             ("the cluster has no stream %s with the columns that %s declares;"
-                    + "  run 'insitu streams put' first")
+                    + " run 'insitu streams put' first")
                 .formatted(rule.stream().name(), file));
       }
     }

@@ -3,15 +3,43 @@ package dev.insitu.node.connect;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.CoordinatorApi;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the alert log for a connector. Retention does not wait for one that has fallen behind. */
-final class AlertTail {
+public final class AlertTail {
   private static final Logger LOG = LoggerFactory.getLogger(AlertTail.class);
 
   private AlertTail() {}
+
+  /**
+   * Where a connector that keeps its own position must go on. That is the position itself, unless
+   * the log has gone back in time and given those offsets to other records. Such records were
+   * raised after all that the connector has delivered. The coordinator must have applied the whole
+   * log.
+   */
+  public static long resumeAt(CoordinatorApi coordinator, long position, long newestDeliveredMs)
+      throws ExecutionException, InterruptedException {
+    long low = Math.min(position, coordinator.firstOffset());
+    long high = position;
+    for (long probe = high - 1; low < high; probe = (low + high) >>> 1) {
+      List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, probe, 1, 0).get().items();
+      if (found.isEmpty() || found.get(0).record().raisedAtMs() > newestDeliveredMs) {
+        high = probe;
+      } else {
+        low = probe + 1;
+      }
+    }
+    if (low < position) {
+      LOG.error(
+          "The alert log has gone back in time, so a connector goes back from offset {} to {}",
+          position,
+          low);
+    }
+    return low;
+  }
 
   /** The next records from an offset on, or from the oldest that is left. */
   static AlertPage read(CoordinatorApi coordinator, Connector connector, long offset, int limit)

@@ -7,11 +7,14 @@ import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.RecordJson;
 import dev.insitu.node.config.KafkaSettings;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,9 +33,19 @@ public final class KafkaSink implements Connector {
   private final String id;
   private final TopicPartition positionKey;
   private final CoordinatorApi coordinator;
+  private final Supplier<CompletableFuture<?>> barrier;
   private final RecordJson json;
 
-  public KafkaSink(KafkaSettings kafka, String topic, CoordinatorApi coordinator) {
+  /** When the newest copied record was raised. It is kept beside the offset, as its metadata. */
+  private long newestCopiedMs;
+
+  /** The barrier completes once this coordinator has applied all that the log has committed. */
+  public KafkaSink(
+      KafkaSettings kafka,
+      String topic,
+      CoordinatorApi coordinator,
+      Supplier<CompletableFuture<?>> barrier) {
+    this.barrier = barrier;
     this.kafka = kafka;
     this.topic = topic;
     this.id = "insitu-" + topic;
@@ -68,11 +81,17 @@ public final class KafkaSink implements Connector {
     }
   }
 
-  private long position(KafkaClients clients) throws IOException {
+  private long position(KafkaClients clients)
+      throws IOException, ExecutionException, InterruptedException {
     List<TopicPartition> partitions = clients.partitionsOf(topic);
     OffsetAndMetadata position = clients.consumer().committed(Set.of(positionKey)).get(positionKey);
     if (position != null) {
-      return position.offset();
+      // An offset that an operator has set has no metadata.
+      boolean dated = position.metadata().matches("\\d{1,18}");
+      newestCopiedMs = dated ? Long.parseLong(position.metadata()) : 0;
+      barrier.get().get();
+      return AlertTail.resumeAt(
+          coordinator, position.offset(), dated ? newestCopiedMs : Time.FOREVER);
     }
     if (clients.consumer().endOffsets(partitions).values().stream().anyMatch(end -> end > 0)) {
       throw new IOException(
@@ -87,6 +106,7 @@ public final class KafkaSink implements Connector {
     Producer<byte[], byte[]> producer = clients.producer();
     producer.beginTransaction();
     for (AlertPage.Item item : page.items()) {
+      newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
       String key =
           item.record() instanceof Command.Alert alert ? alert.id() : "gap/" + item.offset();
       producer.send(
@@ -96,7 +116,10 @@ public final class KafkaSink implements Connector {
               json.render(item.offset(), item.record()).getBytes(UTF_8)));
     }
     producer.sendOffsetsToTransaction(
-        Map.of(positionKey, new OffsetAndMetadata(page.next())),
+        Map.of(
+            positionKey,
+            new OffsetAndMetadata(
+                page.next(), newestCopiedMs > 0 ? Long.toString(newestCopiedMs) : "")),
         clients.consumer().groupMetadata());
     producer.commitTransaction();
   }

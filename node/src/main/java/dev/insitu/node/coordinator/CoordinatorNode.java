@@ -134,7 +134,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     connections
         .kafka()
         .ifPresent(
-            kafka -> connectors.add(new KafkaSink(kafka, kafka.alerts().orElseThrow(), this)));
+            kafka ->
+                connectors.add(
+                    new KafkaSink(
+                        kafka, kafka.alerts().orElseThrow(), this, () -> chassis.log().barrier())));
     connections
         .webhook()
         .ifPresent(webhook -> connectors.add(new Webhook(webhook, this, logService)));

@@ -26,6 +26,9 @@ final class RuleChanges {
   /** Lets reachable sites hear of a change before it takes effect. */
   private static final long NOTICE_MS = 2000;
 
+  /** Every catalog carries all streams to every site, and a stream can never be dropped. */
+  private static final int MAX_STREAMS_CHARACTERS = 64 << 10;
+
   private static final String UNCONFIRMED =
       "the coordinators did not confirm the change in time; it is safe to send it again";
 
@@ -75,6 +78,7 @@ final class RuleChanges {
             before -> {
               Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
               old.ifPresent(stream -> requireEvolution(stream, wanted));
+              requireRoom(before.catalog().streams(), wanted);
               return new Command.PutStream(wanted, chassis.nowMs());
             })
         .thenCompose(this::append)
@@ -93,6 +97,20 @@ final class RuleChanges {
                     }))
         .thenApplyAsync(
             Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
+  }
+
+  private static void requireRoom(List<Schema> streams, Schema wanted) {
+    int others =
+        streams.stream()
+            .filter(stream -> !stream.name().equals(wanted.name()))
+            .mapToInt(stream -> stream.text().length())
+            .sum();
+    if (others + wanted.text().length() > MAX_STREAMS_CHARACTERS) {
+      throw Problem.tooLarge(
+          "all CREATE STREAM statements together may have at most "
+              + MAX_STREAMS_CHARACTERS
+              + " characters");
+    }
   }
 
   private static void requireEvolution(Schema stream, Schema wanted) {

@@ -16,6 +16,9 @@ final class EventBuilder {
   static final int MAX_EVENTS = 50_000;
   static final int MAX_TEXT_BYTES = 1024;
 
+  /** Values that a sender leaves out take no room in the body, but they do in memory. */
+  private static final int MAX_FILLED_BYTES = 2 << 20;
+
   /** How far from 1 the probabilities of a column's outcomes may sum. */
   private static final double SUM_TOLERANCE = 1e-9;
 
@@ -26,6 +29,7 @@ final class EventBuilder {
   private final List<Event> events = new ArrayList<>();
   private long line = 1;
   private Value[] values;
+  private long filledBytes;
   private boolean timed;
   private long timeMs;
 
@@ -86,7 +90,11 @@ final class EventBuilder {
           throw bad(column, "is missing, and is not declared NULL or with a DEFAULT");
         }
         values[column] = columns.get(column).whenMissing();
+        filledBytes += values[column] instanceof Value.Text text ? 1 + text.text().length() : 1;
       }
+    }
+    if (filledBytes > MAX_FILLED_BYTES) {
+      throw bad("the batch is too large with its NULL and DEFAULT values: send it in parts");
     }
     if (events.size() == MAX_EVENTS) {
       throw bad("the batch is too large: send at most " + MAX_EVENTS + " events at a time");

@@ -6,12 +6,16 @@ import static dev.insitu.node.ingest.Samples.NOW_MS;
 import static dev.insitu.node.ingest.Samples.SHIFT_MS;
 import static dev.insitu.node.ingest.Samples.decode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -149,6 +153,25 @@ class BatchFormatTest {
           """)
   void refusesBadObjects(String part, String replacement, String reason) {
     assertRefused(NDJSON, OBJECT + "\n" + OBJECT.replace(part, replacement) + OBJECT, 3, reason);
+  }
+
+  @Test
+  void valuesThatAreLeftOutAreMissingOrGetTheirDefault() {
+    Schema stream =
+        Script.parseStream(
+            "CREATE STREAM s (a TEXT, b TEXT NULL, c INT DEFAULT 7, d TEXT DEFAULT '"
+                + "x".repeat(99)
+                + "')");
+    Intake intake = new Intake("s0", stream, new BitSet(), NOW_MS, 0);
+    for (List<Event> events :
+        List.of(
+            CSV.decode("a,b\nx,".getBytes(UTF_8), intake),
+            NDJSON.decode("{\"a\":\"x\",\"c\":null}".getBytes(UTF_8), intake))) {
+      assertThat(events.get(0).values())
+          .startsWith(new Value.Text("x"), Value.ABSENT, new Value.Int(7));
+    }
+    assertThatThrownBy(() -> CSV.decode("a\n".repeat(40_000).getBytes(UTF_8), intake))
+        .hasMessageContaining("too large");
   }
 
   @Test
