@@ -59,6 +59,18 @@ class OfflineCommandsTest {
   }
 
   @Test
+  void explainGivesEachRulesShareOfATracesBytes(@TempDir Path folder) throws IOException {
+    Path trace = folder.resolve("calls.csv");
+    insitu("traffic", "waves", "--sites", 5, "--phones", 200, "--minutes", 6, "--out", trace);
+    JsonNode shares =
+        insitu("explain", "hot_number", "--trace", trace, "--json").json().at("/bytes/rules");
+
+    assertThat(shares.findValuesAsText("rule")).hasSize(3).startsWith("premium_roaming");
+    assertThat(shares.valueStream().mapToDouble(one -> one.get("share").asDouble()).sum())
+        .isBetween(0.999, 1.001);
+  }
+
+  @Test
   void explainSharesLessThanAHitAmongTheSites() throws IOException {
     JsonNode explained = insitu("explain", "premium_roaming", "--sites", 100, "--json").json();
 

@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a {@link CentralLink} from each site would carry for the same events. It errs in the
- * centralizer's favour, as it counts no headers, TLS, heartbeats or alerts.
+ * What a {@link CentralBaselineEstimator} from each site would carry for the same events. It errs
+ * in the centralizer's favour, as it counts no headers, TLS, heartbeats or alerts.
  */
 public final class CentralCost {
   private final List<Rule> rules;
-  private final Map<String, CentralLink> links = new HashMap<>();
+  private final Map<String, CentralBaselineEstimator> links = new HashMap<>();
   private final Map<String, Long> beats = new HashMap<>();
   private long bytes;
 
@@ -23,7 +23,8 @@ public final class CentralCost {
   public synchronized void add(List<SavedEvent> events) {
     for (SavedEvent saved : events) {
       String site = saved.event().site();
-      CentralLink link = links.computeIfAbsent(site, unused -> new CentralLink(rules));
+      CentralBaselineEstimator link =
+          links.computeIfAbsent(site, unused -> new CentralBaselineEstimator(rules));
       long openBeat = beats.getOrDefault(site, 0L);
       long savedBeat = -Math.floorDiv(-saved.savedAtMs(), Topology.DEFAULT_BEAT_MS);
       if (savedBeat > openBeat) {

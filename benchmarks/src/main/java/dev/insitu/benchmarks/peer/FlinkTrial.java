@@ -17,7 +17,7 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
-import dev.insitu.site.CentralLink;
+import dev.insitu.site.CentralBaselineEstimator;
 import dev.insitu.site.SavedEvent;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -131,7 +131,7 @@ final class FlinkTrial {
   /** A site that stores nothing and has a perfect clock. It sends each beat as the beat ends. */
   private void forward(int site, Address way, long startMs)
       throws IOException, InterruptedException {
-    CentralLink link = new CentralLink(rules);
+    CentralBaselineEstimator link = new CentralBaselineEstimator(rules);
     Iterator<Event> calls = traffic.atSite(site, 0);
     Event next = calls.next();
     long seq = 0;

@@ -1,12 +1,15 @@
 package dev.insitu.cli.client;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +24,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "explain",
-    description = "Shows the filter that is derived from a rule, and the plan for watching it.",
+    description =
+        "Shows the filter that is derived from a rule, the plan for watching it, and with --trace or a cluster each rule's share of the bytes.",
     showDefaultValues = true)
 public final class ExplainCommand implements Callable<Integer> {
   private static final int MOST_SITES = 100_000;
@@ -34,7 +38,8 @@ public final class ExplainCommand implements Callable<Integer> {
   @Option(
       names = "--rules",
       paramLabel = "FILE",
-      description = "The streams and rules; those of examples/rules.sql if left out.")
+      description =
+          "The streams and rules; if left out, the cluster's or those of examples/rules.sql.")
   @Nullable Path file;
 
   @Option(names = "--sites", paramLabel = "N", description = "How many the cluster has.")
@@ -43,23 +48,76 @@ public final class ExplainCommand implements Callable<Integer> {
   @Option(names = "--plan", description = "One of adaptive, even and central.")
   Plan plan = Plan.ADAPTIVE;
 
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description =
+          "Simulates all the rules on this trace, and adds each one's share of the bytes.")
+  @Nullable Path trace;
+
+  @Mixin TimeUnitOption timeUnit;
+
+  @Mixin Target target;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (sites < 1 || sites > MOST_SITES) {
       throw new IllegalArgumentException("--sites takes a number from 1 to " + MOST_SITES);
     }
-    Script script = file == null ? Script.parse(RulesFile.examplesText()) : RulesFile.parse(file);
+    if (trace != null && target.isGiven()) {
+      throw new IllegalArgumentException("give --trace or a cluster, not both");
+    }
+    Script script = script();
     Rule rule = RulesFile.named(script.rules(), name);
     List<Rule> lane =
         Lane.group(script.rules()).stream().filter(it -> it.contains(rule)).findAny().orElseThrow();
     List<String> names = IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
     Explanation explanation = Explanation.of(rule, lane, plan, new Roster(names, sites));
+    ByteShares shares = shares(script);
+    ObjectNode json = Output.JSON.valueToTree(explanation);
+    json.set("bytes", Output.JSON.valueToTree(shares));
     output.result(
-        explanation,
+        json,
         () -> {
           rule.text().lines().forEach(output::line);
           output.paragraphs(explanation.words());
+          if (shares != null) {
+            shares.print(output);
+          } else {
+            output.note("for each rule's share of the bytes, add --trace FILE, --dir or --url");
+          }
         });
     return 0;
+  }
+
+  private Script script() throws IOException, InterruptedException {
+    if (file != null) {
+      return RulesFile.parse(file);
+    }
+    if (!target.isGiven()) {
+      return Script.parse(RulesFile.examplesText());
+    }
+    Nodes coordinators = target.coordinators();
+    List<Schema> streams = StreamsCommand.fetch(coordinators);
+    return new Script(
+        streams,
+        coordinators
+            .get("/v1/rules")
+            .get("rules")
+            .valueStream()
+            .map(rule -> Script.parseRule(rule.get("text").asText(), streams))
+            .toList());
+  }
+
+  private @Nullable ByteShares shares(Script script) throws IOException {
+    if (trace != null) {
+      return ByteShares.ofTrace(script, plan, trace, timeUnit);
+    }
+    if (target.isGiven() && !target.isLocal()) {
+      output.note("only the nodes that --url names are counted, and sites send most of the bytes");
+    }
+    return target.isGiven()
+        ? ByteShares.ofCluster(target.allNodes(), script.rules().stream().map(Rule::name).toList())
+        : null;
   }
 }

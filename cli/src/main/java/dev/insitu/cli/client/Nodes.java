@@ -19,6 +19,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -69,10 +70,7 @@ public final class Nodes {
     for (int attempt = 1; ; attempt++) {
       String url = urls.get(preferred);
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(URI.create(url + path))
-              .timeout(CALL_LIMIT)
-              .header("Authorization", "Bearer " + token)
-              .method(method, HttpRequest.BodyPublishers.ofString(body));
+          request(url, path).method(method, HttpRequest.BodyPublishers.ofString(body));
       try {
         return send((headers.length == 0 ? request : request.headers(headers)).build());
       } catch (IOException failure) {
@@ -84,6 +82,32 @@ public final class Nodes {
         Thread.sleep(RETRY_PAUSE_MS);
       }
     }
+  }
+
+  int size() {
+    return urls.size();
+  }
+
+  /** Asks all nodes at once, and returns the answers of those that give one. */
+  List<String> textFromEach(String path) {
+    List<CompletableFuture<String>> answers =
+        urls.stream()
+            .map(
+                url ->
+                    http.sendAsync(request(url, path).build(), HttpResponse.BodyHandlers.ofString())
+                        .handle(
+                            (response, failure) ->
+                                response != null && response.statusCode() == 200
+                                    ? response.body()
+                                    : ""))
+            .toList();
+    return answers.stream().map(CompletableFuture::join).filter(text -> !text.isEmpty()).toList();
+  }
+
+  private HttpRequest.Builder request(String url, String path) {
+    return HttpRequest.newBuilder(URI.create(url + path))
+        .timeout(CALL_LIMIT)
+        .header("Authorization", "Bearer " + token);
   }
 
   void preferNext() {

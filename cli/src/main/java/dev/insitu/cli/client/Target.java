@@ -71,6 +71,22 @@ final class Target {
         : fallback.isEmpty() ? List.of() : List.of(fallback.split(","));
   }
 
+  /** Whether an option names a cluster. The environment does not count. */
+  boolean isGiven() {
+    return givenFolder != null || givenUrls != null;
+  }
+
+  /** Every node of a local cluster; else those given. */
+  Nodes allNodes() throws IOException {
+    Path folder = folder();
+    if (folder == null) {
+      return coordinators();
+    }
+    LocalCluster cluster = LocalCluster.at(folder);
+    return new Nodes(
+        cluster.nodes().stream().map(LocalNode::url).toList(), cluster.token(), authority);
+  }
+
   Nodes coordinators() throws IOException {
     return nodesOf(null);
   }

@@ -69,7 +69,7 @@ public final class SimulateCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "How many sites run at once, which changes no result. Default: the cores, up to 8.")
-  int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+  int threads = Replay.Settings.of(plan).onAllCores().threads();
 
   @Option(
       names = "--late",

@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.link.RuleNames;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -35,6 +36,16 @@ public final class Replay {
     public static Settings of(Plan plan) {
       return new Settings(plan, 3, Topology.DEFAULT_BEAT_MS, 0, 1);
     }
+
+    /** Beyond eight threads, the coordinators' turn takes nearly all the time. */
+    public Settings onAllCores() {
+      return new Settings(
+          plan,
+          coordinators,
+          beatMs,
+          seed,
+          Math.min(8, Runtime.getRuntime().availableProcessors()));
+    }
   }
 
   /** The slowest alert is timed until the last coordinator serves it. */
@@ -43,6 +54,7 @@ public final class Replay {
   private final World world;
   private final Schema stream;
   private final int threads;
+  private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
   private long published;
   private long slowestAlertMs;
@@ -110,16 +122,25 @@ public final class Replay {
           lastMs = arrival.atMs();
         }
         if (read % EVENTS_READ_AHEAD == 0) {
-          scheduler.runUntil(lastMs);
+          advance(scheduler, lastMs);
         }
         instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(event);
       }
       offer(instant, lastMs);
-      scheduler.runUntil(lastMs + DRAIN_MS);
+      advance(scheduler, lastMs + DRAIN_MS);
       List<TrafficMeter> meters =
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();
-      return new Outcome(TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs)), slowestAlertMs);
+      List<Usage> minutes = TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs));
+      minutes.forEach(minute -> minute.rules.putAll(ruleNames.apportion(minute.accounts)));
+      return new Outcome(minutes, slowestAlertMs);
     }
+  }
+
+  private void advance(ParallelScheduler scheduler, long untilMs) {
+    scheduler.runUntil(untilMs);
+    world.sites.values().stream()
+        .limit(1)
+        .forEach(members -> ruleNames.learn(members.get(0).site().catalog()));
   }
 
   private void offer(Map<String, List<Event>> instant, long atMs) {

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.protocol.wire.link.RuleBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -56,10 +57,10 @@ final class TrafficMeter {
   }
 
   /** Notes what one statement or request took, of the bytes that {@link #count} is given. */
-  void itemize(Object record, int lane, double bytes) {
+  void itemize(Object record, int lane, int rule, double bytes) {
     Usage usage = now();
     usage.addKind(record.getClass().getSimpleName(), 1, bytes);
-    usage.lanes.merge(lane, bytes, Double::sum);
+    usage.accounts.merge(new RuleBytes.Account(lane, rule), bytes, Double::sum);
   }
 
   void count(int frames, long wireBytes, int records, int recordBytes, boolean amongCoordinators) {

@@ -1,5 +1,7 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.protocol.wire.link.RuleBytes;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,8 +20,11 @@ public final class Usage {
   /** The records by their kind. Their bytes leave out each message's count and rounding. */
   public final Map<String, Part> kinds = new TreeMap<>();
 
-  /** The bytes of statements and requests, by the id of their lane. */
-  public final Map<Integer, Double> lanes = new TreeMap<>();
+  /** The bytes of statements and requests, by the name of the rule that they were sent for. */
+  public final Map<String, Double> rules = new TreeMap<>();
+
+  /** The same, until the run ends and the rules' names are looked up. */
+  final Map<RuleBytes.Account, Double> accounts = new HashMap<>();
 
   public record Part(long records, double bytes) {}
 
@@ -40,7 +45,8 @@ public final class Usage {
       sum.upkeepBytes += minute.upkeepBytes;
       sum.coordinatorBytes += minute.coordinatorBytes;
       minute.kinds.forEach((kind, part) -> sum.addKind(kind, part.records, part.bytes));
-      minute.lanes.forEach((lane, bytes) -> sum.lanes.merge(lane, bytes, Double::sum));
+      minute.rules.forEach((rule, bytes) -> sum.rules.merge(rule, bytes, Double::sum));
+      minute.accounts.forEach((account, bytes) -> sum.accounts.merge(account, bytes, Double::sum));
     }
     return sum;
   }

@@ -95,6 +95,7 @@ public final class Chassis implements AutoCloseable {
       opened.complete(null);
     }
     metrics.describe(config.name(), links, log);
+    metrics.describe(links.distant().byRule(), role::catalog);
     InetSocketAddress address = config.listen().http().resolve();
     http =
         role.serve(

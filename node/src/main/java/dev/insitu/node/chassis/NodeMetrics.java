@@ -5,6 +5,9 @@ import dev.insitu.node.health.NodeHealth;
 import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.link.Links;
 import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.link.RuleBytes;
+import dev.insitu.protocol.wire.link.RuleNames;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -12,9 +15,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A node's metrics. Figures of the core are copied out on its own thread, and scraped from there.
@@ -66,6 +72,28 @@ public final class NodeMetrics {
         "Heap in use",
         () -> runtime.totalMemory() - runtime.freeMemory());
     gauge("insitu_heap_limit_bytes", "The most that the heap may grow to", runtime::maxMemory);
+  }
+
+  /** Names are looked up when the metrics are read, as that parses the rules. */
+  void describe(RuleBytes sent, Supplier<Message.Catalog> catalog) {
+    RuleNames names = new RuleNames();
+    Map<String, Double> totals = new TreeMap<>();
+    CounterWithCallback.builder()
+        .name("insitu_rule_record_bytes_total")
+        .help(
+            "Bytes of the statements and requests that this node sent to other locations for a rule")
+        .labelNames("rule")
+        .callback(
+            series -> {
+              synchronized (totals) {
+                names.learn(catalog.get());
+                names
+                    .apportion(sent.drain())
+                    .forEach((rule, bytes) -> totals.merge(rule, bytes, Double::sum));
+                totals.forEach((rule, bytes) -> series.call(bytes, rule));
+              }
+            })
+        .register(registry);
   }
 
   /** A figure that any thread may read. */

@@ -23,6 +23,9 @@ public interface Role {
 
   void poll();
 
+  /** The streams and rules, as far as this node knows. Any thread may ask. */
+  Message.Catalog catalog();
+
   /** Why the node does not serve now, if it doesn't. Any thread may ask. */
   Optional<String> hindrance();
 

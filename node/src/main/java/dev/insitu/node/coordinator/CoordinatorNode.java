@@ -328,8 +328,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public Message.Catalog catalog() {
+    return logService.state().catalog();
+  }
+
+  @Override
   public List<Schema> streams() {
-    return logService.state().catalog().streams();
+    return catalog().streams();
   }
 
   @Override

@@ -161,7 +161,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private byte[] encode(Message message, LinkCounters counters) {
     if (encoder == null) {
-      encoder = new LinkEncoder(beatMs);
+      encoder = new LinkEncoder(beatMs, counters.byRule());
     }
     byte[] payload = encoder.encode(message);
     counters.add(Count.MESSAGES, 1);

@@ -1,5 +1,6 @@
 package dev.insitu.node.link;
 
+import dev.insitu.protocol.wire.link.RuleBytes;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Running totals for some of a node's links. Safe for concurrent use. */
@@ -26,6 +27,13 @@ public final class LinkCounters {
   }
 
   private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
+
+  private final RuleBytes byRule = new RuleBytes();
+
+  /** The part of {@link Count#RECORD_BYTES} that statements and requests took. */
+  public RuleBytes byRule() {
+    return byRule;
+  }
 
   public long get(Count count) {
     return totals.get(count.ordinal());

@@ -281,6 +281,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
+  public Message.Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
   public PrometheusRegistry metrics() {
     return chassis.metrics().registry();
   }

@@ -11,7 +11,7 @@ final class RecordMeter {
   }
 
   void itemize(Object record, int lane, double itsBits) {
-    observer.encoded(record, lane, itsBits / Byte.SIZE);
+    observer.encoded(record, lane, RecordObserver.SHARED, itsBits / Byte.SIZE);
   }
 
   void reset() {

@@ -19,14 +19,14 @@ import java.util.stream.IntStream;
  * columns that rules read, a beat at a time through our own link encoding. The first rule's key
  * travels as the key of each push.
  */
-public final class CentralLink {
+public final class CentralBaselineEstimator {
   private final List<Rule> rules;
   private final List<Evaluator> evaluators;
   private final LinkEncoder encoder = new LinkEncoder(Topology.DEFAULT_BEAT_MS);
   private final List<Statement.Push> pushes = new ArrayList<>();
   private long reports;
 
-  public CentralLink(List<Rule> rules) {
+  public CentralBaselineEstimator(List<Rule> rules) {
     this.rules = rules;
     this.evaluators = rules.stream().map(Evaluator::of).toList();
   }

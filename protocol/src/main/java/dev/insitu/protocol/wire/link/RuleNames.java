@@ -1,0 +1,48 @@
+package dev.insitu.protocol.wire.link;
+
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.link.RuleBytes.Account;
+import dev.insitu.rules.Script;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Turns the accounts of {@link RuleBytes} into the names of rules. Not thread-safe. */
+public final class RuleNames {
+  private final Map<Account, List<String>> names = new HashMap<>();
+  private long version;
+
+  /** Learns the rules of a catalog, and keeps those of earlier ones. */
+  public void learn(Message.Catalog catalog) {
+    if (catalog.version() == version) {
+      return;
+    }
+    version = catalog.version();
+    for (LaneSpec lane : catalog.lanes()) {
+      List<LaneSpec.Member> live =
+          lane.members().stream().filter(member -> member.untilMs() == Time.FOREVER).toList();
+      names.put(
+          new Account(lane.id(), RecordObserver.SHARED),
+          (live.isEmpty() ? lane.members() : live)
+              .stream().map(member -> nameOf(member, catalog)).distinct().toList());
+    }
+  }
+
+  /** What a lane's rules share is divided evenly among them. Unknown accounts are left out. */
+  public Map<String, Double> apportion(Map<Account, Double> accounts) {
+    Map<String, Double> byName = new TreeMap<>();
+    accounts.forEach(
+        (account, bytes) -> {
+          List<String> owners = names.getOrDefault(account, List.of());
+          owners.forEach(name -> byName.merge(name, bytes / owners.size(), Double::sum));
+        });
+    return byName;
+  }
+
+  private static String nameOf(LaneSpec.Member member, Message.Catalog catalog) {
+    return Script.parseRule(member.text(), catalog.streams()).name();
+  }
+}
