@@ -2,11 +2,9 @@ package dev.insitu.node.replication;
 
 import dev.insitu.node.replication.disk.LogFiles;
 import dev.insitu.node.replication.disk.LogStateMachine;
-import dev.insitu.node.replication.disk.SegmentCache;
 import dev.insitu.node.replication.election.Standing;
 import dev.insitu.node.replication.election.VoteGate;
 import dev.insitu.node.replication.election.Watchdog;
-import dev.insitu.node.replication.peers.FollowerSender;
 import dev.insitu.node.replication.peers.Gatekeeper;
 import dev.insitu.node.replication.peers.MutualTls;
 import dev.insitu.node.replication.peers.PeerService;
@@ -17,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -101,9 +100,7 @@ final class Member {
 
   void start() throws IOException {
     try {
-      long closedIndex = files.lastClosedIndex();
       ratis.start();
-      SegmentCache.allowEviction(ratis.getDivision(files.group()).getRaftLog(), closedIndex);
       files.syncDirectories();
     } catch (IOException | RuntimeException e) {
       close();
@@ -202,18 +199,22 @@ final class Member {
   }
 
   /** Ratis calls on this to build its network side. */
+  @SuppressWarnings("NullAway.Init")
   private final class Wiring implements ServerFactory {
+    private GrpcServicesImpl grpc;
+
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer raftServer) {
       Gatekeeper gatekeeper = new Gatekeeper(raftServer, files.group(), gate, Member.this::onHeard);
-      GrpcServicesImpl grpc =
+      grpc =
           GrpcServicesImpl.newBuilder()
               .setServer(gatekeeper.guardedServer())
               .setCustomizer((builder, types) -> addOurService(builder))
+              .setServerSslContextForClient(tls.map(MutualTls::client).orElse(null))
               .setServerSslContextForServer(tls.map(MutualTls::server).orElse(null))
               .build();
       return new Transport(
-          grpc, request -> gatekeeper.canvass(request, peers, !watchdog.isStalled()));
+          grpc, settings, request -> gatekeeper.canvass(request, grpc, !watchdog.isStalled()));
     }
 
     private NettyServerBuilder addOurService(NettyServerBuilder builder) {
@@ -225,7 +226,12 @@ final class Member {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-      return new FollowerSender(division, leader, follower, settings, peers, Member.this::fail);
+      return new GrpcLogAppender(division, leader, follower) {
+        @Override
+        public GrpcServicesImpl getServerRpc() {
+          return grpc;
+        }
+      };
     }
 
     @Override

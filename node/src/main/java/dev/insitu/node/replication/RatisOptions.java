@@ -61,7 +61,7 @@ public final class RatisOptions {
   static RaftProperties of(LogSettings settings, Path storage) {
     RaftProperties properties = new RaftProperties();
     network(properties, settings);
-    timing(properties);
+    timing(properties, settings.profile() == LogSettings.Profile.LOCAL ? 250 : 500);
     storage(properties, storage);
     return properties;
   }
@@ -79,9 +79,9 @@ public final class RatisOptions {
     Log.setLogMetadataEnabled(properties, false);
   }
 
-  private static void timing(RaftProperties properties) {
-    Rpc.setTimeoutMin(properties, milliseconds(BACKSTOP_MIN_MS));
-    Rpc.setTimeoutMax(properties, milliseconds(BACKSTOP_MAX_MS));
+  private static void timing(RaftProperties properties, long timeoutMs) {
+    Rpc.setTimeoutMin(properties, milliseconds(timeoutMs));
+    Rpc.setTimeoutMax(properties, milliseconds(timeoutMs + 150));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, milliseconds(BACKSTOP_MIN_MS));
     // By default, a server that was paused for a minute shuts down for good.
@@ -98,8 +98,6 @@ public final class RatisOptions {
     Log.setSegmentCacheNumMax(properties, 1);
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("16MB"));
     Log.setQueueByteLimit(properties, SizeInBytes.valueOf("48MB"));
-    // Left on, each batch waits outside the log for the fsync of the last. See FollowerWrites.
-    Log.setAppendEntriesComposeEnabled(properties, false);
     // The log refuses a second writer, even while the first is only returning.
     RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
     RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);

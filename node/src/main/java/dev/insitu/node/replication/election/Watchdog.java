@@ -36,7 +36,6 @@ public final class Watchdog {
   private final Stall outrun = new Stall(OUTRUN_AFTER_MS);
   private final Stall replica = new Stall(REPLICA_STALLED_AFTER_MS);
   private final Survey survey;
-  private final Succession succession;
   private final Uptime clock = new Uptime();
 
   private volatile long heardAtMs;
@@ -54,8 +53,6 @@ public final class Watchdog {
     this.feed = feed;
     this.disk = new Stall(settings.profile().diskPatienceMs);
     this.survey = new Survey(settings.others());
-    this.succession =
-        new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
   }
 
   /** A leader has spoken, or a candidate has been given this member's vote. */
@@ -105,12 +102,6 @@ public final class Watchdog {
     Map<String, Standing> answers = survey.answersSince(sinceMs);
     if (!gate.isOpen()) {
       gate.learn(answers.values(), sinceMs);
-    }
-    boolean awaiting =
-        survey.awaitedSince(sinceMs).stream().anyMatch(name -> !name.equals(lastLeader));
-    if (succession.shouldStand(standing(), answers, awaiting)) {
-      heardAtMs = nowMs;
-      server.stand();
     }
   }
 

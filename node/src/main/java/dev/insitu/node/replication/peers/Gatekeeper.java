@@ -18,14 +18,12 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.ProtoUtils;
 
 /** Stands between the network and Ratis, and holds every Raft message to the {@link VoteGate}. */
 public final class Gatekeeper {
   private final RaftServer server;
   private final RaftGroupId group;
   private final VoteGate gate;
-  private final FollowerWrites writes = new FollowerWrites();
   private final Consumer<String> onHeard;
 
   /**
@@ -63,7 +61,9 @@ public final class Gatekeeper {
   }
 
   /** This member's own candidacy counts its own vote, so it must pass the gate too. */
-  public RequestVoteReplyProto canvass(RequestVoteRequestProto request, Peers peers, boolean fit) {
+  public RequestVoteReplyProto canvass(
+      RequestVoteRequestProto request, org.apache.ratis.server.RaftServerRpc peers, boolean fit)
+      throws IOException {
     return fit && admits(request) ? peers.requestVote(request) : refusal(request);
   }
 
@@ -104,24 +104,13 @@ public final class Gatekeeper {
               .setIsHearbeat(request.getEntriesCount() == 0)
               .build());
     }
-    AppendEntriesRequestProto.Builder whole = request.toBuilder();
-    if (!header.hasRaftGroupId()) {
-      whole.getServerRequestBuilder().setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group));
-    }
     RaftServer.Division division = server.getDivision(group);
     boolean current = request.getLeaderTerm() >= division.getInfo().getCurrentTerm();
-    CompletableFuture<AppendEntriesReplyProto> reply = writes.write(division, whole.build());
+    CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
     if (current) {
       onHeard.accept(header.getRequestorId().toStringUtf8());
     }
-    return reply.thenApply(Gatekeeper::withoutNames);
-  }
-
-  /** The stream that a reply travels on already says whose it is. */
-  private static AppendEntriesReplyProto withoutNames(AppendEntriesReplyProto reply) {
-    AppendEntriesReplyProto.Builder brief = reply.toBuilder();
-    brief.getServerReplyBuilder().clearRequestorId().clearReplyId().clearRaftGroupId();
-    return brief.build();
+    return reply;
   }
 
   private InstallSnapshotReplyProto skipToMarker(InstallSnapshotRequestProto request)

@@ -24,6 +24,7 @@ import org.apache.ratis.util.function.CheckedFunction;
 /** Ratis's gRPC server. What this member sends goes by {@link Peers}, not by Ratis's clients. */
 public record Transport(
     GrpcServicesImpl grpc,
+    dev.insitu.node.replication.LogSettings settings,
     CheckedFunction<RequestVoteRequestProto, RequestVoteReplyProto, IOException> canvass)
     implements RaftServerRpc {
 
@@ -55,7 +56,17 @@ public record Transport(
 
   /** Members are dialled by the local settings alone. */
   @Override
-  public void addRaftPeers(Collection<RaftPeer> peers) {}
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    grpc.addRaftPeers(
+        settings.others().stream()
+            .map(
+                name ->
+                    RaftPeer.newBuilder()
+                        .setId(name)
+                        .setAddress(settings.addressOf(name).resolve())
+                        .build())
+            .toList());
+  }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
@@ -63,8 +74,9 @@ public record Transport(
   }
 
   @Override
-  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
-    throw new UnsupportedOperationException("FollowerSender sends the marker");
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return grpc.installSnapshot(request);
   }
 
   @Override
@@ -74,7 +86,9 @@ public record Transport(
   }
 
   @Override
-  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {
+    grpc.handleException(peer, failure, reconnect);
+  }
 
   @Override
   public InetSocketAddress getInetSocketAddress() {
