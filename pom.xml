@@ -24,7 +24,6 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
     <netty.version>4.2.21.Final</netty.version>
-    <ratis.version>3.3.0</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 

@@ -2,6 +2,7 @@ package dev.insitu.cli;
 
 import dev.insitu.cli.client.AlertsCommand;
 import dev.insitu.cli.client.ExplainCommand;
+import dev.insitu.cli.client.ForceVoteCommand;
 import dev.insitu.cli.client.RulesCommand;
 import dev.insitu.cli.client.SendCommand;
 import dev.insitu.cli.client.StatusCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       DeployCommand.class,
       ReplaceCommand.class,
       SiteCommand.class,
+      ForceVoteCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,
       SweepCommand.class,

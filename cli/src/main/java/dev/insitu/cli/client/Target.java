@@ -91,6 +91,21 @@ final class Target {
     return nodesOf(null);
   }
 
+  /** One node of a local cluster; else those given. */
+  Nodes node(String name) throws IOException {
+    Path folder = folder();
+    if (folder == null) {
+      return nodesOf(null);
+    }
+    LocalCluster cluster = LocalCluster.at(folder);
+    LocalNode node =
+        cluster.nodes().stream()
+            .filter(it -> it.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new IllegalArgumentException("the cluster has no node " + name));
+    return new Nodes(List.of(node.url()), cluster.token(), authority);
+  }
+
   /** The members of a site of a local cluster, or for null its coordinators; else those given. */
   Nodes nodesOf(@Nullable String site) throws IOException {
     Path folder = folder();

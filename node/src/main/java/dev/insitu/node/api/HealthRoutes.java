@@ -28,7 +28,8 @@ final class HealthRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/ready", Route.Access.ANYONE, this::ready),
-        new Route("GET", "/metrics", Route.Access.READ, this::metrics));
+        new Route("GET", "/metrics", Route.Access.READ, this::metrics),
+        new Route("POST", "/v1/nodes/{node}/force-vote", Route.Access.ADMINISTER, this::forceVote));
   }
 
   static void requireServing(NodeApi node) {
@@ -73,6 +74,11 @@ final class HealthRoutes {
       throw Problem.unavailable(reason.get());
     }
     return completedFuture(Reply.json(json -> json.writeBooleanField("ready", true)));
+  }
+
+  private CompletableFuture<Reply> forceVote(Request request) {
+    node.forceVote(request.arguments().get(0));
+    return completedFuture(Reply.json(json -> json.writeBooleanField("forced", true)));
   }
 
   private CompletableFuture<Reply> metrics(Request request) {

@@ -19,6 +19,11 @@ public interface NodeApi {
     return hindrance();
   }
 
+  /** Lets this node, which must have that name, vote in its log at the risk of losing entries. */
+  default void forceVote(String node) {
+    throw Problem.conflict("this node has no vote");
+  }
+
   /** The cluster's streams as this node last heard of them; none until it has. */
   List<Schema> streams();
 

@@ -16,7 +16,7 @@ import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.link.Links;
 import dev.insitu.node.replication.LogSettings;
-import dev.insitu.node.replication.RatisLog;
+import dev.insitu.node.replication.RaftLog;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
@@ -118,7 +118,7 @@ public final class Chassis implements AutoCloseable {
       throws IOException {
     // The log may call its replica before it is returned, and the replica may call the log.
     thread.execute(opened::join);
-    return RatisLog.open(logSettings(), new GuardedReplica(replica, thread), thread);
+    return RaftLog.open(logSettings(), new GuardedReplica(replica, thread), thread);
   }
 
   /** A further thread, on which a bug stops the node as one on the core thread does. */
@@ -139,15 +139,12 @@ public final class Chassis implements AutoCloseable {
     boolean wide = config.isCoordinator();
     List<String> members = wide ? config.topology().voters() : config.group().members();
     return new LogSettings(
-        wide ? "coordinators" : config.group().name(),
         config.name(),
         config.data().resolve("log"),
         config.listen().replication().resolve(),
         members.stream()
             .collect(toMap(name -> name, name -> () -> config.peers().of(name).replication())),
-        Optional.of(
-            new LogSettings.Tls(
-                config.tls().certificate(), config.tls().key(), config.tls().authority())),
+        config.tls(),
         wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL);
   }
 
@@ -178,6 +175,15 @@ public final class Chassis implements AutoCloseable {
   /** Also covers a group without a majority, in which a node may still serve some calls. */
   public Optional<String> whyNotReady() {
     return health.whyNotReady();
+  }
+
+  /** See {@link ReplicatedLog#forceVote}. The name guards against a mistaken address. */
+  public void forceVote(String node) {
+    if (!node.equals(config.name())) {
+      throw Problem.conflict("this node is " + config.name() + ", not " + node);
+    } else if (!log.forceVote()) {
+      throw Problem.conflict(node + " is not waiting for an absent member, so nothing was done");
+    }
   }
 
   public CompletableFuture<HealthCollector.Report> askAllNodes() {

@@ -26,7 +26,6 @@ import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.replication.ReplicatedLog;
-import dev.insitu.node.replication.election.Standing;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
@@ -215,6 +214,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public Optional<String> whyNotReady() {
     return chassis.whyNotReady();
+  }
+
+  @Override
+  public void forceVote(String node) {
+    chassis.forceVote(node);
   }
 
   @Override

@@ -19,7 +19,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  * Mutual TLS 1.3. It uses BoringSSL where that loads, because the JDK pads every record with 16
  * bytes, which is more than a quiet site's whole report.
  */
-final class LinkSecurity {
+public final class LinkSecurity {
 
   static {
     // Both providers read this once. No link resumes a session, so tickets would be 1 KB wasted.
@@ -29,7 +29,7 @@ final class LinkSecurity {
   private final SslContext dialing;
   private final SslContext accepting;
 
-  LinkSecurity(TlsFiles files) throws IOException {
+  public LinkSecurity(TlsFiles files) throws IOException {
     File certificate = files.certificate().toFile();
     File key = files.key().toFile();
     try {
@@ -45,14 +45,14 @@ final class LinkSecurity {
     }
   }
 
-  SslHandler newHandler(Channel channel, boolean dialed) {
+  public SslHandler newHandler(Channel channel, boolean dialed) {
     SslHandler handler = (dialed ? dialing : accepting).newHandler(channel.alloc());
     handler.setHandshakeTimeoutMillis(LinkTimeouts.HANDSHAKE_MS);
     return handler;
   }
 
   /** The common name in the verified certificate at the other end. */
-  static String peerName(SslHandler handler) throws SSLPeerUnverifiedException {
+  public static String peerName(SslHandler handler) throws SSLPeerUnverifiedException {
     var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
     for (String part : certificate.getSubjectX500Principal().getName().split("(?<!\\\\),")) {
       if (part.startsWith("CN=")) {

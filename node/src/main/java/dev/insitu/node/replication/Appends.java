@@ -1,213 +1,196 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.replication.election.ElectionMonitor;
+import dev.insitu.node.replication.election.ElectionMonitor.Role;
+import dev.insitu.node.replication.jraft.RaftNode;
+import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ThreadFactoryBuilder;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.io.grpc.Status;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
  * Brings entries to the leader. One that certainly is in no log waits out an election and is sent
  * on. One that may be in a log fails as soon as its leader is in doubt, and is never sent again.
  */
 final class Appends {
+  /** No append or barrier stays open for longer, whatever holds it up. */
+  static final long TIMEOUT_MS = 10_000;
+
   private static final int MAX_IN_FLIGHT = 1024;
-  private static final long MAX_IN_FLIGHT_BYTES = 32 << 20;
-  private static final long LEADER_PATIENCE_MS = 3000;
-  private static final long RECHECK_EVERY_MS = 20;
 
-  /** The answer that tells a forwarding member that its entry went nowhere. */
-  private static final Status NOT_LEADER = Status.FAILED_PRECONDITION;
+  /** The refusal that tells a forwarding member that its entry went nowhere. */
+  private static final String NOT_LEADER = "this member does not lead";
 
-  private record Append(
-      ByteString entry,
-      boolean mayForward,
-      long deadlineMs,
-      CompletableFuture<ByteString> answer) {}
+  private record Append(byte[] entry, long sinceMs, CompletableFuture<byte[]> answer) {}
 
-  private record Forwarded(String leader, long term, CompletableFuture<ByteString> call) {}
+  private record Forwarded(String leader, CompletableFuture<byte[]> call) {}
 
-  private final String self;
-  private final LocalServer server;
+  private final LogSettings settings;
+  private final Supplier<Optional<RaftNode>> raft;
   private final Peers peers;
+  private final ElectionMonitor monitor;
   private final Uptime clock = new Uptime();
-  private final ScheduledExecutorService thread;
-  private final Set<CompletableFuture<ByteString>> inFlight = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<byte[]>> inFlight = ConcurrentHashMap.newKeySet();
   private final Set<Forwarded> forwarded = ConcurrentHashMap.newKeySet();
-  private final Queue<Append> waiting = new ArrayDeque<>();
-  private final AtomicBoolean nudged = new AtomicBoolean();
+  private final List<Append> waiting = new ArrayList<>();
+  private final AtomicInteger uncommitted = new AtomicInteger();
   private long inFlightBytes;
   private boolean closed;
 
-  Appends(String self, LocalServer server, Peers peers) {
-    this.self = self;
-    this.server = server;
+  Appends(
+      LogSettings settings,
+      Supplier<Optional<RaftNode>> raft,
+      Peers peers,
+      ElectionMonitor monitor) {
+    this.settings = settings;
+    this.raft = raft;
     this.peers = peers;
-    this.thread =
-        Executors.newSingleThreadScheduledExecutor(
-            new ThreadFactoryBuilder().setNameFormat(self + "-appends").setDaemon(true).build());
-    thread.scheduleWithFixedDelay(this::recheck, 0, RECHECK_EVERY_MS, TimeUnit.MILLISECONDS);
+    this.monitor = monitor;
   }
 
-  CompletableFuture<ByteString> append(ByteString entry) {
-    return enqueue(entry, true);
-  }
-
-  CompletableFuture<ByteString> appendForwarded(ByteString entry) {
-    return enqueue(entry, false);
+  CompletableFuture<byte[]> append(byte[] entry) {
+    CompletableFuture<byte[]> answer = admit(entry);
+    if (!answer.isDone()) {
+      route(new Append(entry, clock.nowMs(), answer));
+    }
+    return answer;
   }
 
   /** Fails if this member no longer leads in that term, even if it leads again in another. */
-  CompletableFuture<ByteString> appendInTerm(ByteString entry, long term) {
-    if (!leadsIn(term)) {
-      return CompletableFuture.failedFuture(new IOException(self + " does not lead"));
+  CompletableFuture<byte[]> appendInTerm(byte[] entry, long term) {
+    Optional<RaftNode> leader = asLeader();
+    if (leader.isEmpty()) {
+      return Peers.refuse(NOT_LEADER);
     }
-    CompletableFuture<ByteString> answer = admit(entry);
+    CompletableFuture<byte[]> answer = admit(entry);
     if (!answer.isDone()) {
-      onThread(
-          () -> {
-            if (leadsIn(term)) {
-              write(entry, answer);
-            } else {
-              answer.completeExceptionally(new IOException(self + " does not lead"));
-            }
-          });
+      relay(propose(leader.get(), entry, term), answer);
     }
     return answer;
   }
 
-  private boolean leadsIn(long term) {
-    return server.isLeaderReady() && server.term() == term;
+  private Optional<RaftNode> asLeader() {
+    return raft.get().filter(node -> node.role() == Role.LEADER);
   }
 
-  /** Who leads may have changed. Cheap enough to call for every message from a leader. */
-  void nudge() {
-    if (!inFlight.isEmpty() && nudged.compareAndSet(false, true)) {
-      onThread(this::recheck);
-    }
+  /**
+   * A follower learns of a commit only with the next entry or heartbeat. Where someone waits for
+   * that, and no further entry is on its way, an empty one carries the news.
+   */
+  private CompletableFuture<byte[]> propose(RaftNode leader, byte[] entry, long term) {
+    boolean awaited = settings.profile().savesBytes || entry.length == 0;
+    uncommitted.incrementAndGet();
+    return leader
+        .propose(entry, term)
+        .whenComplete(
+            (result, failure) -> {
+              if (uncommitted.decrementAndGet() == 0 && awaited && failure == null) {
+                leader.propose(new byte[0], term);
+              }
+            });
   }
 
-  private CompletableFuture<ByteString> enqueue(ByteString entry, boolean mayForward) {
-    CompletableFuture<ByteString> answer = admit(entry);
-    if (!answer.isDone()) {
-      Append append = new Append(entry, mayForward, clock.nowMs() + LEADER_PATIENCE_MS, answer);
-      onThread(
-          () -> {
-            waiting.add(append);
-            recheck();
-          });
-    }
-    return answer;
-  }
-
-  private synchronized CompletableFuture<ByteString> admit(ByteString entry) {
+  private synchronized CompletableFuture<byte[]> admit(byte[] entry) {
     if (closed) {
-      return CompletableFuture.failedFuture(new IOException(self + " has stopped"));
+      return Peers.refuse(settings.self() + " has stopped");
     }
-    if (inFlight.size() >= MAX_IN_FLIGHT || inFlightBytes + entry.size() > MAX_IN_FLIGHT_BYTES) {
+    if (inFlight.size() >= MAX_IN_FLIGHT
+        || inFlightBytes + entry.length > RaftLog.MAX_IN_FLIGHT_BYTES) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException("too many appends are in flight"));
     }
-    CompletableFuture<ByteString> answer = new CompletableFuture<>();
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
     inFlight.add(answer);
-    inFlightBytes += entry.size();
-    answer.whenComplete((result, failure) -> release(answer, entry.size()));
-    return answer;
+    int bytes = entry.length;
+    inFlightBytes += bytes;
+    answer.whenComplete((result, failure) -> release(answer, bytes));
+    return answer.orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
-  private synchronized void release(CompletableFuture<ByteString> answer, int bytes) {
+  private synchronized void release(CompletableFuture<byte[]> answer, int bytes) {
     inFlight.remove(answer);
     inFlightBytes -= bytes;
   }
 
-  private void recheck() {
-    nudged.set(false);
-    long term = server.term();
-    Optional<String> leader = server.leader();
+  /** Call often: it fails what a deposed leader was given, and sends on what waits for a leader. */
+  void tick() {
+    Optional<String> leader = monitor.leader();
     for (Forwarded sent : forwarded) {
-      if (sent.term() != term || !leader.equals(Optional.of(sent.leader()))) {
+      if (!leader.equals(Optional.of(sent.leader()))) {
         sent.call().completeExceptionally(new IOException(sent.leader() + " no longer leads"));
       }
     }
-    for (int left = waiting.size(); left > 0; left--) {
-      route(waiting.remove(), leader, term);
-    }
+    takeWaiting().forEach(this::route);
   }
 
-  private void route(Append append, Optional<String> leader, long term) {
-    if (clock.nowMs() > append.deadlineMs()) {
+  private void route(Append append) {
+    Optional<String> leader = monitor.leader().filter(peers::isConnected);
+    if (clock.nowMs() - append.sinceMs() > 2 * LogSettings.ELECTION_TIMEOUT_MS) {
       append.answer().completeExceptionally(new IOException("no leader can be reached"));
-    } else if (server.isLeaderReady()) {
-      write(append.entry(), append.answer());
-    } else if (!append.mayForward() && !server.isLeader()) {
-      append.answer().completeExceptionally(NOT_LEADER.asException());
-    } else if (append.mayForward()
-        && leader.filter(name -> !name.equals(self) && peers.isConnected(name)).isPresent()) {
-      forward(append, leader.get(), term);
     } else {
-      waiting.add(append);
+      asLeader()
+          .map(node -> propose(node, append.entry(), RaftNode.ANY_TERM))
+          .or(() -> leader.map(name -> forward(append.entry(), name)))
+          .ifPresentOrElse(attempt -> follow(attempt, append), () -> putOff(append));
     }
   }
 
-  private void write(ByteString entry, CompletableFuture<ByteString> answer) {
-    server
-        .write(entry)
-        .whenComplete(
-            (result, failure) -> {
-              if (failure == null) {
-                answer.complete(result);
-              } else {
-                answer.completeExceptionally(failure);
-              }
-            });
-  }
-
-  private void forward(Append append, String leader, long term) {
-    Forwarded sent = new Forwarded(leader, term, peers.forward(leader, append.entry()));
+  private CompletableFuture<byte[]> forward(byte[] entry, String leader) {
+    Forwarded sent = new Forwarded(leader, peers.call(leader, Call.FORWARD, entry));
     forwarded.add(sent);
-    sent.call()
-        .whenComplete(
-            (result, failure) -> {
-              forwarded.remove(sent);
-              if (failure == null) {
-                append.answer().complete(result);
-              } else if (append.entry().isEmpty()
-                  || Status.fromThrowable(failure).getCode() == NOT_LEADER.getCode()) {
-                // A barrier changes nothing, so it alone may be sent twice.
-                onThread(() -> waiting.add(append));
-              } else {
-                append
-                    .answer()
-                    .completeExceptionally(
-                        new IOException(
-                            leader + " gave no answer: " + failure.getMessage(), failure));
-              }
-            });
+    sent.call().whenComplete((result, failure) -> forwarded.remove(sent));
+    return sent.call();
   }
 
-  private synchronized void onThread(Runnable task) {
-    if (!closed) {
-      thread.execute(task);
-    }
+  private void follow(CompletableFuture<byte[]> attempt, Append append) {
+    attempt.whenComplete(
+        (result, failure) -> {
+          // A barrier changes nothing, so it alone may be sent twice.
+          if (failure != null
+              && (append.entry().length == 0 || NOT_LEADER.equals(failure.getMessage()))) {
+            putOff(append);
+          } else {
+            relay(attempt, append.answer());
+          }
+        });
+  }
+
+  private synchronized void putOff(Append append) {
+    waiting.add(append);
+  }
+
+  private synchronized List<Append> takeWaiting() {
+    List<Append> taken = List.copyOf(waiting);
+    waiting.clear();
+    return taken;
+  }
+
+  /** Gives one future the outcome of another. */
+  static <T> void relay(CompletableFuture<T> from, CompletableFuture<T> to) {
+    from.whenComplete(
+        (result, failure) -> {
+          if (failure == null) {
+            to.complete(result);
+          } else {
+            to.completeExceptionally(failure);
+          }
+        });
   }
 
   void close() {
     synchronized (this) {
       closed = true;
-      thread.shutdown();
     }
     inFlight.forEach(
-        answer -> answer.completeExceptionally(new IOException(self + " has stopped")));
+        answer -> answer.completeExceptionally(new IOException(settings.self() + " has stopped")));
   }
 }

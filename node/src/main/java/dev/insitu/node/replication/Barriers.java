@@ -2,26 +2,24 @@ package dev.insitu.node.replication;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits for everything that is committed, by appending an empty entry and waiting for that. Ratis's
- * read index would be cheaper, but a deposed leader repeats the last one that it confirmed.
+ * Waits for everything that is committed, by appending an empty entry and waiting for that. A read
+ * index would be cheaper, but the vote gate needs the entry, and one mechanism serves both.
  *
  * <p>One entry is under way at a time. All who call meanwhile share the next.
  */
 final class Barriers {
-  private static final long APPLY_TIMEOUT_MS = 10_000;
 
   private final Appends appends;
-  private final ReplicaFeed feed;
+  private final ApplyQueue queue;
   private CompletableFuture<?> latest = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<Void> unsent;
 
-  Barriers(Appends appends, ReplicaFeed feed) {
+  Barriers(Appends appends, ApplyQueue queue) {
     this.appends = appends;
-    this.feed = feed;
+    this.queue = queue;
   }
 
   synchronized CompletableFuture<Void> await() {
@@ -29,10 +27,10 @@ final class Barriers {
       return unsent.copy();
     }
     CompletableFuture<Void> start = new CompletableFuture<>();
-    CompletableFuture<ByteString> committed = start.thenCompose(ready -> send());
+    CompletableFuture<byte[]> committed = start.thenCompose(ready -> send());
     CompletableFuture<Void> applied =
         committed.thenCompose(
-            answer -> feed.reach(answer).orTimeout(APPLY_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+            answer -> queue.reach(answer).orTimeout(Appends.TIMEOUT_MS, TimeUnit.MILLISECONDS));
     CompletableFuture<?> previous = latest;
     latest = committed;
     unsent = applied;
@@ -40,8 +38,8 @@ final class Barriers {
     return applied.copy();
   }
 
-  private synchronized CompletableFuture<ByteString> send() {
+  private synchronized CompletableFuture<byte[]> send() {
     unsent = null;
-    return appends.append(ByteString.EMPTY);
+    return appends.append(new byte[0]);
   }
 }

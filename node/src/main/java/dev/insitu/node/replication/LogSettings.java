@@ -1,12 +1,12 @@
 package dev.insitu.node.replication;
 
 import dev.insitu.node.config.Address;
+import dev.insitu.node.config.TlsFiles;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -18,23 +18,25 @@ import java.util.function.Supplier;
  *     are asked for again and again, since a member may move.
  */
 public record LogSettings(
-    String group,
     String self,
     Path directory,
     InetSocketAddress listen,
     Map<String, Supplier<Address>> members,
-    Optional<Tls> tls,
+    TlsFiles tls,
     Profile profile) {
 
   public LogSettings {
     members = Map.copyOf(members);
     if (!members.containsKey(self)) {
-      throw new IllegalArgumentException(self + " is not among the members of " + group);
+      throw new IllegalArgumentException(self + " is not among " + members.keySet());
     }
   }
 
-  /** PEM files. A certificate names its member as both common name and DNS name. */
-  public record Tls(Path certificate, Path key, Path authority) {}
+  /**
+   * After this long, a leader that hears no majority steps down, and the Raft library calls an
+   * election by itself. A failover is normally called much sooner.
+   */
+  public static final int ELECTION_TIMEOUT_MS = 1500;
 
   /** How far apart the members are, and the timing that suits it. */
   public enum Profile {
@@ -49,30 +51,30 @@ public record LogSettings(
     /** After this much silence a follower asks the others whether they still hear the leader. */
     public final long suspectAfterMs;
 
-    /** Whether a commit gets a message of its own, or waits for the next entry or heartbeat. */
-    public final boolean announcesCommits;
+    /** Whether heartbeats are held back while the link is in use, and commits announced instead. */
+    public final boolean savesBytes;
 
     /** A message to a follower takes no further entry once it has reached this size. */
     public final int batchBytes;
 
     public final int batchesInFlight;
 
-    /** A disk that takes longer puts its member out of service. A judge can't afford to wait. */
-    public final long diskPatienceMs;
+    /** A disk that takes longer puts its member out of service. */
+    public final long stallLimitMs;
 
     Profile(
         long heartbeatMs,
         long suspectAfterMs,
-        boolean announcesCommits,
+        boolean savesBytes,
         int batchBytes,
         int batchesInFlight,
-        long diskPatienceMs) {
+        long stallLimitMs) {
       this.heartbeatMs = heartbeatMs;
       this.suspectAfterMs = suspectAfterMs;
-      this.announcesCommits = announcesCommits;
+      this.savesBytes = savesBytes;
       this.batchBytes = batchBytes;
       this.batchesInFlight = batchesInFlight;
-      this.diskPatienceMs = diskPatienceMs;
+      this.stallLimitMs = stallLimitMs;
     }
   }
 

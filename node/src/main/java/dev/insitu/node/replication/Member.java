@@ -1,242 +1,183 @@
 package dev.insitu.node.replication;
 
-import dev.insitu.node.replication.disk.LogFiles;
-import dev.insitu.node.replication.disk.LogStateMachine;
-import dev.insitu.node.replication.election.Standing;
+import dev.insitu.node.replication.disk.DamagedFileException;
+import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.disk.LogPosition;
+import dev.insitu.node.replication.disk.LogStore;
+import dev.insitu.node.replication.disk.Scrubber;
+import dev.insitu.node.replication.election.ElectionMonitor;
+import dev.insitu.node.replication.election.ElectionMonitor.Role;
 import dev.insitu.node.replication.election.VoteGate;
-import dev.insitu.node.replication.election.Watchdog;
-import dev.insitu.node.replication.peers.Gatekeeper;
-import dev.insitu.node.replication.peers.MutualTls;
-import dev.insitu.node.replication.peers.PeerService;
+import dev.insitu.node.replication.jraft.RaftNode;
+import dev.insitu.node.replication.jraft.SnapshotFiles;
+import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
-import dev.insitu.node.replication.peers.Transport;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
-import org.apache.ratis.grpc.server.GrpcLogAppender;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
-import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.rpc.RpcType;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerRpc;
-import org.apache.ratis.server.ServerFactory;
-import org.apache.ratis.server.leader.FollowerInfo;
-import org.apache.ratis.server.leader.LeaderState;
-import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
-import org.apache.ratis.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One run of a Ratis server with all that we put around it, from its start to a close or fault. */
+/**
+ * One run of a member, from its start to a close or a fault. It opens its files and answers the
+ * others at once, but starts its Raft node only when the {@link VoteGate} allows.
+ */
 final class Member {
-  private static final long TRIM_EVERY_MS = 5000;
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final long TICKS_A_SECOND = 1000 / ElectionMonitor.TICK_MS;
 
+  final Appends appends;
+  final Barriers barriers;
+  final ElectionMonitor monitor;
+  final VoteGate gate;
   private final LogSettings settings;
-  private final LogFiles files;
-  private final ReplicaFeed feed;
-  private final LongSupplier trimBefore;
-  private final VoteGate gate;
-  private final Optional<MutualTls> tls;
-  private final Uptime clock = new Uptime();
-  private final AtomicReference<Throwable> fault = new AtomicReference<>();
-
-  private final LogStateMachine stateMachine;
-  private final RaftServer ratis;
-  private final LocalServer server;
+  private final ApplyQueue queue;
+  private final LogStore store;
   private final Peers peers;
-  private final Watchdog watchdog;
-  private final Appends appends;
-  private final Barriers barriers;
-
+  private final Scrubber scrubber;
+  private final AtomicReference<Throwable> fault = new AtomicReference<>();
+  private final ExecutorService workers =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("log-worker", true));
+  private volatile Optional<RaftNode> raft = Optional.empty();
   private CompletableFuture<Void> catchUp = CompletableFuture.completedFuture(null);
-  private long nextTrimAtMs;
+  private CompletableFuture<Void> scrub = CompletableFuture.completedFuture(null);
+  private long ticks;
 
-  Member(
-      LogSettings settings,
-      LogFiles files,
-      ReplicaFeed feed,
-      LongSupplier trimBefore,
-      VoteGate gate)
+  Member(LogSettings settings, LogFolder folder, ApplyQueue queue, VoteGate gate)
       throws IOException {
     this.settings = settings;
-    this.files = files;
-    this.feed = feed;
-    this.trimBefore = trimBefore;
+    this.queue = queue;
     this.gate = gate;
-    this.tls =
-        settings.tls().isEmpty()
-            ? Optional.empty()
-            : Optional.of(MutualTls.load(settings.tls().get(), settings.members().keySet()));
-    stateMachine = new LogStateMachine(files, feed, trimBefore, this::onLeaderReady, this::fail);
-    ratis =
-        RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(settings.self()))
-            .setGroup(groupWithoutAddresses())
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RatisOptions.of(settings, files.storage()))
-            .setParameters(Transport.Type.using(new Wiring()))
-            .setStateMachine(stateMachine)
-            .setThreadGroup(new RatisThreads())
-            .build();
-    server = new LocalServer(ratis, files.group());
-    peers = new Peers(settings, tls);
-    watchdog = new Watchdog(settings, server, peers, gate, feed);
-    appends = new Appends(settings.self(), server, peers);
-    barriers = new Barriers(appends, feed);
-  }
-
-  private RaftGroup groupWithoutAddresses() {
-    return RaftGroup.valueOf(
-        files.group(),
-        settings.members().keySet().stream()
-            .map(name -> RaftPeer.newBuilder().setId(name).build())
-            .toList());
-  }
-
-  void start() throws IOException {
+    peers = new Peers(settings, workers);
     try {
-      ratis.start();
-      files.syncDirectories();
-    } catch (IOException | RuntimeException e) {
+      store = openStore(folder);
+    } catch (IOException e) {
+      peers.close();
+      throw e;
+    }
+    monitor = new ElectionMonitor(settings, store, peers, gate, queue::progress);
+    appends = new Appends(settings, () -> raft, peers, monitor);
+    barriers = new Barriers(appends, queue);
+    scrubber =
+        new Scrubber(store.log, () -> raft.map(RaftNode::appliedIndex).orElse(0L), this::fetch);
+    try {
+      peers.open(this::serve);
+    } catch (IOException e) {
       close();
-      throw IOUtils.asIOException(e);
+      throw e;
+    }
+  }
+
+  /** Dropping damaged files makes the disk an empty one, which the gate allows for. */
+  private LogStore openStore(LogFolder folder) throws IOException {
+    boolean hasPeers = !settings.others().isEmpty();
+    folder.create();
+    try {
+      return new LogStore(folder, SnapshotFiles.checkLatest(folder), hasPeers, this::fail);
+    } catch (DamagedFileException damage) {
+      if (!hasPeers) {
+        throw damage;
+      }
+      LOG.error(
+          "{}. Moving the log to {} and rebuilding it from the other members",
+          damage.getMessage(),
+          folder.damaged());
+      folder.setAside();
+      return new LogStore(folder, LogPosition.NONE, true, this::fail);
     }
   }
 
   /** Throws once this member cannot go on. */
-  void tick() throws IOException {
+  void tick(long trimBefore) throws IOException {
     if (fault.get() != null) {
-      throw IOUtils.asIOException(fault.get());
+      throw new IOException(fault.get());
     }
-    if (!server.isRunning()) {
-      throw new IOException("the log can no longer be read or written");
+    monitor
+        .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED))
+        .ifPresent(term -> raft.orElseThrow().stand(term));
+    if (raft.isEmpty() && gate.termFloor().isPresent()) {
+      startRaft(gate.termFloor().getAsLong());
     }
-    peers.keepConnected();
-    watchdog.tick();
-    if (!gate.isOpen() && gate.knowsTermFloor() && catchUp.isDone()) {
+    appends.tick();
+    if (raft.isPresent() && !gate.isOpen() && catchUp.isDone()) {
       catchUp = barriers.await().thenRun(gate::open);
     }
-    if (clock.nowMs() >= nextTrimAtMs
-        && trimBefore.getAsLong() - 1 > stateMachine.marker().getIndex()) {
-      nextTrimAtMs = clock.nowMs() + TRIM_EVERY_MS;
-      server.requestSnapshot();
+    if (gate.trustsDisk()) {
+      store.markAsCurrent();
+    }
+    if (++ticks % TICKS_A_SECOND == 0 && gate.isOpen() && scrub.isDone()) {
+      scrub = CompletableFuture.runAsync(() -> maintain(trimBefore), workers);
     }
   }
 
-  CompletableFuture<ByteString> append(ByteString entry) {
-    return appends.append(entry);
+  private void startRaft(long termFloor) throws IOException {
+    // A vote for itself stands in for any that this member may have cast in that term.
+    if (termFloor == 0 || termFloor < store.term() || store.saveTerm(termFloor, settings.self())) {
+      raft = Optional.of(new RaftNode(settings, store, peers, monitor, queue, workers, this::fail));
+    }
   }
 
-  CompletableFuture<ByteString> appendAsLeader(ByteString entry) {
-    return appends.appendInTerm(entry, feed.leadingTerm());
+  private void maintain(long trimBefore) {
+    try {
+      raft.orElseThrow().trimBefore(trimBefore);
+      scrubber.step();
+    } catch (IOException e) {
+      fail(e);
+    }
   }
 
-  CompletableFuture<Void> barrier() {
-    return barriers.await();
+  private List<CompletableFuture<byte[]>> fetch(long index) {
+    byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+    return settings.others().stream()
+        .map(name -> peers.call(name, Call.READ_ENTRY, request))
+        .toList();
   }
 
-  boolean isCaughtUp() {
-    return gate.isOpen() && !isStalled();
+  private CompletableFuture<byte[]> serve(String caller, Call call, byte[] body) {
+    return switch (call) {
+      case PING -> CompletableFuture.completedFuture(body);
+      case STATUS -> CompletableFuture.completedFuture(monitor.exchangeStatus(caller, body));
+      case FORWARD -> appends.appendInTerm(body, RaftNode.ANY_TERM);
+      case READ_ENTRY ->
+          CompletableFuture.supplyAsync(
+              () -> scrubber.copyOf(ByteBuffer.wrap(body).getLong()), workers);
+      default ->
+          raft.map(node -> node.serve(caller, call, body))
+              .orElseGet(() -> Peers.refuse("this member has yet to hear from the others"));
+    };
   }
 
-  boolean isStalled() {
-    return watchdog.isStalled();
-  }
-
-  Optional<String> leader() {
-    return server.leader();
+  void snapshot() {
+    raft.ifPresent(node -> workers.execute(node::snapshot));
   }
 
   long term() {
-    return server.term();
-  }
-
-  void close() throws IOException {
-    appends.close();
-    peers.close();
-    ratis.close();
-    feed.lead(ReplicaFeed.NOT_LEADING);
+    return store.term();
   }
 
   private void fail(Throwable cause) {
     fault.compareAndSet(null, cause);
   }
 
-  private void onLeaderReady() {
-    appends.nudge();
-  }
-
-  private void onHeard(String leader) {
-    watchdog.heard(leader);
-    appends.nudge();
-  }
-
-  private Standing standingFor(String startingCaller) {
-    if (settings.others().contains(startingCaller)) {
-      // If its machine lost power, only using our old connection to it shows that it is dead.
-      peers.askStanding(startingCaller, false);
-    }
-    return watchdog.standing();
-  }
-
-  /** Some of Ratis's threads end by throwing when their role does. Only a leader's are missed. */
-  private final class RatisThreads extends ThreadGroup {
-    RatisThreads() {
-      super(settings.self());
-    }
-
-    @Override
-    public void uncaughtException(Thread thread, Throwable cause) {
-      if (server.isLeader()) {
-        fail(cause);
+  void close() throws IOException {
+    appends.close();
+    raft.ifPresent(RaftNode::shutDown);
+    peers.close();
+    try (store) {
+      if (raft.isPresent()) {
+        raft.get().awaitShutdown();
       }
-    }
-  }
-
-  /** Ratis calls on this to build its network side. */
-  @SuppressWarnings("NullAway.Init")
-  private final class Wiring implements ServerFactory {
-    private GrpcServicesImpl grpc;
-
-    @Override
-    public RaftServerRpc newRaftServerRpc(RaftServer raftServer) {
-      Gatekeeper gatekeeper = new Gatekeeper(raftServer, files.group(), gate, Member.this::onHeard);
-      grpc =
-          GrpcServicesImpl.newBuilder()
-              .setServer(gatekeeper.guardedServer())
-              .setCustomizer((builder, types) -> addOurService(builder))
-              .setServerSslContextForClient(tls.map(MutualTls::client).orElse(null))
-              .setServerSslContextForServer(tls.map(MutualTls::server).orElse(null))
-              .build();
-      return new Transport(
-          grpc, settings, request -> gatekeeper.canvass(request, grpc, !watchdog.isStalled()));
-    }
-
-    private NettyServerBuilder addOurService(NettyServerBuilder builder) {
-      tls.ifPresent(builder::intercept);
-      return builder.addService(
-          PeerService.serve(Member.this::standingFor, entry -> appends.appendForwarded(entry)));
-    }
-
-    @Override
-    public LogAppender newLogAppender(
-        RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-      return new GrpcLogAppender(division, leader, follower) {
-        @Override
-        public GrpcServicesImpl getServerRpc() {
-          return grpc;
-        }
-      };
-    }
-
-    @Override
-    public RpcType getRpcType() {
-      return new Transport.Type();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      workers.shutdown();
+      queue.lead(ApplyQueue.NOT_LEADING);
     }
   }
 }

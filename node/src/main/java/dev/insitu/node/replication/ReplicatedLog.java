@@ -56,6 +56,15 @@ public interface ReplicatedLog extends AutoCloseable {
     return leader().isPresent() ? Optional.empty() : Optional.of("this node's group has no leader");
   }
 
+  /**
+   * Lets this member vote although it can't prove that its disk is current, and has not heard from
+   * every member. Entries that only the absent ones hold are then lost, acknowledged or not.
+   * Returns false, and does nothing, if this member is not waiting for that.
+   */
+  default boolean forceVote() {
+    return false;
+  }
+
   @Override
   void close();
 
@@ -75,8 +84,9 @@ public interface ReplicatedLog extends AutoCloseable {
     /**
      * Writes the state as of the last applied entry into an empty folder, as plain files without
      * subfolders. The replica must fix that state before it returns, because entries go on being
-     * applied, but may write it on another thread. The log syncs the files, adds checksums and
-     * sends them to members that need them.
+     * applied, but may write it on another thread. The log syncs the files and sends them to
+     * members that need them. It checksums those of up to a megabyte, and larger ones must carry
+     * their own.
      */
     default CompletableFuture<Void> saveSnapshot(Path folder) {
       return CompletableFuture.failedFuture(new UnsupportedOperationException("no snapshots"));

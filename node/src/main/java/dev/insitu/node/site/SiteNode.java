@@ -14,7 +14,7 @@ import dev.insitu.node.connect.KafkaSource;
 import dev.insitu.node.console.Stethoscope;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
-import dev.insitu.node.replication.RatisLog;
+import dev.insitu.node.replication.RaftLog;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
 import dev.insitu.rules.Schema;
@@ -41,7 +41,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
 
   /** Leaves room in an entry for its header. */
-  private static final int MAX_BATCH_BYTES = RatisLog.MAX_ENTRY_BYTES - 1024;
+  private static final int MAX_BATCH_BYTES = RaftLog.MAX_ENTRY_BYTES - 1024;
 
   /**
    * What the cache may take. The rest of the heap is for the log's buffers, the collector, a new
@@ -188,6 +188,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public Optional<String> whyNotReady() {
     return chassis.whyNotReady();
+  }
+
+  @Override
+  public void forceVote(String node) {
+    chassis.forceVote(node);
   }
 
   @Override

@@ -30,6 +30,22 @@ paths:
       responses:
         "200": {description: No label holds a key., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}/force-vote:
+    post:
+      summary: Lets this node vote while another member is down, at the risk of losing saved data
+      description: >
+        For a member that has restarted and can't prove that its disk is current. Call the member
+        itself. It answers 409 if it has another name, or is not waiting.
+      tags: [site, coordinator]
+      security: [{token: [administer]}]
+      parameters: [{name: node, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: It votes as soon as it hears from a majority.
+          content:
+            application/json:
+              schema: {type: object, required: [forced], properties: {forced: {type: boolean}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/streams:
     get:
       summary: The declared streams

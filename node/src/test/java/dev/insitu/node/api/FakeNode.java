@@ -29,6 +29,9 @@ class FakeNode implements NodeApi {
   }
 
   @Override
+  public void forceVote(String node) {}
+
+  @Override
   public long steadyMs() {
     return steadyMs;
   }

@@ -5,11 +5,13 @@ import static dev.insitu.node.replication.Group.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.election.VoteGate;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,12 +19,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A member comes back with less on its disk than it had acknowledged. */
 class ForgetfulMemberTest {
-  /** Longer than it takes both our watchdog and Ratis's own timer to call an election. */
+  /** Longer than it takes both our monitor and the library's own timer to call an election. */
   private static final long TIME_TO_GO_WRONG_MS = 3000;
 
   enum Disk {
     OLD,
-    EMPTY
+    EMPTY,
+    /** The old content is written into the same files, which keep their inodes. */
+    OVERWRITTEN
   }
 
   /** Acknowledged entries that only the stopped leader still has. */
@@ -44,7 +48,7 @@ class ForgetfulMemberTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"OLD", "EMPTY"})
   void withoutTheGateThatLosesAcknowledgedEntries(Disk disk) throws Exception {
     try (Group group = new Group(root, 3)) {
       group.gates = NoGate::new;
@@ -80,11 +84,12 @@ class ForgetfulMemberTest {
     switch (disk) {
       case OLD -> group.copyDisk("old copy", name);
       case EMPTY -> group.wipeDisk(name);
+      case OVERWRITTEN -> group.overwriteDisk("old copy", name);
     }
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"OLD", "EMPTY"})
   void aLeaderThatRemembersItsConfirmationsRefillsIt(Disk disk) throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
@@ -162,6 +167,51 @@ class ForgetfulMemberTest {
     }
   }
 
+  @Test
+  void itsOwnDiskLetsItVoteWhileAnotherIsDown() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String dead = group.leader();
+      List<String> acknowledged = group.writeSeries(dead, "e", 5, 100);
+      group.stop(dead);
+      for (String name : group.except(dead)) {
+        group.stop(name);
+        group.start(name);
+        group.write(name, "after " + name);
+        group.awaitCaughtUp(List.of(name));
+        assertThat(group.tape(name).texts()).containsSubsequence(acknowledged);
+      }
+    }
+  }
+
+  @Test
+  void itsOwnDiskProvesNothingOnceItHasRunOnAnotherAndOnlyTheOperatorCanHelp() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "e", 3, 100));
+      group.stop("m2");
+      Files.move(root.resolve("m2"), root.resolve("unplugged"));
+      group.start("m2");
+      group.awaitCaughtUp(group.names);
+      group.stop("m0");
+      group.stop("m2");
+      group.wipeDisk("m2");
+      Files.move(root.resolve("unplugged"), root.resolve("m2"));
+      group.start("m2");
+      for (String name : List.of("m1", "m2")) {
+        await(
+            name + " to say why",
+            () -> group.log(name).unavailability().orElse("").matches("m2 can't.*from m0.*"));
+      }
+
+      assertThat(group.log("m1").forceVote()).isFalse();
+      assertThat(group.log("m2").forceVote()).isTrue();
+      group.write("m2", "forced");
+      group.start("m0");
+      group.assertAllHold(List.of("e2", "forced"));
+    }
+  }
+
   /** Trusts the disk, as Raft does. */
   private static final class NoGate extends VoteGate {
     NoGate(int members) {
@@ -169,8 +219,8 @@ class ForgetfulMemberTest {
     }
 
     @Override
-    public boolean knowsTermFloor() {
-      return true;
+    public OptionalLong termFloor() {
+      return OptionalLong.of(0);
     }
 
     @Override
@@ -179,7 +229,7 @@ class ForgetfulMemberTest {
     }
 
     @Override
-    public boolean admitsCandidate(long term, TermIndex lastEntry) {
+    public boolean admitsCandidate(LogPosition lastEntry) {
       return true;
     }
   }

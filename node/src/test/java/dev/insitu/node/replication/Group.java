@@ -3,10 +3,13 @@ package dev.insitu.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
+import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.PortBlocks;
+import dev.insitu.node.config.TlsFiles;
 import dev.insitu.node.replication.LogSettings.Profile;
-import dev.insitu.node.replication.disk.LogFiles;
+import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.replication.election.VoteGate;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +20,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,36 +28,31 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
-import org.apache.ratis.util.FileUtils;
+import org.apache.commons.io.FileUtils;
 
 /** Members m0, m1, … in this process, with real disks, and a {@link Relay} for each pair. */
 final class Group implements AutoCloseable {
   private static final long PATIENCE_S = 60;
 
-  static {
-    RatisOptions.prepareProcess();
-  }
-
   final List<String> names;
   final Map<List<String>, Relay> relays = new ConcurrentHashMap<>();
   BiConsumer<Long, String> onApply = (index, text) -> {};
   IntFunction<VoteGate> gates = VoteGate::new;
-  Function<String, Optional<LogSettings.Tls>> tls = name -> Optional.empty();
+  final Authority authority;
 
   private final Path root;
   private final Profile profile;
   private final long roundTripMs;
   private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
-  private final Map<String, RatisLog> logs = new ConcurrentHashMap<>();
+  private final Map<String, RaftLog> logs = new ConcurrentHashMap<>();
   private final Map<String, Tape> tapes = new ConcurrentHashMap<>();
-  private final Map<String, LogFiles> disks = new ConcurrentHashMap<>();
-  private final ExecutorService replicas = Executors.newCachedThreadPool();
+  private final Map<String, LogFolder> disks = new ConcurrentHashMap<>();
+  private final Map<String, TlsFiles> keys = new HashMap<>();
+  private final Map<String, ExecutorService> replicas = new HashMap<>();
 
   Group(Path root, int size) throws IOException {
     this(root, size, Profile.LOCAL, 0);
@@ -66,7 +63,10 @@ final class Group implements AutoCloseable {
     this.profile = profile;
     this.roundTripMs = roundTripMs;
     this.names = IntStream.range(0, size).mapToObj(i -> "m" + i).toList();
+    this.authority = new Authority(root.resolve("ca.pem"));
     for (String name : names) {
+      keys.put(name, authority.issue(name, root));
+      replicas.put(name, Executors.newSingleThreadExecutor());
       giveNewAddress(name);
     }
   }
@@ -91,21 +91,15 @@ final class Group implements AutoCloseable {
                     other,
                     () -> Address.loopback(relays.get(List.of(name, other)).address().getPort())));
     return new LogSettings(
-        "group", name, root.resolve(name), addresses.get(name), members, tls.apply(name), profile);
+        name, root.resolve(name), addresses.get(name), members, keys.get(name), profile);
   }
 
   void start(String name) throws IOException {
     tapes.put(name, new Tape());
     tape(name).onApply = onApply;
-    disks.put(name, new LogFiles(settings(name)));
+    disks.put(name, new LogFolder(root.resolve(name)));
     logs.put(
-        name,
-        RatisLog.open(
-            settings(name),
-            disks.get(name),
-            tape(name),
-            MoreExecutors.newSequentialExecutor(replicas),
-            gates));
+        name, RaftLog.open(settings(name), disks.get(name), tape(name), replicas.get(name), gates));
   }
 
   /** While another thread holds this object's monitor, the member's fsyncs do not return. */
@@ -127,12 +121,12 @@ final class Group implements AutoCloseable {
   /** All at once, or the last to go would elect a leader meanwhile. */
   void stopAll() {
     List.copyOf(logs.keySet()).stream()
-        .map(name -> CompletableFuture.runAsync(() -> stop(name), replicas))
+        .map(name -> CompletableFuture.runAsync(() -> stop(name), task -> new Thread(task).start()))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
-  RatisLog log(String name) {
+  RaftLog log(String name) {
     return logs.get(name);
   }
 
@@ -206,15 +200,15 @@ final class Group implements AutoCloseable {
 
   void assertAllHold(List<String> texts) throws Exception {
     awaitCaughtUp(names);
-    write(names.get(0), "last");
+    long last = write(names.get(0), "last");
     for (String name : names) {
-      await(name + " to apply all", () -> tape(name).texts().contains("last"));
+      await(name + " to apply all", () -> tape(name).entries.containsKey(last));
       assertThat(tape(name).texts()).as(name).containsSubsequence(texts);
     }
   }
 
   void wipeDisk(String name) throws IOException {
-    FileUtils.deleteFully(root.resolve(name));
+    FileUtils.deleteDirectory(root.resolve(name).toFile());
   }
 
   void copyDisk(String from, String to) throws IOException {
@@ -223,6 +217,13 @@ final class Group implements AutoCloseable {
       for (Path path : paths.toList()) {
         Files.copy(path, root.resolve(to).resolve(root.resolve(from).relativize(path)));
       }
+    }
+  }
+
+  void overwriteDisk(String from, String to) throws IOException {
+    for (File file : FileUtils.listFiles(root.resolve(from).toFile(), null, true)) {
+      Path target = root.resolve(to).resolve(root.resolve(from).relativize(file.toPath()));
+      Files.write(target, Files.readAllBytes(file.toPath()));
     }
   }
 
@@ -244,6 +245,6 @@ final class Group implements AutoCloseable {
     for (Relay relay : relays.values()) {
       relay.close();
     }
-    replicas.shutdown();
+    replicas.values().forEach(ExecutorService::shutdown);
   }
 }

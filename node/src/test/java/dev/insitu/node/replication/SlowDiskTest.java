@@ -22,7 +22,7 @@ class SlowDiskTest {
       String leader = group.leader();
       synchronized (group.disk(leader)) {
         group.write(group.except(leader).get(0), "meanwhile");
-        assertThat(group.log(group.except(leader).get(0)).leader().orElse("")).isNotEqualTo(leader);
+        assertThat(group.leaderAmong(group.except(leader))).isNotEqualTo(leader);
         await("it to say why", () -> group.log(leader).failure().isPresent());
       }
       group.assertAllHold(List.of("meanwhile"));

@@ -51,6 +51,7 @@ final class Soak implements AutoCloseable {
 
   final Map<Fault, Integer> injected = new EnumMap<>(Fault.class);
   private final Path root;
+  private final Profile profile;
   private final Group group;
   private final Random random;
   private final History history = new History();
@@ -64,6 +65,7 @@ final class Soak implements AutoCloseable {
 
   Soak(Path root, Profile profile, int size, long seed) throws IOException {
     this.root = root;
+    this.profile = profile;
     this.group = new Group(root, size, profile, profile == Profile.WIDE ? 40 : 0);
     this.random = new Random(seed);
     group.onApply = history::applied;
@@ -240,11 +242,21 @@ final class Soak implements AutoCloseable {
         history.holdsAll(name, group.tape(name).entries, firstKept, last);
       }
       if (random.nextInt(4) == 0) {
-        firstKept = Math.max(firstKept, last - random.nextInt(KEPT_ENTRIES));
-        group.names.forEach(name -> group.log(name).trimBefore(firstKept));
+        long kept = last - random.nextInt(KEPT_ENTRIES);
+        firstKept = profile == Profile.LOCAL ? Math.max(firstKept, kept) : 0;
+        group.names.forEach(name -> forget(group.log(name)));
       }
     } finally {
       assertThat(history.violations()).isEmpty();
+    }
+  }
+
+  /** A site trims by marker, and the coordinators save snapshots. */
+  private void forget(ReplicatedLog log) {
+    if (profile == Profile.LOCAL) {
+      log.trimBefore(firstKept);
+    } else {
+      log.snapshot();
     }
   }
 

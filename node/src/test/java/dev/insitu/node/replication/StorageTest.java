@@ -4,8 +4,9 @@ import static dev.insitu.node.replication.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.insitu.node.replication.disk.LogFiles;
+import dev.insitu.node.replication.disk.LogFolder;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,8 @@ class StorageTest {
   /** Ten of these more than fill a segment. */
   private static final int MEGABYTE = 1 << 20;
 
+  private static final String FIRST_SEGMENT = "segment-000000000000000001";
+
   @TempDir Path root;
 
   @Test
@@ -29,16 +32,16 @@ class StorageTest {
       group.startAll();
       List<String> acknowledged = group.writeSeries(group.leader(), "entry", 10, MEGABYTE);
       group.assertAllHold(acknowledged);
-      LogFiles files = new LogFiles(group.settings("m2"));
+      LogFolder files = folder(group, "m2");
 
-      for (String victim : List.of("log_0-", "raft-meta", "marker")) {
+      for (String victim : List.of("segment-", "term")) {
         group.stop("m2");
-        Path file = victim.equals("marker") ? files.markerFile() : find(files, victim);
+        Path file = find(files, victim);
         Files.writeString(file, "rubbish in " + victim);
         group.start("m2");
         group.awaitCaughtUp(group.names);
         assertThat(group.tape("m2").texts()).containsSubsequence(acknowledged);
-        assertThat(files.damaged().resolve(files.storage().relativize(file)))
+        assertThat(files.damaged().resolve(files.current().relativize(file)))
             .hasContent("rubbish in " + victim);
       }
     }
@@ -52,7 +55,7 @@ class StorageTest {
       group.assertAllHold(acknowledged);
       group.stopAll();
       for (String name : group.names) {
-        replace(find(new LogFiles(group.settings(name)), "log_inprogress"), "last", "\0\0\0\0");
+        replace(find(folder(group, name), "segment-"), "last", "\0\0\0\0");
       }
       group.startAll();
       assertThat(group.tape("m1").texts()).isEqualTo(acknowledged);
@@ -86,8 +89,8 @@ class StorageTest {
     try (Group group = new Group(root, 1)) {
       group.startAll();
       group.stopAll();
-      replace(find(new LogFiles(group.settings("m0")), "raft-meta"), "term=", "t?rm=");
-      assertThatThrownBy(() -> group.start("m0")).hasMessageContaining("raft-meta is damaged");
+      replace(find(folder(group, "m0"), "term"), "m0", "m?");
+      assertThatThrownBy(() -> group.start("m0")).hasMessageContaining("term is damaged");
     }
   }
 
@@ -129,8 +132,8 @@ class StorageTest {
       for (String name : group.except(behind)) {
         group.log(name).barrier().join();
         group.log(name).trimBefore(oldest);
-        LogFiles files = new LogFiles(group.settings(name));
-        await("a trim", () -> list(files, "log_0-").isEmpty());
+        LogFolder files = folder(group, name);
+        await("a trim", () -> list(files, FIRST_SEGMENT).isEmpty());
       }
 
       group.setLinks(behind, Relay.State.OPEN);
@@ -153,12 +156,82 @@ class StorageTest {
     }
   }
 
-  private static Path find(LogFiles files, String prefix) throws IOException {
+  @Test
+  void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      List<String> texts = new ArrayList<>(group.writeSeries("m0", "early", 10, MEGABYTE));
+      for (String name : group.names) {
+        await(
+            "a trim",
+            () -> {
+              group.log(name).barrier().join();
+              group.log(name).snapshot();
+              return list(folder(group, name), FIRST_SEGMENT).isEmpty();
+            });
+      }
+      texts.addAll(group.writeSeries("m0", "late", 3, 100));
+
+      for (String harm : List.of("none", "wipe", "rot")) {
+        group.stop("m2");
+        if (harm.equals("wipe")) {
+          group.wipeDisk("m2");
+        } else if (harm.equals("rot")) {
+          Path snapshot = LogFolder.list(folder(group, "m2").snapshots()).get(0);
+          replace(snapshot.resolve("tape"), "early3", "early?");
+        }
+        group.start("m2");
+        group.awaitCaughtUp(group.names);
+        assertThat(group.tape("m2").texts()).as(harm).isEqualTo(texts);
+        assertThat(group.tape("m2").loads).as(harm).hasValue(1);
+      }
+    }
+  }
+
+  @Test
+  void theScrubRepairsARottenEntryFromAPeerWhileTheMemberServes() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String leader = group.leader();
+      group.assertAllHold(group.writeSeries(leader, "entry", 5, 100));
+      long term = group.log(leader).term();
+      Path segment = find(folder(group, leader), FIRST_SEGMENT);
+      try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+        file.seek(Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf("entry2"));
+        file.write('?');
+      }
+
+      await(
+          "the repair",
+          () -> Files.readString(segment, StandardCharsets.ISO_8859_1).contains("entry2"));
+      assertThat(group.log(leader).term()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void aRestartedSurvivorRefillsTwoEmptyMembersWithMoreThanTheirMemoryHolds() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      List<String> acknowledged = group.writeSeries(group.leader(), "entry", 60, MEGABYTE);
+      group.assertAllHold(acknowledged);
+      group.stopAll();
+      group.wipeDisk("m1");
+      group.wipeDisk("m2");
+      group.startAll();
+      group.assertAllHold(acknowledged);
+    }
+  }
+
+  private static LogFolder folder(Group group, String name) {
+    return new LogFolder(group.settings(name).directory());
+  }
+
+  private static Path find(LogFolder files, String prefix) throws IOException {
     return list(files, prefix).get(0);
   }
 
-  private static List<Path> list(LogFiles files, String prefix) throws IOException {
-    try (Stream<Path> paths = Files.list(files.segments())) {
+  private static List<Path> list(LogFolder files, String prefix) throws IOException {
+    try (Stream<Path> paths = Files.list(files.current())) {
       return paths
           .filter(path -> path.getFileName().toString().startsWith(prefix))
           .sorted()

@@ -1,8 +1,13 @@
 package dev.insitu.node.replication;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -13,6 +18,7 @@ final class Tape implements ReplicatedLog.Replica {
 
   final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
   final AtomicInteger resets = new AtomicInteger();
+  final AtomicInteger loads = new AtomicInteger();
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
@@ -39,6 +45,30 @@ final class Tape implements ReplicatedLog.Replica {
       throw new IllegalStateException("told twice that leading is " + leading);
     }
     this.leading = leading;
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path folder) {
+    try {
+      Files.write(
+          folder.resolve("tape"), entries.entrySet().stream().map(Object::toString).toList());
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void loadSnapshot(long index, Path folder) {
+    entries.clear();
+    loads.incrementAndGet();
+    try {
+      for (String line : Files.readAllLines(folder.resolve("tape"))) {
+        entries.put(Long.parseLong(line.split("=")[0]), line.split("=")[1]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   List<String> texts() {

@@ -1,6 +1,7 @@
 package dev.insitu.node.replication;
 
 import dev.insitu.node.config.Address;
+import dev.insitu.node.config.TlsFiles;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
@@ -8,7 +9,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,19 +34,13 @@ final class TrialMember {
       members.put(member[0], () -> Address.loopback(Integer.parseInt(member[1])));
     }
     var tls =
-        new LogSettings.Tls(
+        new TlsFiles(
             folder.resolve(self + ".pem"), folder.resolve(self + ".key"), folder.resolve("ca.pem"));
     var profile = LogSettings.Profile.valueOf(arguments[1]);
     var settings =
         new LogSettings(
-            "group",
-            self,
-            folder.resolve(self),
-            members.get(self).get().resolve(),
-            members,
-            Optional.of(tls),
-            profile);
-    RatisLog log = RatisLog.open(settings, new Tape(), Executors.newSingleThreadExecutor());
+            self, folder.resolve(self), members.get(self).get().resolve(), members, tls, profile);
+    RaftLog log = RaftLog.open(settings, new Tape(), Executors.newSingleThreadExecutor());
 
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line; (line = input.readLine()) != null; ) {
@@ -55,7 +49,7 @@ final class TrialMember {
     System.exit(0);
   }
 
-  private static Object answer(RatisLog log, String[] command) throws InterruptedException {
+  private static Object answer(RaftLog log, String[] command) throws InterruptedException {
     return switch (command[0]) {
       case "leader" -> log.isCaughtUp() ? log.leader().orElse("") : "";
       case "term" -> log.term();
@@ -67,7 +61,7 @@ final class TrialMember {
   }
 
   /** Tries until acknowledged, and tells when that was on the clock that all processes share. */
-  private static long write(RatisLog log) throws InterruptedException {
+  private static long write(RaftLog log) throws InterruptedException {
     while (true) {
       try {
         log.append(new byte[SMALL_ENTRY_BYTES]).join();
@@ -98,7 +92,7 @@ final class TrialMember {
         .formatted(sorted.size() / 10, sorted.get(sorted.size() * 99 / 100) / 1e6);
   }
 
-  private static String load(RatisLog log, int everyMs, int bytes) {
+  private static String load(RaftLog log, int everyMs, int bytes) {
     Executors.newSingleThreadScheduledExecutor()
         .scheduleAtFixedRate(
             () -> log.appendAsLeader(new byte[bytes]), 0, everyMs, TimeUnit.MILLISECONDS);

@@ -1,6 +1,5 @@
 package dev.insitu.node.replication;
 
-import dev.insitu.node.config.Authority;
 import dev.insitu.node.replication.LogSettings.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,9 +48,7 @@ final class Trials {
   }
 
   private void run(String experiment) throws Exception {
-    Authority authority = new Authority(folder.resolve("ca.pem"));
     for (String name : group.names) {
-      authority.issue(name, folder);
       start(name);
     }
     settledLeader();

@@ -1,35 +1,52 @@
 package dev.insitu.node.replication.election;
 
-import dev.insitu.node.replication.RatisOptions;
+import dev.insitu.node.replication.LogSettings;
+import dev.insitu.node.replication.disk.LogPosition;
 import java.util.Collection;
-import java.util.Comparator;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the promises that a member may have made before it started, and cannot remember.
+ * Keeps a restarted member from breaking promises that its disk may no longer hold.
  *
- * <p>Raft trusts a member's disk, but ours may be empty or an old copy, and the member cannot tell.
- * So it takes part in nothing until the others have told it how much it may have promised:
+ * <p>Raft trusts a member's disk, but ours may be empty or an old copy. A member takes part in Raft
+ * at once if its disk is <em>proven</em>: its files are the very ones that its last run wrote, and
+ * other members confirm that there has been no run since. Otherwise it waits for the others:
  *
  * <ul>
- *   <li>It follows no leader of a term below the highest that they report, and votes only above it.
+ *   <li>It starts Raft in the highest term that they report, with its vote in that term spent.
  *   <li>It votes once it has caught up from a leader. Before that it votes, for itself too, only if
  *       it has heard from every member, and only for a log as complete as the best of theirs.
  * </ul>
  *
- * <p>journal/vote-gate.md has the argument.
+ * <p>journal/vote-gate.md has the argument, and tools/vote-gate.pml is the model.
  */
 public class VoteGate {
-  private static final long UNKNOWN = -1;
+  /** Skipped after an override, so that no term which only absent members know is used twice. */
+  private static final long UNKNOWN_TERMS = 1000;
 
   private final int members;
-  private long termFloor = UNKNOWN;
-  private @Nullable TermIndex bestLog;
+  private final int majority;
+  private final Map<String, Long> latestRuns = new HashMap<>();
+  private final Map<Long, Boolean> followsLatestRun = new HashMap<>();
+  private OptionalLong termFloor = OptionalLong.empty();
+  private @Nullable LogPosition bestLog;
+  private boolean overridden;
+  private boolean proven;
   private boolean caughtUp;
 
   public VoteGate(int members) {
     this.members = members;
+    this.majority = members / 2 + 1;
+  }
+
+  /** Notes another member's run, and tells whether its files come from the last one met before. */
+  synchronized boolean witness(String member, MemberStatus status) {
+    return followsLatestRun.computeIfAbsent(
+        status.run(),
+        run -> Long.valueOf(status.previousRun()).equals(latestRuns.put(member, run)));
   }
 
   /**
@@ -37,17 +54,18 @@ public class VoteGate {
    *
    * @param askedAfterMs how long after this member's start the earliest of them was asked
    */
-  synchronized void learn(Collection<Standing> answers, long askedAfterMs) {
+  synchronized void learn(Collection<MemberStatus> answers, long askedAfterMs) {
+    proven |= answers.stream().filter(MemberStatus::vouches).count() >= majority - 1;
     boolean everyone = answers.size() == members - 1;
-    if (everyone) {
+    boolean forced = overridden && !everyone && answers.size() >= majority - 1;
+    if (everyone || forced) {
       bestLog =
-          answers.stream()
-              .map(Standing::lastEntry)
-              .max(Comparator.naturalOrder())
-              .orElse(Standing.EMPTY_LOG);
+          answers.stream().map(MemberStatus::lastEntry).reduce(LogPosition.NONE, LogPosition::max);
     }
-    if (termFloor == UNKNOWN && (everyone || meetEveryMajority(answers, askedAfterMs))) {
-      termFloor = answers.stream().mapToLong(Standing::term).max().orElse(0);
+    if (termFloor.isEmpty()
+        && (proven || everyone || forced || meetEveryMajority(answers, askedAfterMs))) {
+      long highest = answers.stream().mapToLong(MemberStatus::term).max().orElse(0);
+      termFloor = OptionalLong.of(forced ? highest + UNKNOWN_TERMS : highest);
     }
   }
 
@@ -55,10 +73,14 @@ public class VoteGate {
    * Whether every majority that this member was part of has a witness among the answers. An
    * election that had its vote must be over first, or the witness might not have voted yet.
    */
-  private boolean meetEveryMajority(Collection<Standing> answers, long askedAfterMs) {
-    int majority = members / 2 + 1;
-    return askedAfterMs > RatisOptions.BACKSTOP_MAX_MS
-        && answers.stream().filter(Standing::caughtUp).count() > members - majority;
+  private boolean meetEveryMajority(Collection<MemberStatus> answers, long askedAfterMs) {
+    return askedAfterMs > 2 * LogSettings.ELECTION_TIMEOUT_MS
+        && answers.stream().filter(MemberStatus::caughtUp).count() > members - majority;
+  }
+
+  /** The operator accepts the loss of whatever only the absent members hold. */
+  public synchronized void override() {
+    overridden = true;
   }
 
   /** The member has applied an entry that was appended after its start, and so all before it. */
@@ -70,21 +92,22 @@ public class VoteGate {
     return caughtUp;
   }
 
-  public synchronized boolean knowsTermFloor() {
-    return termFloor != UNKNOWN;
+  /** Whether the disk is known to hold all that this member has promised. */
+  public synchronized boolean trustsDisk() {
+    return proven || caughtUp;
   }
 
-  /** The highest term in which this member may have voted before it started, as far as known. */
-  public synchronized long termFloor() {
-    return Math.max(termFloor, 0);
+  /** The highest term in which this member may have voted, once that is known. */
+  public synchronized OptionalLong termFloor() {
+    return termFloor;
   }
 
   public synchronized boolean admitsSomeCandidate() {
-    return caughtUp || bestLog != null;
+    return trustsDisk() || bestLog != null;
   }
 
-  /** Whether Ratis may consider this candidate, whom it still holds against the member's log. */
-  public synchronized boolean admitsCandidate(long term, TermIndex lastEntry) {
-    return term > termFloor && (caughtUp || (bestLog != null && lastEntry.compareTo(bestLog) >= 0));
+  /** Whether Raft may consider this candidate, whom it still holds against the member's log. */
+  public synchronized boolean admitsCandidate(LogPosition lastEntry) {
+    return trustsDisk() || (bestLog != null && lastEntry.compareTo(bestLog) >= 0);
   }
 }

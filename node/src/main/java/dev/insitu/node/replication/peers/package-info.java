@@ -1,5 +1,5 @@
 /**
- * Raft's messages between members, over gRPC and mutual TLS. They leave by {@link Peers} and a
- * leader's {@link FollowerSender}s, and come in past the {@link Gatekeeper}.
+ * Calls between the members of a group, over Netty with mutual TLS. Start at {@link Peers}. A call
+ * and its answer are plain bytes, so nothing here depends on the Raft library.
  */
 package dev.insitu.node.replication.peers;

@@ -2,51 +2,84 @@ package dev.insitu.node.replication.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.node.replication.disk.LogPosition;
 import java.util.List;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class VoteGateTest {
   private static final long LONG_AFTER_START_MS = 60_000;
-  private static final TermIndex SHORT = TermIndex.valueOf(2, 90);
-  private static final TermIndex BEST = TermIndex.valueOf(3, 40);
+  private static final LogPosition SHORT = new LogPosition(2, 90);
+  private static final LogPosition BEST = new LogPosition(3, 40);
 
-  private static Standing member(long term, TermIndex lastEntry, boolean caughtUp) {
-    return new Standing(term, lastEntry, 0, caughtUp, caughtUp, caughtUp);
+  private static MemberStatus member(long term, LogPosition lastEntry, boolean caughtUp) {
+    return new MemberStatus(term, lastEntry, 0, 1, 0, false, caughtUp, caughtUp, caughtUp);
+  }
+
+  private static MemberStatus run(long run, long previousRun, boolean vouches) {
+    return new MemberStatus(3, SHORT, 0, run, previousRun, vouches, true, true, true);
   }
 
   @Test
   void oneOfTwoPeersProvesNothing() {
     VoteGate gate = new VoteGate(3);
     gate.learn(List.of(member(3, BEST, true)), LONG_AFTER_START_MS);
-    assertThat(gate.knowsTermFloor()).isFalse();
-    assertThat(gate.admitsCandidate(9, BEST)).isFalse();
+    assertThat(gate.termFloor()).isEmpty();
+    assertThat(gate.admitsCandidate(BEST)).isFalse();
   }
 
   @Test
-  void withAllInContactOnlyTheBestLogPassesAndOnlyInANewTerm() {
+  void withAllInContactOnlyTheBestLogPasses() {
     VoteGate gate = new VoteGate(3);
     gate.learn(List.of(member(4, SHORT, false), member(3, BEST, false)), 0);
-    assertThat(gate.termFloor()).isEqualTo(4);
-    assertThat(gate.admitsCandidate(5, BEST)).isTrue();
-    assertThat(gate.admitsCandidate(5, SHORT)).isFalse();
-    assertThat(gate.admitsCandidate(4, BEST)).isFalse();
+    assertThat(gate.termFloor()).hasValue(4);
+    assertThat(gate.admitsCandidate(BEST)).isTrue();
+    assertThat(gate.admitsCandidate(SHORT)).isFalse();
   }
 
   @Test
   void enoughWitnessesLetItFollowButNotVote() {
     VoteGate gate = new VoteGate(5);
-    Standing witness = member(3, BEST, true);
+    MemberStatus witness = member(3, BEST, true);
     gate.learn(List.of(witness, witness, member(3, BEST, false)), LONG_AFTER_START_MS);
     gate.learn(List.of(witness, witness, witness), 0);
-    assertThat(gate.knowsTermFloor()).isFalse();
+    assertThat(gate.termFloor()).isEmpty();
 
     gate.learn(List.of(witness, witness, witness), LONG_AFTER_START_MS);
-    assertThat(gate.termFloor()).isEqualTo(3);
-    assertThat(gate.admitsCandidate(4, BEST)).isFalse();
+    assertThat(gate.termFloor()).hasValue(3);
+    assertThat(gate.admitsCandidate(BEST)).isFalse();
 
     gate.open();
-    assertThat(gate.admitsCandidate(4, BEST)).isTrue();
-    assertThat(gate.admitsCandidate(3, BEST)).isFalse();
+    assertThat(gate.admitsCandidate(BEST)).isTrue();
+  }
+
+  @Test
+  void aWitnessVouchesOnlyForTheSuccessorOfTheLastRunThatItMet() {
+    VoteGate witness = new VoteGate(3);
+    assertThat(witness.witness("m1", run(11, 7, false))).as("never met 7").isFalse();
+    assertThat(witness.witness("m1", run(13, 11, false))).isTrue();
+    assertThat(witness.witness("m1", run(13, 11, false))).as("asked again").isTrue();
+    assertThat(witness.witness("m1", run(15, 0, false))).as("on another disk").isFalse();
+    assertThat(witness.witness("m1", run(17, 13, false))).as("on the first again").isFalse();
+  }
+
+  @Test
+  void aProofTakesAMajorityWithTheMemberItself() {
+    VoteGate gate = new VoteGate(5);
+    gate.learn(List.of(run(1, 0, true), run(3, 0, false)), 0);
+    assertThat(gate.trustsDisk()).isFalse();
+    gate.learn(List.of(run(1, 0, true), run(3, 0, true)), 0);
+    assertThat(gate.admitsCandidate(LogPosition.NONE)).isTrue();
+  }
+
+  @Test
+  void anOverrideStillTakesAMajorityAndTheBestLogAmongIt() {
+    VoteGate gate = new VoteGate(3);
+    gate.override();
+    gate.learn(List.of(), LONG_AFTER_START_MS);
+    assertThat(gate.termFloor()).isEmpty();
+    gate.learn(List.of(member(3, BEST, true)), 0);
+    assertThat(gate.termFloor().getAsLong()).isGreaterThan(100);
+    assertThat(gate.admitsCandidate(SHORT)).isFalse();
+    assertThat(gate.admitsCandidate(BEST)).isTrue();
   }
 }

@@ -1,50 +1,48 @@
 package dev.insitu.node.replication;
 
-import dev.insitu.node.replication.disk.LogFiles;
-import dev.insitu.node.replication.disk.LogRepair;
+import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.election.VoteGate;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link ReplicatedLog} on Apache Ratis. If its disk fails, the member leaves its group, says why
+ * A {@link ReplicatedLog} that Raft keeps. If its disk fails, the member leaves its group, says why
  * in {@link #failure}, and comes back by itself once the disk takes writes again.
  *
  * <p>Entries hold 1 to {@link #MAX_ENTRY_BYTES} bytes. Those given to {@link #appendAsLeader} enter
  * the log in the order of the calls. With 1,024 entries or 32 MB in flight, a further one fails at
  * once with a {@link java.util.concurrent.RejectedExecutionException}.
  */
-public final class RatisLog implements ReplicatedLog {
+public final class RaftLog implements ReplicatedLog {
   public static final int MAX_ENTRY_BYTES = 4 << 20;
+  public static final long MAX_IN_FLIGHT_BYTES = 32 << 20;
 
-  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
-  private static final long TICK_MS = 20;
-  private static final long REOPEN_EVERY_MS = 1000;
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
   private static final String STALLED = "this node's disk or its core has stalled";
 
   private final LogSettings settings;
   private final IntFunction<VoteGate> gates;
-  private final LogFiles files;
+  private final LogFolder folder;
   private final FileChannel lock;
-  private final ReplicaFeed feed;
+  private final ApplyQueue queue;
   private final Thread keeper;
   private final CountDownLatch stopping = new CountDownLatch(1);
+  private final Semaphore stopped = new Semaphore(0);
   private final AtomicLong trimBefore = new AtomicLong();
   private volatile @Nullable Member member;
   private volatile @Nullable String failure;
@@ -55,20 +53,20 @@ public final class RatisLog implements ReplicatedLog {
    * @throws IOException with a message for the operator, if the directory, the certificates or the
    *     address cannot be used
    */
-  public static RatisLog open(LogSettings settings, Replica replica, Executor replicaExecutor)
+  public static RaftLog open(LogSettings settings, Replica replica, Executor replicaExecutor)
       throws IOException {
-    return open(settings, new LogFiles(settings), replica, replicaExecutor, VoteGate::new);
+    return open(
+        settings, new LogFolder(settings.directory()), replica, replicaExecutor, VoteGate::new);
   }
 
-  static RatisLog open(
+  static RaftLog open(
       LogSettings settings,
-      LogFiles files,
+      LogFolder folder,
       Replica replica,
       Executor executor,
       IntFunction<VoteGate> gates)
       throws IOException {
-    RatisOptions.prepareProcess();
-    RatisLog log = new RatisLog(settings, files, replica, executor, gates);
+    RaftLog log = new RaftLog(settings, folder, replica, executor, gates);
     try {
       log.startMember();
     } catch (IOException e) {
@@ -82,39 +80,48 @@ public final class RatisLog implements ReplicatedLog {
     return log;
   }
 
-  private RatisLog(
+  private RaftLog(
       LogSettings settings,
-      LogFiles files,
+      LogFolder folder,
       Replica replica,
       Executor executor,
       IntFunction<VoteGate> gates)
       throws IOException {
     this.settings = settings;
     this.gates = gates;
-    this.files = files;
-    this.lock = files.lock();
-    this.feed = new ReplicaFeed(replica, executor, this::halt);
+    this.folder = folder;
+    this.lock = folder.lock();
+    this.queue = new ApplyQueue(replica, executor, this::halt);
     this.keeper = new Thread(this::keep, settings.self() + "-log-keeper");
   }
 
   @Override
   public CompletableFuture<byte[]> append(byte[] entry) {
-    return submit(entry, Member::append);
+    return submit(entry, running -> running.appends.append(entry));
   }
 
   @Override
   public CompletableFuture<byte[]> appendAsLeader(byte[] entry) {
-    return submit(entry, Member::appendAsLeader);
+    return submit(
+        entry,
+        running -> {
+          long term = queue.leadingTerm();
+          return term == ApplyQueue.NOT_LEADING
+              ? CompletableFuture.failedFuture(new IOException(settings.self() + " does not lead"))
+              : running.appends.appendInTerm(entry, term);
+        });
   }
 
   @Override
   public CompletableFuture<Void> barrier() {
-    return withMember(Member::barrier);
+    return withMember(running -> running.barriers.await());
   }
 
   @Override
   public boolean isCaughtUp() {
-    return Optional.ofNullable(member).filter(Member::isCaughtUp).isPresent();
+    return Optional.ofNullable(member)
+        .filter(running -> running.gate.isOpen() && !running.monitor.isStalled())
+        .isPresent();
   }
 
   @Override
@@ -124,7 +131,7 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public Optional<String> leader() {
-    return Optional.ofNullable(member).flatMap(Member::leader);
+    return Optional.ofNullable(member).flatMap(running -> running.monitor.leader());
   }
 
   @Override
@@ -135,24 +142,75 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public Optional<String> failure() {
     return Optional.ofNullable(failure)
-        .or(() -> Optional.ofNullable(member).filter(Member::isStalled).map(stalled -> STALLED));
+        .or(
+            () ->
+                Optional.ofNullable(member)
+                    .filter(running -> running.monitor.isStalled())
+                    .map(stalled -> STALLED));
+  }
+
+  @Override
+  public Optional<String> unavailability() {
+    Member running = member;
+    if (running == null || failure().isPresent()) {
+      return failure().or(() -> Optional.of("the log is closed"));
+    } else if (running.monitor.hasLeader() || running.monitor.unreachable().isEmpty()) {
+      return running.gate.isOpen() && running.monitor.hasLeader()
+          ? Optional.empty()
+          : Optional.of(
+              running.gate.isOpen()
+                  ? "this node's group is electing a leader"
+                  : "this node is catching up with the others of its group");
+    }
+    List<String> absent = running.monitor.unreachable();
+    String names = String.join(" and ", absent);
+    List<String> gated =
+        running.gate.admitsSomeCandidate() ? running.monitor.gated() : List.of(settings.self());
+    if (gated.isEmpty() || settings.members().size() - absent.size() < settings.majority()) {
+      return Optional.of(
+          "this node's group has no leader, and can't reach %s. It needs %d of its %d members"
+              .formatted(names, settings.majority(), settings.members().size()));
+    }
+    return Optional.of(
+        ("%s can't prove that its disk is current, so it may not vote until it hears"
+                + " from %s. Start %2$s, on an empty disk if need be, or see 'insitu force-vote'")
+            .formatted(gated.get(0), names));
+  }
+
+  @Override
+  public boolean forceVote() {
+    Member running = member;
+    if (running == null || running.gate.admitsSomeCandidate()) {
+      return false;
+    }
+    LOG.warn(
+        "{}: the operator accepts the loss of entries that only {} may hold",
+        settings.self(),
+        running.monitor.unreachable());
+    running.gate.override();
+    return true;
+  }
+
+  @Override
+  public void snapshot() {
+    Optional.ofNullable(member).ifPresent(Member::snapshot);
   }
 
   @Override
   public void close() {
     stopping.countDown();
-    feed.close();
-    Uninterruptibles.joinUninterruptibly(keeper);
+    queue.close();
+    stopped.acquireUninterruptibly();
+    stopped.release();
   }
 
   private CompletableFuture<byte[]> submit(
-      byte[] entry, BiFunction<Member, ByteString, CompletableFuture<ByteString>> way) {
+      byte[] entry, Function<Member, CompletableFuture<byte[]>> way) {
     if (entry.length == 0 || entry.length > MAX_ENTRY_BYTES) {
       return CompletableFuture.failedFuture(
           new IllegalArgumentException("an entry cannot have " + entry.length + " bytes"));
     }
-    return withMember(running -> way.apply(running, ByteString.copyFrom(entry)))
-        .thenApply(ByteString::toByteArray);
+    return withMember(way).copy();
   }
 
   private <T> CompletableFuture<T> withMember(Function<Member, CompletableFuture<T>> call) {
@@ -164,12 +222,16 @@ public final class RatisLog implements ReplicatedLog {
 
   private void keep() {
     try (lock) {
-      while (!stopping.await(member == null ? REOPEN_EVERY_MS : TICK_MS, TimeUnit.MILLISECONDS)) {
+      while (!stopping.await(
+          member == null ? LogSettings.ELECTION_TIMEOUT_MS : ElectionMonitor.TICK_MS,
+          TimeUnit.MILLISECONDS)) {
         step();
       }
       stopMember();
     } catch (IOException | InterruptedException e) {
       LOG.error("{}: the log did not close cleanly: {}", settings.self(), reason(e));
+    } finally {
+      stopped.release();
     }
   }
 
@@ -177,9 +239,9 @@ public final class RatisLog implements ReplicatedLog {
     Member running = member;
     try {
       if (running != null) {
-        running.tick();
+        running.tick(trimBefore.get());
       } else {
-        files.proveWritable();
+        folder.proveWritable();
         startMember();
         failure = null;
         LOG.info("{}: the log works again, and is catching up", settings.self());
@@ -196,11 +258,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private void startMember() throws IOException {
-    new LogRepair(settings, files).run();
-    Member started =
-        new Member(settings, files, feed, trimBefore::get, gates.apply(settings.members().size()));
-    started.start();
-    member = started;
+    member = new Member(settings, folder, queue, gates.apply(settings.members().size()));
   }
 
   private void stopMember() throws IOException {
@@ -221,7 +279,10 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private static String reason(Throwable failure) {
-    Throwable root = Throwables.getRootCause(failure);
+    Throwable root = failure;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
     return root.getMessage() == null ? root.toString() : root.getMessage();
   }
 }

@@ -1,33 +1,32 @@
 package dev.insitu.node.replication.election;
 
-import dev.insitu.node.replication.peers.Peers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The latest word from each of the other members. Safe for concurrent use. */
-final class Survey {
+/** The latest status of each of the other members. Safe for concurrent use. */
+final class StatusPoll {
   private final List<String> others;
   private final Map<String, Outcome> latest = new HashMap<>();
 
-  private record Outcome(long askedAtMs, Optional<Standing> answer) {}
+  private record Outcome(long askedAtMs, Optional<MemberStatus> answer) {}
 
-  Survey(List<String> others) {
+  StatusPoll(List<String> others) {
     this.others = others;
   }
 
   /** Asks everyone, without waiting for earlier answers, so that news is at most one trip old. */
-  void ask(Peers peers, boolean starting, long nowMs) {
+  void ask(Function<String, CompletableFuture<MemberStatus>> call, long nowMs) {
     for (String name : others) {
-      peers
-          .askStanding(name, starting)
-          .whenComplete((answer, failure) -> record(name, nowMs, answer));
+      call.apply(name).whenComplete((answer, failure) -> record(name, nowMs, answer));
     }
   }
 
-  private synchronized void record(String name, long askedAtMs, @Nullable Standing answer) {
+  private synchronized void record(String name, long askedAtMs, @Nullable MemberStatus answer) {
     latest.merge(
         name,
         new Outcome(askedAtMs, Optional.ofNullable(answer)),
@@ -35,8 +34,8 @@ final class Survey {
   }
 
   /** The answers to questions that were put at this time or later. */
-  synchronized Map<String, Standing> answersSince(long sinceMs) {
-    Map<String, Standing> answers = new HashMap<>();
+  synchronized Map<String, MemberStatus> answersSince(long sinceMs) {
+    Map<String, MemberStatus> answers = new HashMap<>();
     latest.forEach(
         (name, outcome) ->
             outcome

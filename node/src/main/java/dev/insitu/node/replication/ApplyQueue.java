@@ -1,27 +1,29 @@
 package dev.insitu.node.replication;
 
 import dev.insitu.node.replication.ReplicatedLog.Replica;
+import dev.insitu.node.replication.disk.LogPosition;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
  * Hands committed entries to the replica, in order and once each, on the replica's own executor. It
- * outlives a restart of Ratis, whose replay it skips as far as the replica has already come.
+ * outlives a restart of the Raft node, whose replay it skips as far as the replica has come.
  *
  * <p>An empty entry is a barrier. The replica never sees it, and its answer is its index.
  */
-public final class ReplicaFeed {
+public final class ApplyQueue {
   public static final long NOT_LEADING = -1;
 
   private static final int MAX_QUEUED_ENTRIES = 64;
@@ -30,60 +32,63 @@ public final class ReplicaFeed {
   private final Replica replica;
   private final Executor executor;
   private final Consumer<Throwable> onReplicaFailure;
-  private final Queue<CompletableFuture<ByteString>> queued = new ArrayDeque<>();
+  private final Set<CompletableFuture<?>> unanswered = new HashSet<>();
   private final NavigableMap<Long, CompletableFuture<Void>> waiters = new TreeMap<>();
+  private int queuedEntries;
   private long queuedBytes;
-  private boolean started;
   private long handedTerm;
-  private long handedIndex = -1;
-  private long appliedIndex = -1;
+  private long handedIndex;
+  private long appliedIndex;
   private volatile long leadingTerm = NOT_LEADING;
   private volatile boolean closed;
 
   /** The executor must run its tasks in order. Each entry is a task, so others get their turn. */
-  ReplicaFeed(Replica replica, Executor executor, Consumer<Throwable> onReplicaFailure) {
+  ApplyQueue(Replica replica, Executor executor, Consumer<Throwable> onReplicaFailure) {
     this.replica = replica;
     this.executor = executor;
     this.onReplicaFailure = onReplicaFailure;
   }
 
-  /** Blocks while the replica is far behind, which is what bounds the queue. */
-  public CompletableFuture<ByteString> apply(long term, long index, ByteString entry) {
-    if (rewritesHistory(term, index)) {
+  /**
+   * Blocks while the replica is far behind, which is what bounds the queue. Returns false once the
+   * queue is closed.
+   */
+  public boolean apply(LogPosition position, byte[] entry, CompletableFuture<byte[]> answer) {
+    long index = position.index();
+    if (rewritesHistory(position)) {
       abandon(new IllegalStateException("every copy of entry " + index + " has been lost"));
     }
-    CompletableFuture<ByteString> answer = new CompletableFuture<>();
     synchronized (this) {
-      if (index <= handedIndex && !closed) {
-        return CompletableFuture.completedFuture(ByteString.EMPTY);
-      }
       if (!awaitRoom()) {
-        return CompletableFuture.failedFuture(new IOException("the log is closed"));
+        return false;
+      } else if (index <= handedIndex) {
+        return true;
       }
-      handedTerm = term;
+      handedTerm = position.term();
       handedIndex = index;
-      queued.add(answer);
-      queuedBytes += entry.size();
+      unanswered.add(answer);
+      queuedEntries++;
+      queuedBytes += entry.length;
     }
     call(
         () -> {
-          ByteString result =
-              entry.isEmpty()
-                  ? ByteString.copyFromUtf8(Long.toString(index))
-                  : ByteString.copyFrom(replica.apply(index, entry.toByteArray()));
-          applied(index, entry.size()).forEach(waiter -> waiter.complete(null));
-          answer.complete(result);
+          byte[] result =
+              entry.length == 0
+                  ? ByteBuffer.allocate(Long.BYTES).putLong(index).array()
+                  : replica.apply(index, entry);
+          dequeue(entry.length);
+          finish(index, answer, result);
         });
-    return answer;
+    return true;
   }
 
-  private synchronized boolean rewritesHistory(long term, long index) {
-    return index <= handedIndex && term > handedTerm;
+  private synchronized boolean rewritesHistory(LogPosition position) {
+    return position.index() <= handedIndex && position.term() > handedTerm;
   }
 
   private boolean awaitRoom() {
     try {
-      while (!closed && (queued.size() >= MAX_QUEUED_ENTRIES || queuedBytes >= MAX_QUEUED_BYTES)) {
+      while (!closed && (queuedEntries >= MAX_QUEUED_ENTRIES || queuedBytes >= MAX_QUEUED_BYTES)) {
         wait();
       }
       return !closed;
@@ -93,24 +98,31 @@ public final class ReplicaFeed {
     }
   }
 
-  private synchronized List<CompletableFuture<Void>> applied(long index, int bytes) {
-    appliedIndex = index;
-    queued.poll();
+  private synchronized void dequeue(int bytes) {
+    queuedEntries--;
     queuedBytes -= bytes;
     notifyAll();
-    var due = waiters.headMap(index, true).values();
-    List<CompletableFuture<Void>> released = List.copyOf(due);
-    due.clear();
-    return released;
+  }
+
+  private <T> void finish(long index, CompletableFuture<T> answer, T result) {
+    List<CompletableFuture<Void>> released;
+    synchronized (this) {
+      appliedIndex = index;
+      unanswered.remove(answer);
+      var due = waiters.headMap(index, true).values();
+      released = List.copyOf(due);
+      due.clear();
+    }
+    released.forEach(waiter -> waiter.complete(null));
+    answer.complete(result);
   }
 
   /** Completes once the barrier entry that gave this answer, on any member, is applied here. */
-  synchronized CompletableFuture<Void> reach(ByteString barrierAnswer) {
-    long index = Long.parseLong(barrierAnswer.toStringUtf8());
+  synchronized CompletableFuture<Void> reach(byte[] barrierAnswer) {
+    long index = ByteBuffer.wrap(barrierAnswer).getLong();
     if (closed) {
       return CompletableFuture.failedFuture(new IOException("the log is closed"));
-    }
-    if (index <= appliedIndex) {
+    } else if (index <= appliedIndex) {
       return CompletableFuture.completedFuture(null);
     }
     waiters.values().removeIf(CompletableFuture::isDone);
@@ -118,21 +130,52 @@ public final class ReplicaFeed {
   }
 
   /** The last entry applied, if others are waiting for the replica. */
-  public synchronized OptionalLong busyAfter() {
-    return queued.isEmpty() ? OptionalLong.empty() : OptionalLong.of(appliedIndex);
+  synchronized OptionalLong progress() {
+    return queuedEntries == 0 ? OptionalLong.empty() : OptionalLong.of(appliedIndex);
   }
 
   /** The next entry will be the one after this marker. */
   public void resumeAfter(long markerIndex) {
     boolean missedEntries;
     synchronized (this) {
-      missedEntries = started && markerIndex > handedIndex;
-      started = true;
+      missedEntries = handedIndex > 0 && markerIndex > handedIndex;
       handedIndex = Math.max(handedIndex, markerIndex);
     }
     if (missedEntries) {
       call(replica::reset);
     }
+  }
+
+  /** Has the replica save its state as of this entry, unless it is already further on. */
+  public CompletableFuture<Void> saveSnapshot(long index, Path folder) {
+    CompletableFuture<Void> saved = new CompletableFuture<>();
+    synchronized (this) {
+      if (closed || index != handedIndex) {
+        return CompletableFuture.failedFuture(new IOException("the log is closed or replaying"));
+      }
+      unanswered.removeIf(CompletableFuture::isDone);
+      unanswered.add(saved);
+    }
+    call(() -> Appends.relay(replica.saveSnapshot(folder), saved));
+    return saved;
+  }
+
+  /** Has the replica take this state, unless it is already that far. */
+  public CompletableFuture<Boolean> loadSnapshot(long index, Path folder) {
+    CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+    synchronized (this) {
+      if (closed || index <= handedIndex) {
+        return CompletableFuture.completedFuture(false);
+      }
+      handedIndex = index;
+      unanswered.add(loaded);
+    }
+    call(
+        () -> {
+          replica.loadSnapshot(index, folder);
+          finish(index, loaded, true);
+        });
+    return loaded;
   }
 
   public void lead(long term) {
@@ -155,7 +198,7 @@ public final class ReplicaFeed {
     List<CompletableFuture<?>> abandoned = new ArrayList<>();
     synchronized (this) {
       closed = true;
-      abandoned.addAll(queued);
+      abandoned.addAll(unanswered);
       abandoned.addAll(waiters.values());
       notifyAll();
     }

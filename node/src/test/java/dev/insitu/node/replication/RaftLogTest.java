@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RatisLogTest {
+class RaftLogTest {
   @TempDir Path root;
 
   @ParameterizedTest
@@ -55,8 +55,8 @@ class RatisLogTest {
       assertThat(group.tape(follower).texts()).isEqualTo(texts);
       assertThat(group.log(follower).leader()).contains(leader);
       assertThat(group.log(follower).appendAsLeader(bytes("x"))).isCompletedExceptionally();
-      group.write(follower, "largest", RatisLog.MAX_ENTRY_BYTES);
-      assertThat(group.log(leader).append(new byte[RatisLog.MAX_ENTRY_BYTES + 1]))
+      group.write(follower, "largest", RaftLog.MAX_ENTRY_BYTES);
+      assertThat(group.log(leader).append(new byte[RaftLog.MAX_ENTRY_BYTES + 1]))
           .isCompletedExceptionally();
     }
   }
@@ -91,7 +91,7 @@ class RatisLogTest {
     ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
     try (Group group = new Group(root, 3)) {
       group.startAll();
-      RatisLog leader = group.log(group.leader());
+      RaftLog leader = group.log(group.leader());
       String follower = group.except(group.leader()).get(0);
       writer.scheduleAtFixedRate(
           () -> leader.append(new byte[20_000]), 0, 7, TimeUnit.MILLISECONDS);

@@ -1,0 +1,100 @@
+package dev.insitu.node.replication.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+
+/** A member's directory: the files in use under {@code raft}, and the latest damaged ones. */
+public final class LogFolder {
+  private final Path root;
+
+  public LogFolder(Path root) {
+    this.root = root;
+  }
+
+  public Path current() {
+    return root.resolve("raft");
+  }
+
+  public Path snapshots() {
+    return current().resolve("snapshots");
+  }
+
+  public Path damaged() {
+    return root.resolve("damaged");
+  }
+
+  /** Keeps other processes out until the channel is closed. */
+  public FileChannel lock() throws IOException {
+    Files.createDirectories(root);
+    FileChannel channel = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      // It is refused like any other holder.
+    }
+    channel.close();
+    throw new IOException(root + " is in use by another node");
+  }
+
+  /** Makes the folders that are missing, and makes their names durable. */
+  public void create() throws IOException {
+    Files.createDirectories(snapshots());
+    for (Path folder : List.of(current(), root, root.toAbsolutePath().getParent())) {
+      sync(folder);
+    }
+  }
+
+  /** Moves all files to {@link #damaged}, in place of what was there. */
+  public void setAside() throws IOException {
+    FileUtils.deleteDirectory(damaged().toFile());
+    Files.move(current(), damaged());
+    create();
+  }
+
+  /** Copies one file to {@link #damaged}, in place of what was there. */
+  void keepCopy(Path file) throws IOException {
+    FileUtils.deleteDirectory(damaged().toFile());
+    Files.copy(file, Files.createDirectories(damaged()).resolve(file.getFileName()));
+  }
+
+  /** Fails unless the disk takes a whole segment, so that a full one is not retried in vain. */
+  public void proveWritable() throws IOException {
+    Path probe = root.resolve("probe");
+    try {
+      sync(Files.write(probe, new byte[SegmentedLog.SEGMENT_BYTES]));
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+
+  /** Tests hold this object's monitor to make the disk hang. */
+  synchronized void sync(Segment segment) throws IOException {
+    segment.sync();
+  }
+
+  /** Syncs a file, or the names in a folder. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** A folder's content, sorted by name. */
+  public static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.insitu.node.replication.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All that Raft asks a member to remember, for one run of that member. Safe for concurrent use. */
+public final class LogStore implements AutoCloseable {
+  /** A change to the files. */
+  public interface Change {
+    void run() throws IOException;
+  }
+
+  /** Names this run to the other members, which remember it. It is never 0. */
+  public final long run = new SecureRandom().nextLong() | 1;
+
+  /** The run that last wrote these files, or 0 if they may be a copy or have lost something. */
+  public final long previousRun;
+
+  public final LogFolder folder;
+  public final SegmentedLog log;
+  private final Consumer<Throwable> onFailure;
+  private final AtomicInteger changesUnderWay = new AtomicInteger();
+  private final AtomicLong changesDone = new AtomicLong();
+  private volatile LogPosition snapshot;
+  private volatile long term;
+  private volatile String vote = "";
+  private volatile @Nullable WriteMark mark;
+
+  /** Opens and checks the files. The caller has checked the snapshot, which ends at that entry. */
+  public LogStore(
+      LogFolder folder, LogPosition snapshot, boolean hasPeers, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.folder = folder;
+    this.snapshot = snapshot;
+    this.onFailure = onFailure;
+    this.log = new SegmentedLog(folder);
+    try {
+      log.load(hasPeers);
+      if (log.firstIndex() > snapshot.index() + 1) {
+        throw new DamagedFileException(
+            folder.current(), "the entries before " + log.firstIndex() + " are missing");
+      }
+      loadTerm();
+      previousRun = WriteMark.consume(markFile(), term, last()).orElse(0);
+    } catch (IOException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  private void loadTerm() throws IOException {
+    if (Files.exists(termFile()) || !last().equals(LogPosition.NONE)) {
+      byte[] bytes = Files.exists(termFile()) ? Files.readAllBytes(termFile()) : new byte[0];
+      LogRecord saved =
+          LogRecord.decode(bytes, 0, 0)
+              .orElseThrow(() -> new DamagedFileException(termFile(), "it holds no term"));
+      term = saved.position().term();
+      vote = UTF_8.decode(saved.payload()).toString();
+    }
+  }
+
+  public long term() {
+    return term;
+  }
+
+  /** The member that has this one's vote in the current term, or the empty string. */
+  public String vote() {
+    return vote;
+  }
+
+  public boolean saveTerm(long newTerm, String newVote) {
+    term = newTerm;
+    vote = newVote;
+    var record =
+        new LogRecord(new LogPosition(term, 0), false, ByteBuffer.wrap(vote.getBytes(UTF_8)));
+    return change(
+        () -> {
+          Path next = Files.write(folder.current().resolve("term.next"), record.encode());
+          LogFolder.sync(next);
+          Files.move(next, termFile(), ATOMIC_MOVE);
+          LogFolder.sync(folder.current());
+        });
+  }
+
+  /** The last entry that is durable here, in the log or in a snapshot. */
+  public LogPosition last() {
+    return log.last().max(snapshot);
+  }
+
+  public LogPosition snapshot() {
+    return snapshot;
+  }
+
+  /** A snapshot that ends at this entry has become durable. */
+  public synchronized void onSnapshot(LogPosition position) {
+    snapshot = snapshot.max(position);
+  }
+
+  /** Makes a change and tells whether it worked. A failure is also reported to the member. */
+  public boolean change(Change change) {
+    changesUnderWay.incrementAndGet();
+    try {
+      change.run();
+      updateMark();
+      return true;
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return false;
+    } finally {
+      changesDone.incrementAndGet();
+      changesUnderWay.decrementAndGet();
+    }
+  }
+
+  /** While a change is under way, a number that rises whenever one is done. */
+  public OptionalLong progress() {
+    return changesUnderWay.get() == 0 ? OptionalLong.empty() : OptionalLong.of(changesDone.get());
+  }
+
+  /** Call once the files are known to hold every promise of this member, and from then on. */
+  public void markAsCurrent() throws IOException {
+    if (mark == null) {
+      mark = new WriteMark(markFile());
+      updateMark();
+    }
+  }
+
+  private void updateMark() throws IOException {
+    WriteMark current = mark;
+    if (current != null) {
+      // The values are read under the lock, so that an older pair can't overwrite a newer one.
+      synchronized (current) {
+        current.write(run, term, last());
+      }
+    }
+  }
+
+  private Path termFile() {
+    return folder.current().resolve("term");
+  }
+
+  private Path markFile() {
+    return folder.current().resolve("mark");
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+    if (mark != null) {
+      mark.close();
+    }
+  }
+}

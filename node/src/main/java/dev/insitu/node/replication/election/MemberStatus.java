@@ -1,0 +1,55 @@
+package dev.insitu.node.replication.election;
+
+import dev.insitu.node.replication.disk.LogPosition;
+import java.nio.ByteBuffer;
+
+/**
+ * What two members tell each other when one has just started, or misses the leader.
+ *
+ * @param lastEntry the last one that is durable
+ * @param silentMs since it last led, heard a leader or took part in an election
+ * @param run names this run of the member
+ * @param previousRun the run that last wrote its files, or 0 if they may be a copy
+ * @param vouches whether the receiver's {@code previousRun} is the last run of it that the sender
+ *     met before the present one
+ * @param caughtUp whether it has applied an entry that was appended after its start
+ * @param votes whether its gate would let some candidate through
+ * @param stands whether it could be a candidate itself
+ */
+public record MemberStatus(
+    long term,
+    LogPosition lastEntry,
+    long silentMs,
+    long run,
+    long previousRun,
+    boolean vouches,
+    boolean caughtUp,
+    boolean votes,
+    boolean stands) {
+
+  byte[] encode() {
+    ByteBuffer bytes = ByteBuffer.allocate(6 * Long.BYTES + 4);
+    bytes.putLong(term).putLong(lastEntry.term()).putLong(lastEntry.index()).putLong(silentMs);
+    bytes.putLong(run).putLong(previousRun);
+    return bytes.put(flag(vouches)).put(flag(caughtUp)).put(flag(votes)).put(flag(stands)).array();
+  }
+
+  /** Ignores further bytes, so that a later release can add fields at the end. */
+  static MemberStatus decode(byte[] encoded) {
+    ByteBuffer bytes = ByteBuffer.wrap(encoded);
+    return new MemberStatus(
+        bytes.getLong(),
+        new LogPosition(bytes.getLong(), bytes.getLong()),
+        bytes.getLong(),
+        bytes.getLong(),
+        bytes.getLong(),
+        bytes.get() != 0,
+        bytes.get() != 0,
+        bytes.get() != 0,
+        bytes.get() != 0);
+  }
+
+  private static byte flag(boolean value) {
+    return (byte) (value ? 1 : 0);
+  }
+}

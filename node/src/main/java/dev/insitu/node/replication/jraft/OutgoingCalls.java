@@ -1,0 +1,126 @@
+package dev.insitu.node.replication.jraft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import dev.insitu.node.replication.LogSettings;
+import dev.insitu.node.replication.Uptime;
+import dev.insitu.node.replication.election.ElectionMonitor;
+import dev.insitu.node.replication.peers.Peers;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Carries the library's calls over {@link Peers}, unless this member may not make them. */
+@SuppressWarnings("NullAway.Init") // The library calls init first.
+final class OutgoingCalls implements RpcClient {
+  /** The library makes its client through a global factory, and then hands it a node's options. */
+  static final class Options extends NodeOptions {
+    private final LogSettings settings;
+    private final Peers peers;
+    private final ElectionMonitor monitor;
+
+    Options(LogSettings settings, Peers peers, ElectionMonitor monitor) {
+      this.settings = settings;
+      this.peers = peers;
+      this.monitor = monitor;
+    }
+  }
+
+  private final Uptime clock = new Uptime();
+  private final Map<String, Long> appendedAtMs = new ConcurrentHashMap<>();
+  private Options node;
+
+  @Override
+  public boolean init(RpcOptions options) {
+    node = (Options) options;
+    return true;
+  }
+
+  @Override
+  public void invokeAsync(
+      Endpoint to, Object request, InvokeContext context, InvokeCallback callback, long timeoutMs) {
+    RaftCall kind = RaftCall.of((Message) request);
+    send(to.getIp(), kind, (Message) request, timeoutMs)
+        .thenApply(bytes -> parse(kind, bytes))
+        .whenCompleteAsync(callback::complete, callback.executor());
+  }
+
+  private CompletableFuture<byte[]> send(
+      String member, RaftCall kind, Message request, long timeoutMs) {
+    if (request instanceof RequestVoteRequest vote
+        && !node.monitor.mayStand(RaftCall.lastEntryOf(vote))) {
+      return Peers.refuse("this member may not stand");
+    }
+    if (!(request instanceof AppendEntriesRequest append)) {
+      return call(member, kind, request, timeoutMs);
+    }
+    // A leader that can't serve falls silent, and is replaced like one that has died.
+    if (node.monitor.isStalled()) {
+      return Peers.refuse("this member has stalled");
+    }
+    LogSettings.Profile profile = node.settings.profile();
+    long earlyMs = appendedAtMs.getOrDefault(member, 0L) + profile.heartbeatMs - clock.nowMs();
+    if (profile.savesBytes && earlyMs > 0 && append.getEntriesCount() == 0 && !append.hasData()) {
+      // The library times each heartbeat from the answer to the last, and sends it even between
+      // entries. Holding it until the link has been idle gives the same rate at any distance.
+      CompletableFuture<Void> due = new CompletableFuture<>();
+      node.peers.schedule(() -> due.complete(null), earlyMs);
+      return due.thenCompose(now -> send(member, kind, request, timeoutMs));
+    }
+    appendedAtMs.put(member, clock.nowMs());
+    // The connection already says whose message this is.
+    Message brief = append.toBuilder().setGroupId("").setServerId("").setPeerId("").build();
+    return call(member, kind, brief, timeoutMs);
+  }
+
+  private CompletableFuture<byte[]> call(
+      String member, RaftCall kind, Message request, long timeoutMs) {
+    return node.peers
+        .call(member, kind.call(), request.toByteArray())
+        .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
+  }
+
+  private static Message parse(RaftCall kind, byte[] bytes) {
+    try {
+      return kind.response().getParserForType().parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Always true, so that the library never waits for a connection. Its calls fail instead. */
+  @Override
+  public boolean checkConnection(Endpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+    return true;
+  }
+
+  @Override
+  public Object invokeSync(Endpoint to, Object request, InvokeContext context, long timeoutMs) {
+    throw new UnsupportedOperationException("it is used only to open connections");
+  }
+
+  @Override
+  public void closeConnection(Endpoint endpoint) {}
+
+  @Override
+  public void registerConnectEventListener(ReplicatorGroup replicators) {}
+
+  @Override
+  public void shutdown() {}
+}
