@@ -285,7 +285,7 @@ public final class AlertLogStateMachine {
   }
 
   private void sweep(Batch batch, int rows) {
-    alerted.sweep(batch, rows, horizonMs(), ruleSet::longestQuietMs);
+    alerted.sweep(batch, rows, horizonMs(), ruleSet::longestReachMs);
   }
 
   private boolean addIfNew(Batch batch, Command.Alert alert) {

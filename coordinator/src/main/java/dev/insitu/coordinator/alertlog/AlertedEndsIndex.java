@@ -72,7 +72,7 @@ final class AlertedEndsIndex {
    * sweep is part of the replicated state, so every coordinator forgets the same ends at the same
    * entry.
    */
-  void sweep(Batch batch, int rows, long horizonMs, ToLongFunction<String> quietMsOfRule) {
+  void sweep(Batch batch, int rows, long horizonMs, ToLongFunction<String> reachMsOfRule) {
     byte[] from = sweepFrom;
     int[] left = {rows};
     sweepFrom = new byte[0];
@@ -87,10 +87,10 @@ final class AlertedEndsIndex {
           }
           String rule = new String(key, Integer.BYTES, ByteBuffer.wrap(key).getInt(), UTF_8);
           long endMs = Rows.number(Rows.number(key, 1) == HEAD ? value : key, 1);
-          long quietMs = quietMsOfRule.applyAsLong(rule);
-          if (quietMs < horizonMs - endMs) {
+          long reachMs = reachMsOfRule.applyAsLong(rule);
+          if (reachMs < horizonMs - endMs) {
             batch.delete(ALERTED_ENDS, key);
-            completeFromMs = Math.max(completeFromMs, endMs + quietMs);
+            completeFromMs = Math.max(completeFromMs, endMs + reachMs);
           }
           return true;
         });

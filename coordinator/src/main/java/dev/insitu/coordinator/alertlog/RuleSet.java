@@ -34,12 +34,15 @@ public record RuleSet(
     return Objects.requireNonNull(versions.get(name), name);
   }
 
-  /** An alert stands for the hits of every version of its rule. */
-  long longestQuietMs(String name) {
-    long quietMs = 0;
+  /**
+   * How long after its end an alert still bears on windows. It stands for the hits of every version
+   * of its rule within QUIET, and its evidence keeps windows pending for one WITHIN.
+   */
+  long longestReachMs(String name) {
+    long reachMs = 0;
     for (Rule version : versionsOf(name).values()) {
-      quietMs = Math.max(quietMs, version.quietMs());
+      reachMs = Math.max(reachMs, Math.max(version.quietMs(), version.withinMs()));
     }
-    return quietMs;
+    return reachMs;
   }
 }
