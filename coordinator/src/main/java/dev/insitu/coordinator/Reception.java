@@ -79,6 +79,9 @@ final class Reception {
       if (site.early.size() == 1) {
         drain(site, nowMs);
       }
+      if (!site.early.isEmpty()) {
+        site.excuse(nowMs);
+      }
     }
   }
 
@@ -99,8 +102,10 @@ final class Reception {
         uplinks.requestCatalog(site, nowMs);
       }
       if (readableSince > docket.version() || (site.isOwn && isTeamCongested())) {
-        // The delay is this team's own.
-        site.excuse(nowMs);
+        // The delay is this team's own, unless the site may owe its catalog.
+        if (readableSince != Long.MAX_VALUE) {
+          site.excuse(nowMs);
+        }
         queued.add(site);
         return;
       }

@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
@@ -108,6 +109,29 @@ class RestoredLogTest {
     assertThat(stage.world.sites.get("s0").get(0).site().catalog().streams().get(0).columns())
         .extracting(Schema.Column::name)
         .containsExactly("caller", "premium", "plan", "cell");
+  }
+
+  @Test
+  void aSiteThatIsLostBeforeItHandsOverItsCatalogHoldsUpNoAlert() {
+    int copy = stage.world.alertLog.length();
+    stage.cut("s0");
+    stage.cut("s1");
+    putRule("other", "NOT premium");
+    stage.restoreLog(copy);
+    stage.heal("s0");
+    stage.heal("s1");
+    stage.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (message instanceof Message.CatalogRequest) {
+            stage.cut("s2");
+          }
+        });
+    stage.pass(10_000);
+    match("+1");
+    assertThat(stage.alerts())
+        .singleElement()
+        .extracting(Command.Alert::unheard)
+        .isEqualTo(List.of("s2"));
   }
 
   private Schema addColumn(String column) {
