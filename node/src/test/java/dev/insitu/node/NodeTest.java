@@ -220,6 +220,24 @@ class NodeTest {
     }
   }
 
+  @Test
+  void aRestartedMemberDoesNotTakeItsOwnDelayForASendersClock() throws Exception {
+    save("a", "+1,1,0.5");
+    nodes.remove("a").close();
+    start("a");
+    call("a", "GET", "/ready", "");
+    assertThat(saveAfterDelay(350).statusCode()).isEqualTo(503);
+    while (saveAfterDelay(0).statusCode() != 200) {
+      Thread.sleep(50);
+    }
+  }
+
+  private HttpResponse<String> saveAfterDelay(long delayMs) throws Exception {
+    String sentAt = Long.toString(System.currentTimeMillis() - delayMs);
+    String batch = "caller,duration,premium\n+2,1,0.5";
+    return attempt("a", "POST", EVENTS, batch, "Source", "switch", "Sent-At", sentAt);
+  }
+
   private void start(String name) throws IOException {
     nodes.put(name, Node.start(NodeConfig.read(folder.nodeFile(name))));
   }
@@ -239,17 +257,18 @@ class NodeTest {
     }
   }
 
-  private HttpResponse<String> attempt(String node, String method, String path, String body)
-      throws Exception {
-    HttpRequest request =
+  private HttpResponse<String> attempt(
+      String node, String method, String path, String body, String... headers) throws Exception {
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(
                 URI.create("http://" + deployment.addresses().get(node).http() + path))
             .header("Authorization", "Bearer " + deployment.tokens().main())
             .header("Content-Type", "text/csv")
             .header("Idempotency-Key", Integer.toString(body.hashCode()))
-            .method(method, HttpRequest.BodyPublishers.ofString(body))
-            .build();
-    return http.send(request, HttpResponse.BodyHandlers.ofString());
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    return http.send(
+        (headers.length == 0 ? request : request.headers(headers)).build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   private static Map<String, Endpoints> freeAddresses() throws IOException {

@@ -40,6 +40,9 @@ public final class RulesCommand {
     Nodes coordinators = target.coordinators();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
     List<Rule> all = RulesFile.rulesFor(streams, file);
+    if (all.isEmpty()) {
+      throw new IllegalArgumentException(file + " holds no rule");
+    }
     List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
     for (Rule rule : rules) {
       if (Schema.named(rule.stream().name(), streams)

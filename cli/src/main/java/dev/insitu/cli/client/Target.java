@@ -58,6 +58,9 @@ final class Target {
    * An option prevails over the environment, or a change meant for one cluster would hit another.
    */
   private @Nullable Path folder() {
+    if (givenFolder != null && givenUrls != null) {
+      throw new IllegalArgumentException("give --dir or --url, but not both");
+    }
     String fallback = environment.get("INSITU_DIR");
     return givenFolder == null && givenUrls == null && fallback != null
         ? Path.of(fallback)
@@ -129,6 +132,11 @@ final class Target {
     }
     if (urls().isEmpty()) {
       throw new IllegalArgumentException("say which cluster is meant, with --dir or --url");
+    }
+    for (String url : urls()) {
+      if (!url.matches("https?://.+")) {
+        throw new IllegalArgumentException(url + " must begin with http:// or https://");
+      }
     }
     String token =
         tokenFile != null ? Files.readString(tokenFile) : environment.get("INSITU_TOKEN");

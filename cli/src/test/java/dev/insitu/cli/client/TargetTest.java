@@ -2,6 +2,7 @@ package dev.insitu.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,12 @@ class TargetTest {
         .isFalse();
     assertThat(target(Map.of("INSITU_URL", "https://c0:7400"), "--dir", "trial").isLocal())
         .isTrue();
+  }
+
+  @Test
+  void twoClustersAtOnceAreRefused() {
+    assertThatThrownBy(target(Map.of(), "--dir", "trial", "--url", "https://c0:7400")::coordinators)
+        .hasMessageContaining("not both");
   }
 
   @Test

@@ -52,6 +52,12 @@ public final class LocalCluster implements AutoCloseable {
       }
       cluster.down();
       progress.accept("keeping the data of the earlier cluster in " + root);
+      if (Files.exists(cluster.folder.rulesFile())
+          && Files.mismatch(cluster.folder.rulesFile(), spec.rules()) >= 0) {
+        progress.accept(
+            "warning: that data holds the earlier streams and rules, which stay in force; change them"
+                + " with 'insitu streams put' and 'insitu rules put', or start in an empty folder");
+      }
     }
     JsonFiles.write(cluster.manifestFile, new ClusterSetup(cluster.folder, spec).prepare());
     return cluster;

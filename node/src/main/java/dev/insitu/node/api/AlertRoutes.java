@@ -49,6 +49,8 @@ final class AlertRoutes {
   private CompletableFuture<Reply> read(Request request) {
     AlertFilter filter = filterOf(request);
     long offset = request.number("from", coordinator.firstOffset());
+    long waitMs = Math.min(request.number("wait", 0), HttpLimits.DEFAULT.timeoutMs());
+    int limit = request.limit(MAX_PAGE, MAX_PAGE);
     if (request.header("Accept").orElse("").contains(EVENT_STREAM)) {
       long resumed =
           request
@@ -60,10 +62,7 @@ final class AlertRoutes {
           .records(filter, resumed, 1, 0)
           .thenApply(unused -> new Reply.Endless(EVENT_STREAM, new EventStream(filter, resumed)));
     }
-    long waitMs = Math.min(request.number("wait", 0), HttpLimits.DEFAULT.timeoutMs());
-    return coordinator
-        .records(filter, offset, request.limit(MAX_PAGE, MAX_PAGE), waitMs)
-        .thenApply(this::reply);
+    return coordinator.records(filter, offset, limit, waitMs).thenApply(this::reply);
   }
 
   private static AlertFilter filterOf(Request request) {

@@ -81,7 +81,7 @@ public final class Chassis implements AutoCloseable {
             certificate,
             wall,
             () -> log.unavailability().or(role::hindrance),
-            () -> role.warning());
+            () -> role.warning().or(rulesFileCheck::warning));
     this.healthCollector =
         new HealthCollector(config.name(), config::topology, links, health::status);
     metrics.describe(health, certificate);

@@ -10,6 +10,7 @@ import dev.insitu.rules.Script;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,13 @@ public final class RulesFileCheck {
           path);
     }
     idleRules = idle;
+  }
+
+  /** For {@code status}. Rules are not in it, since they are meant to change without the file. */
+  Optional<String> warning() {
+    return streamConflicts.stream()
+        .findFirst()
+        .map(conflict -> "its rules file is ignored, as " + conflict);
   }
 
   /** A file that merely lacks the streams and columns which were added later is in agreement. */

@@ -41,6 +41,10 @@ public record DeploymentFolder(Path root) {
     return nodeFolder(node).resolve("node.json");
   }
 
+  public Path rulesFile() {
+    return root.resolve(RULES);
+  }
+
   public Path data(String node) {
     return nodeFolder(node).resolve(DATA);
   }

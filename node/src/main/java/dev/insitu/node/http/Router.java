@@ -1,7 +1,12 @@
 package dev.insitu.node.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.insitu.node.config.Right;
 import dev.insitu.node.config.Tokens;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
@@ -36,11 +41,8 @@ final class Router {
     List<String> segments;
     Map<String, List<String>> query;
     try {
-      // A plus is never a space here, as keys are often phone numbers that users type as they are.
       QueryStringDecoder uri =
-          QueryStringDecoder.builder()
-              .semicolonIsNormalChar(true)
-              .build(head.uri().replace("+", "%2B"));
+          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(escaped(head.uri()));
       segments =
           Arrays.stream(uri.rawPath().split("/", -1))
               .map(QueryStringDecoder::decodeComponent)
@@ -71,6 +73,23 @@ final class Router {
     }
     String allowed = String.join(", ", otherMethods);
     throw new Problem(405, "this path takes " + allowed).withHeader("Allow", allowed);
+  }
+
+  /**
+   * Escapes what users type as it is, since a key that is misread would be called clear. A plus is
+   * never a space, as keys are often phone numbers, and bytes beyond ASCII are UTF-8.
+   */
+  private static String escaped(String uri) {
+    StringBuilder text = new StringBuilder();
+    for (char next : uri.toCharArray()) {
+      text.append(next == '+' || next > 0x7f ? "%" + Integer.toHexString(next) : next);
+    }
+    byte[] bytes =
+        QueryStringDecoder.decodeComponent(text.toString(), ISO_8859_1).getBytes(ISO_8859_1);
+    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
+      throw Problem.badRequest("the address is not UTF-8");
+    }
+    return text.toString();
   }
 
   private void require(Right needed, HttpRequest head) {

@@ -48,6 +48,16 @@ class CoordinatorRoutesTest {
   }
 
   @Test
+  void aKeyIsNeverMisreadAndCalledClear() throws IOException {
+    String keys = "/v1/rules/two/keys/";
+    String typed = "GET " + keys + "\u010cakovec HTTP/1.0\r\n" + TestClient.AUTHORIZATION + "\r\n";
+    assertThat(client.converse(typed)).contains("\"\u010cakovec\"");
+    assertThat(client.get(keys + "%C8akovec").status()).isEqualTo(400);
+    assertThat(client.get(keys).status()).isEqualTo(404);
+    assertThat(client.get("/v1/alerts?until=1799000000").body()).contains("epoch seconds");
+  }
+
+  @Test
   void servesTheLogInTheDocumentedForm() {
     coordinator.publish(List.of(alert(1), GAP));
     assertThat(client.get("/v1/alerts").body())
