@@ -6,10 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects records of the alert log. Both bounds are inclusive, and apply to an alert's window end.
- * A gap has no rule or key, so it matches only a filter without them that overlaps its span.
+ *
+ * @param withGaps whether to select the gaps whose spans overlap the bounds. A gap has no rule or
+ *     key, and may hide a match of any.
  */
-public record AlertFilter(@Nullable String rule, @Nullable String key, long sinceMs, long untilMs) {
-  public static final AlertFilter ALL = new AlertFilter(null, null, Time.DAWN, Time.FOREVER);
+public record AlertFilter(
+    @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
+  public static final AlertFilter ALL = new AlertFilter(null, null, Time.DAWN, Time.FOREVER, true);
+
+  /** Selects only alerts and revisions. */
+  public AlertFilter(@Nullable String rule, @Nullable String key, long sinceMs, long untilMs) {
+    this(rule, key, sinceMs, untilMs, false);
+  }
 
   public boolean matches(Command.Published record) {
     if (record instanceof Command.Alert alert) {
@@ -18,7 +26,7 @@ public record AlertFilter(@Nullable String rule, @Nullable String key, long sinc
           && overlaps(alert.endMs(), alert.endMs());
     }
     Command.Gap gap = (Command.Gap) record;
-    return rule == null && key == null && overlaps(gap.fromMs(), gap.untilMs());
+    return withGaps && overlaps(gap.fromMs(), gap.untilMs());
   }
 
   boolean overlaps(long firstMs, long lastMs) {

@@ -18,22 +18,26 @@ import java.util.function.Predicate;
  * Gathers commands into entries of the replicated log. Safe for concurrent use.
  *
  * <p>The log is first in, first out, so a flood must wait here and not in it. Each rule's alerts
- * are a flow, and so is each other kind of command. A flow may have an equal share of a small
- * window in flight, from the append until this coordinator has applied the entry. So an alert of a
- * quiet rule goes out with the next flush, behind little more than one window.
+ * are a flow, and so is each other kind of command. A small window bounds the bytes in flight, from
+ * the append until this coordinator has applied the entry. Any flow may fill it, but one that has
+ * less than an equal share in flight may always send. So an alert of a quiet rule goes out with the
+ * next flush, behind little more than one window.
  *
  * <p>Nothing is retried and nothing times out. Whoever proposed a command looks at the state again
  * once its {@link Ticket} is done, and proposes what is then still due.
  */
 public final class AlertProposer {
-  /** At 150 bytes an alert and 300 ms from append to apply, this carries 11,000 alerts a second. */
-  static final int WINDOW_BYTES = 512 << 10;
+  /**
+   * What all evaluating coordinators together may have in flight. At 350 ms from append to apply,
+   * it carries 5,000 alerts a second of 600 bytes each. Applying it takes at most about 150 ms.
+   */
+  static final int WINDOW_BYTES = 1 << 20;
 
   /** What the flows may have waiting between them before they are reported as full. */
-  static final int QUEUE_BYTES = 4 * WINDOW_BYTES;
+  static final int QUEUE_BYTES = 2 * WINDOW_BYTES;
 
-  /** A window is several entries, so that sending, syncing and applying overlap. */
-  private static final int ENTRY_BYTES = WINDOW_BYTES / 8;
+  /** A window is many entries, so that sending, syncing and applying overlap. */
+  private static final int ENTRY_BYTES = WINDOW_BYTES / 16;
 
   /** Follows one command. */
   public static final class Ticket {
@@ -59,15 +63,25 @@ public final class AlertProposer {
   private record Entry(byte[] bytes, List<Proposal> proposals) {}
 
   private final Function<byte[], CompletableFuture<?>> log;
+  private final int windowBytes;
 
   /** The flows that have commands queued or in flight, by rule name or by class of command. */
   private final Map<Object, Flow> flows = new LinkedHashMap<>();
 
   private final List<Entry> inFlight = new ArrayList<>();
 
-  /** The function appends an entry. Its result must fail if the entry may never be committed. */
+  /** For a coordinator that evaluates alone. */
   public AlertProposer(Function<byte[], CompletableFuture<?>> log) {
+    this(log, 1);
+  }
+
+  /**
+   * @param log appends an entry. Its result must fail if the entry may never be committed.
+   * @param proposers how many coordinators evaluate at once, and so share the window
+   */
+  public AlertProposer(Function<byte[], CompletableFuture<?>> log, int proposers) {
     this.log = log;
+    this.windowBytes = WINDOW_BYTES / proposers;
   }
 
   /** Queues a command, even if its flow is full. */
@@ -133,9 +147,11 @@ public final class AlertProposer {
     List<Flow> inOrder = new ArrayList<>(flows.values());
     inOrder.sort(Comparator.comparingLong(flow -> flow.queuedBytes));
     List<List<Proposal>> entries = new ArrayList<>();
+    long total = inOrder.stream().mapToLong(flow -> flow.bytesInFlight).sum();
     int entryBytes = ENTRY_BYTES;
     for (Flow flow : inOrder) {
-      while (!flow.queued.isEmpty() && flow.bytesInFlight * flows.size() < WINDOW_BYTES) {
+      while (!flow.queued.isEmpty()
+          && (total < windowBytes || flow.bytesInFlight * flows.size() < windowBytes)) {
         if (entryBytes >= ENTRY_BYTES) {
           entries.add(new ArrayList<>());
           entryBytes = 0;
@@ -143,6 +159,7 @@ public final class AlertProposer {
         Proposal next = flow.queued.remove();
         entries.get(entries.size() - 1).add(next);
         entryBytes += next.bytes;
+        total += next.bytes;
         flow.queuedBytes -= next.bytes;
         flow.bytesInFlight += next.bytes;
       }

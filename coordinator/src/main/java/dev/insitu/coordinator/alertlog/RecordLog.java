@@ -20,8 +20,13 @@ import java.util.List;
  * once in each. The time index has only the range of window ends in each block of records.
  */
 public final class RecordLog {
+  private static final int READ_BYTES = 1 << 20;
+
   static final int BLOCK_RECORDS = 1 << 10;
   static final int SEGMENT_RECORDS = 1 << 18;
+
+  /** The term under which gaps are indexed. No rule or key has it. */
+  static final long GAP_TERM = Long.MAX_VALUE;
 
   /** What a record's indexes take on disk, at most. */
   private static final int INDEX_BYTES = 48;
@@ -58,8 +63,14 @@ public final class RecordLog {
    * over, so a caller who must not miss any checks {@link #firstOffset} afterwards.
    */
   public AlertPage read(AlertFilter filter, long offset, int limit) {
+    return read(filter, offset, limit, READ_BYTES);
+  }
+
+  /** A read that ends with the row that takes the bytes it has read past a given number. */
+  public AlertPage read(AlertFilter filter, long offset, int limit, int mostBytes) {
     Bounds bounds = visible;
-    return new RecordSearch(store, filter, limit).run(Math.max(offset, bounds.first), bounds.next);
+    return new RecordSearch(store, filter, limit, mostBytes)
+        .run(Math.max(offset, bounds.first), bounds.next);
   }
 
   /** The first offset to keep, if records are kept from this instant on and up to this size. */
@@ -117,6 +128,7 @@ public final class RecordLog {
       leastMs = Math.min(leastMs, alert.endMs());
       mostMs = Math.max(mostMs, alert.endMs());
     } else if (record instanceof Command.Gap gap) {
+      batch.put(TERM_INDEX, termRow(GAP_TERM, offset, offset), new byte[0]);
       leastMs = Math.min(leastMs, gap.fromMs());
       mostMs = Math.max(mostMs, gap.untilMs());
     }

@@ -14,23 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One read of the {@link RecordLog}, by the most selective index that its filter allows. */
 final class RecordSearch {
-  /** A search ends with the record that takes the bytes it has read past this number. */
-  private static final int MOST_BYTES_READ = 1 << 20;
-
   /** What one row or seek counts for, so that a search of the indexes alone is bounded too. */
   private static final int ROW_BYTES = 32;
 
   private final KeyValueStore store;
   private final AlertFilter filter;
   private final int limit;
+  private final int mostBytes;
   private final List<AlertPage.Item> items = new ArrayList<>();
   private long bytesRead;
   private long next;
 
-  RecordSearch(KeyValueStore store, AlertFilter filter, int limit) {
+  RecordSearch(KeyValueStore store, AlertFilter filter, int limit, int mostBytes) {
     this.store = store;
     this.filter = filter;
     this.limit = limit;
+    this.mostBytes = mostBytes;
   }
 
   AlertPage run(long from, long until) {
@@ -69,7 +68,8 @@ final class RecordSearch {
   }
 
   private void scanTerm(long term, long until) {
-    long stop = Math.min(until, (next / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS);
+    long segmentEnd = Math.min(until, (next / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS);
+    long stop = filter.withGaps() ? nextGap(segmentEnd) : segmentEnd;
     store.scan(
         TERM_INDEX,
         RecordLog.termRow(term, next, next),
@@ -81,6 +81,23 @@ final class RecordSearch {
               offset, filter.overlaps(endMs, endMs) ? store.get(RECORDS, Rows.of(offset)) : null);
         });
     reach(stop);
+    if (stop < segmentEnd && hasRoom()) {
+      take(stop, store.get(RECORDS, Rows.of(stop)));
+    }
+  }
+
+  /** The offset of the next gap before this one, or else this one. */
+  private long nextGap(long until) {
+    long[] found = {until};
+    store.scan(
+        TERM_INDEX,
+        RecordLog.termRow(RecordLog.GAP_TERM, next, next),
+        RecordLog.termRow(RecordLog.GAP_TERM, next, until),
+        (key, empty) -> {
+          found[0] = Rows.number(key, 1);
+          return false;
+        });
+    return found[0];
   }
 
   private void scanRecords(long stop) {
@@ -111,6 +128,6 @@ final class RecordSearch {
   }
 
   private boolean hasRoom() {
-    return items.size() < limit && bytesRead < MOST_BYTES_READ;
+    return items.size() < limit && bytesRead < mostBytes;
   }
 }

@@ -43,7 +43,8 @@ class RecordSearchTest {
                 random.nextBoolean() ? "monthly" : null,
                 random.nextBoolean() ? KEYS.get(random.nextInt(KEYS.size())) : null,
                 timed ? sinceMs : Time.DAWN,
-                timed ? sinceMs + random.nextInt(40_000) : Time.FOREVER);
+                timed ? sinceMs + random.nextInt(40_000) : Time.FOREVER,
+                trial % 4 != 0);
         int from = (int) first + random.nextInt(2000);
         List<AlertPage.Item> expected =
             all.stream().skip(from).filter(item -> filter.matches(item.record())).toList();

@@ -56,7 +56,8 @@ public final class AlertLogService implements Webhook.Progress {
     RocksDbStore store = openStore();
     state = new AlertLogStateMachine(config.topology(), store);
     replica = new AlertLogReplica(store, state, new Changes());
-    proposer = new AlertProposer(entry -> chassis.log().append(entry));
+    proposer =
+        new AlertProposer(entry -> chassis.log().append(entry), config.group().members().size());
     reader = new AlertReader(state.records());
     retention =
         new Retention(

@@ -15,24 +15,28 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 
 /**
- * Serves reads and long polls of the alert log on threads of its own. A read runs in steps of
- * bounded effort, and goes to the back of the queue after each, so none holds up another for long.
- * Every read belongs to a connection or a connector, which bounds their number.
+ * Serves reads and long polls of the alert log on threads of its own. Each read is first tried with
+ * very little effort, which is enough for a client who keeps up with the log. Only a read that
+ * needs more goes to the bulk threads, a bounded step at a time. So clients who page through
+ * history delay no new alert. Every read belongs to a connection or a connector, which bounds their
+ * number.
  */
 public final class AlertReader implements AutoCloseable {
-  private static final int THREADS = 2;
+  private static final int QUICK_BYTES = 16 << 10;
 
   private final RecordLog records;
   private final Set<Read> waiting = ConcurrentHashMap.newKeySet();
-  private final ScheduledThreadPoolExecutor threads =
-      new ScheduledThreadPoolExecutor(
-          THREADS,
-          new DefaultThreadFactory("alert-reader", true),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ScheduledThreadPoolExecutor quick = threads(1, "alert-reader");
+  private final ScheduledThreadPoolExecutor bulk = threads(2, "alert-bulk-reader");
 
   public AlertReader(RecordLog records) {
     this.records = records;
-    threads.setRemoveOnCancelPolicy(true);
+    quick.setRemoveOnCancelPolicy(true);
+  }
+
+  private static ScheduledThreadPoolExecutor threads(int count, String name) {
+    return new ScheduledThreadPoolExecutor(
+        count, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
   }
 
   /**
@@ -43,12 +47,12 @@ public final class AlertReader implements AutoCloseable {
       AlertFilter filter, long offset, int limit, long waitMs) {
     Read read = new Read(filter, offset, limit);
     if (waitMs > 0) {
-      Future<?> timer = threads.schedule(read::expire, waitMs, MILLISECONDS);
+      Future<?> timer = quick.schedule(read::expire, waitMs, MILLISECONDS);
       read.result.whenComplete((page, failure) -> timer.cancel(false));
     } else {
       read.expired = true;
     }
-    threads.execute(read);
+    quick.execute(() -> read.step(false));
     return read.result;
   }
 
@@ -59,10 +63,11 @@ public final class AlertReader implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.shutdownNow();
+    quick.shutdownNow();
+    bulk.shutdownNow();
   }
 
-  private final class Read implements Runnable {
+  private final class Read {
     final CompletableFuture<AlertPage> result = new CompletableFuture<>();
     volatile boolean expired;
     private final AlertFilter filter;
@@ -75,22 +80,28 @@ public final class AlertReader implements AutoCloseable {
       this.limit = limit;
     }
 
-    @Override
-    public void run() {
+    void step(boolean inBulk) {
       try {
-        step();
+        search(inBulk);
       } catch (RuntimeException failure) {
         result.completeExceptionally(failure);
       }
     }
 
-    private void step() {
+    private void search(boolean inBulk) {
       long end = records.nextOffset();
-      AlertPage page = records.read(filter, offset, limit);
+      AlertPage page =
+          inBulk
+              ? records.read(filter, offset, limit)
+              : records.read(filter, offset, limit, QUICK_BYTES);
       long first = records.firstOffset();
       if (offset < first) {
         throw new Problem(410, "retention has removed the records before offset " + first)
             .with("first", first);
+      }
+      if (!inBulk && page.next() < end && page.items().size() < limit) {
+        bulk.execute(() -> step(true));
+        return;
       }
       offset = page.next();
       if (!page.items().isEmpty() || (page.next() >= end && expired)) {
@@ -110,7 +121,7 @@ public final class AlertReader implements AutoCloseable {
 
     void resume() {
       if (waiting.remove(this)) {
-        threads.execute(this);
+        quick.execute(() -> step(false));
       }
     }
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -35,6 +36,8 @@ import org.rocksdb.RocksObject;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The alert log's tables in RocksDB, one column family each.
@@ -43,6 +46,7 @@ import org.rocksdb.WriteOptions;
  * together, so both a crash and a snapshot leave the state after some whole batch.
  */
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
   private static final long CACHE_BYTES = 32 << 20;
   private static final long MEMTABLE_BYTES = 16 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
@@ -117,12 +121,15 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     return resource;
   }
 
-  /** A store that can't be opened is no loss, since another coordinator has the same. */
+  /** A damaged store is no loss, since another coordinator has the same. */
   private boolean reopen() {
     try {
       open();
+      Objects.requireNonNull(db).verifyChecksum();
       return true;
-    } catch (IOException damaged) {
+    } catch (IOException | RocksDBException damaged) {
+      LOG.warn("The alert store is damaged, and will be fetched anew: {}", damaged.getMessage());
+      closeDatabase();
       return false;
     }
   }

@@ -75,7 +75,8 @@ final class AlertRoutes {
         request.parameter("rule").orElse(null),
         request.parameter("key").orElse(null),
         sinceMs,
-        untilMs);
+        untilMs,
+        true);
   }
 
   private Reply reply(AlertPage page) {

@@ -19,7 +19,10 @@ export function followAlerts(records) {
   }
 
   whileSeen(LEAST_GAP_MS, async () => {
-    const page = await get(`v1/alerts?from=${next}&wait=${LONG_POLL_MS}`);
+    const page = await get(`v1/alerts?from=${next}&wait=${LONG_POLL_MS}`).catch((problem) =>
+      // Retention has removed that offset.
+      problem.status === 410 ? { records: [], next: problem.first } : Promise.reject(problem),
+    );
     next = page.next;
     for (const record of page.records.slice(-MOST_SHOWN)) {
       list.prepend(html("li", {}, record.type === "gap" ? gapRow(record) : alertRow(record, open)));

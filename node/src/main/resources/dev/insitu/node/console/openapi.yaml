@@ -106,8 +106,8 @@ paths:
       description: >
         Without `from`, reading starts at the oldest record. An offset that retention has removed
         gets 410, and the problem's `first` is the oldest that is left. `next` passes over the
-        records that don't match. A gap matches only without `rule` and `key`, if its span overlaps
-        `since` and `until`.
+        records that don't match. A gap may hide a match of any rule and key, so it is left out only
+        if its span lies outside `since` and `until`.
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -108,7 +109,11 @@ class RocksDbStoreTest {
         putInEveryTable(store, 7);
       }
       if (damaged) {
-        Files.writeString(folder.resolve("a/live/CURRENT"), "nonsense");
+        for (Path file : Folders.list(folder.resolve("a/live"))) {
+          if (file.toString().endsWith(".sst")) {
+            Files.writeString(file, "nonsense", StandardOpenOption.WRITE);
+          }
+        }
       }
       try (RocksDbStore store = open("a", true)) {
         assertThat(rows(store, Table.STATE, 0, 1)).isEqualTo(damaged ? List.of() : List.of(0L, 7L));

@@ -1,0 +1,66 @@
+package dev.insitu.node.alertlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.node.http.Problem;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class AlertReaderTest {
+  private static final AlertFilter LATE = new AlertFilter(null, null, 1_000_000, 2_000_000, true);
+
+  private final AlertLogStateMachine state =
+      new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
+  private final AlertReader reader = new AlertReader(state.records());
+
+  @AfterEach
+  void stop() {
+    reader.close();
+  }
+
+  private void apply(Command command) {
+    state.apply(state.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+    reader.wake();
+  }
+
+  private void publish(long timeMs) {
+    apply(new Command.Gap("s0", timeMs, timeMs, timeMs));
+  }
+
+  @Test
+  void aFilteredLongPollWaitsThroughOtherRecordsAndPassesOverThem() throws Exception {
+    CompletableFuture<AlertPage> poll = reader.read(LATE, 0, 10, 600_000);
+    LongStream.range(0, 5000).forEach(this::publish);
+    assertThat(reader.read(LATE, 0, 10, 1).get()).isEqualTo(new AlertPage(List.of(), 5000));
+    assertThat(poll).isNotDone();
+
+    publish(1_500_000);
+    assertThat(poll.get().items()).extracting(AlertPage.Item::offset).containsExactly(5000L);
+    assertThat(poll.get().next()).isEqualTo(5001);
+  }
+
+  @Test
+  void aRemovedOffsetIsGoneAndTheProblemNamesTheFirstThatIsLeft() throws Exception {
+    LongStream.range(0, 5).forEach(this::publish);
+    apply(new Command.Trim(3));
+
+    assertThatThrownBy(reader.read(AlertFilter.ALL, 2, 10, 0)::get)
+        .cause()
+        .hasMessageContaining("offset 3")
+        .isInstanceOfSatisfying(Problem.class, gone -> assertThat(gone.status()).isEqualTo(410));
+    assertThat(reader.read(AlertFilter.ALL, 3, 10, 0).get().items()).hasSize(2);
+  }
+}
