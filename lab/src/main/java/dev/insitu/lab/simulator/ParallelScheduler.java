@@ -3,6 +3,8 @@ package dev.insitu.lab.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the coordinators and the sites in turns, and the sites side by side. This is conservative
@@ -23,6 +25,7 @@ final class ParallelScheduler implements AutoCloseable {
   private final List<Partition> sites;
   private final ForkJoinPool pool;
   private final List<Partition> due = new ArrayList<>();
+  private @Nullable ForkJoinTask<?> running;
 
   ParallelScheduler(Partition coordinators, List<Partition> sites, int threads) {
     this.coordinators = coordinators;
@@ -31,22 +34,25 @@ final class ParallelScheduler implements AutoCloseable {
   }
 
   /**
-   * Runs up to about this instant, but no partition past it. All input before it must have been
-   * offered.
+   * Begins to run up to about this instant, but no partition past it. All input before it must have
+   * been offered, and no partition may be touched until {@link #await} returns.
    */
-  void runUntil(long untilMs) {
-    if (coordinators.timeline.nowMs() + 3 * LOOKAHEAD_MS > untilMs) {
-      return;
-    }
-    // The call comes from the pool, so that its streams use the pool.
-    pool.submit(
+  void start(long untilMs) {
+    running =
+        pool.submit(
             () -> {
               while (coordinators.timeline.nowMs() + 3 * LOOKAHEAD_MS <= untilMs) {
                 runSites(coordinators.timeline.nowMs() + LOOKAHEAD_MS);
                 coordinators.runUntil(coordinators.timeline.nowMs() + 2 * LOOKAHEAD_MS);
               }
-            })
-        .join();
+            });
+  }
+
+  /** Waits for the last start to get there, and throws what it threw. */
+  void await() {
+    if (running != null) {
+      running.join();
+    }
   }
 
   private void runSites(long untilMs) {
@@ -64,6 +70,9 @@ final class ParallelScheduler implements AutoCloseable {
 
   @Override
   public void close() {
+    if (running != null) {
+      running.quietlyJoin();
+    }
     pool.shutdown();
   }
 }

@@ -54,6 +54,7 @@ public final class Replay {
   private final World world;
   private final Schema stream;
   private final int threads;
+  private final List<Runnable> readAhead = new ArrayList<>();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
   private long published;
@@ -128,6 +129,9 @@ public final class Replay {
       }
       offer(instant, lastMs);
       advance(scheduler, lastMs + DRAIN_MS);
+      // Once more, to learn the rules' names even from the shortest run.
+      advance(scheduler, lastMs + DRAIN_MS);
+      scheduler.await();
       List<TrafficMeter> meters =
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();
       List<Usage> minutes = TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs));
@@ -136,23 +140,27 @@ public final class Replay {
     }
   }
 
+  /** Starts the next stretch of the run, during which the events after it are read. */
   private void advance(ParallelScheduler scheduler, long untilMs) {
-    scheduler.runUntil(untilMs);
+    scheduler.await();
+    readAhead.forEach(Runnable::run);
+    readAhead.clear();
     world.sites.values().stream()
         .limit(1)
         .forEach(members -> ruleNames.learn(members.get(0).site().catalog()));
+    scheduler.start(untilMs);
   }
 
   private void offer(Map<String, List<Event>> instant, long atMs) {
     instant.forEach(
         (site, events) -> {
           SiteMachine machine = Objects.requireNonNull(world.sites.get(site)).get(0);
-          machine.partition.offer(
-              atMs,
+          Runnable save =
               () -> {
                 machine.partition.meter.now().events += events.size();
                 machine.save(Saves.encode(new Batch(stream, null, 0, events)));
-              });
+              };
+          readAhead.add(() -> machine.partition.offer(atMs, save));
         });
     instant.clear();
   }

@@ -11,6 +11,8 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Statement;
 import dev.insitu.rules.Script;
+import dev.insitu.site.CentralCost;
+import dev.insitu.site.SavedEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +81,39 @@ class ReplayTest {
         .filteredOn(record -> ((Command.Alert) record).key().equals(Traffic.HOT_NUMBER))
         .hasSize(1);
     assertThat(pushed[0]).isBetween(5_000L, 10_000L);
+  }
+
+  @Test
+  void theNumberOfThreadsChangesNothing() throws IOException {
+    Traffic traffic =
+        new Traffic(
+            TrafficSpec.of(Scenario.WAVES, 6, 40, 400, 5 * MINUTE_MS).withFrauds(0.1, 20_000));
+    List<List<Object>> runs = new ArrayList<>();
+    for (int threads : new int[] {1, 3}) {
+      List<Object> seen = new ArrayList<>();
+      Replay.Settings settings = new Replay.Settings(Plan.ADAPTIVE, 3, 500, 0, threads);
+      new Replay(examples(), Traffic.CALLS, traffic.sites(), settings, seen::add)
+          .play(traffic.all())
+          .minutes()
+          .forEach(
+              minute -> seen.add(List.of(minute.frames, minute.recordBytes, minute.upkeepBytes)));
+      runs.add(seen);
+    }
+
+    assertThat(runs.get(1)).hasSizeGreaterThan(5).isEqualTo(runs.get(0));
+  }
+
+  @Test
+  void centralSendsAnEventOnceHoweverManyLanesReadIt() throws IOException {
+    TrafficSpec spec = TrafficSpec.of(Scenario.ORDINARY, 7, 4, 1_000, 3 * MINUTE_MS);
+    Usage usage = Usage.sum(Sweep.play(examples(), spec, Plan.CENTRAL).minutes());
+    CentralCost estimate = new CentralCost(examples().rules());
+    new Traffic(spec)
+        .all()
+        .forEachRemaining(event -> estimate.add(List.of(new SavedEvent(0, event.time(), event))));
+
+    assertThat((double) usage.records).isBetween(1.0 * usage.events, 1.01 * usage.events);
+    assertThat((double) usage.recordBytes / estimate.flush()).isBetween(0.9, 1.15);
   }
 
   @Test
