@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, and
 **Bytes on the wire**
 - [Teams, the standby and the beat](teams-and-takeover.md).
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
+- [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
 - [Beats as datagrams](datagram-beats.md).
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
@@ -27,6 +28,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Finding bugs**
 - [The reference, the traffic and the checker](reference-and-checker.md).
+- [Making the simulator fast](simulator-speed.md).
 - [The ordeal](the-ordeal.md) in the simulator, and [faults on real processes](faults-on-real-processes.md).
 - [What a new judge must remember](pending-through-takeovers.md) of a site that is cut off.
 - [When a coordinator has too much to do](overload.md): readers, needless takeovers and slow sites.
