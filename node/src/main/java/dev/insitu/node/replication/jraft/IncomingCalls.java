@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class IncomingCalls {
   private final ElectionMonitor monitor;
   private final Consumer<Throwable> onFailure;
   private final Executor workers;
+  private final AtomicBoolean servedSnapshot = new AtomicBoolean();
 
   /** Entries must reach the library in the order in which they were sent. */
   private final ExecutorService inOrder =
@@ -89,6 +91,7 @@ final class IncomingCalls {
     } else if (request instanceof InstallSnapshotRequest install) {
       return raft.handleInstallSnapshot(install, done);
     } else if (request instanceof GetFileRequest file) {
+      servedSnapshot.set(true);
       return FileService.getInstance().handleGetFile(file, done);
     } else if (!monitor.mayStand(store.last())) {
       throw new IOException("this member may not stand");
@@ -135,6 +138,11 @@ final class IncomingCalls {
     var request = TimeoutNowRequest.newBuilder().setGroupId("").setServerId("").setPeerId("");
     RpcRequestClosure nobody = new RpcRequestClosure(new Reply(new CompletableFuture<>()));
     inOrder.execute(() -> raft.handleTimeoutNowRequest(request.setTerm(term).build(), nobody));
+  }
+
+  /** Whether another member has fetched part of a snapshot since this was last asked. */
+  boolean takeServedSnapshot() {
+    return servedSnapshot.getAndSet(false);
   }
 
   void close() {

@@ -147,9 +147,15 @@ public final class RaftNode {
     }
   }
 
-  /** Has the replica save its state, unless a snapshot is under way. */
+  /**
+   * Has the replica save its state, unless a snapshot is under way. It is also left out while
+   * another member fetches one, who would otherwise find the entries after it trimmed, and start
+   * over.
+   */
   public void snapshot() {
-    snapshot(0);
+    if (!incoming.takeServedSnapshot()) {
+      snapshot(0);
+    }
   }
 
   private void snapshot(long markerIndex) {
