@@ -47,6 +47,11 @@ final class Docket {
     return shardOf(key, shards) == shard;
   }
 
+  /** False for the board of a lane that has expired, or that a recovery has renumbered. */
+  boolean has(Board board) {
+    return judges.containsKey(board.lane().id());
+  }
+
   Collection<Judge> judges() {
     return judges.values();
   }

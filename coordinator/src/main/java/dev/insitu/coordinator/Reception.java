@@ -67,6 +67,13 @@ final class Reception {
       site.reconnectedMs = nowMs;
       reconnected = true;
     }
+    if (message instanceof Reports latest && site.isOwn) {
+      // A deposed leader may have named a lost version that the site can no longer hand over.
+      site.early.removeIf(
+          waiting ->
+              ((Reports) waiting.message()).catalog() != latest.catalog()
+                  && readableSince(waiting) == Long.MAX_VALUE);
+    }
     if (message instanceof Message.Hello && site.isOwn) {
       uplinks.greet(site, leader);
       team.stream()
@@ -96,8 +103,7 @@ final class Reception {
 
   private void drain(SiteView site, long nowMs) {
     while (!site.early.isEmpty()) {
-      long readableSince =
-          alertLog.ruleSet().readableSince(((Reports) site.early.peek().message()).catalog());
+      long readableSince = readableSince(site.early.element());
       if (readableSince == Long.MAX_VALUE) {
         uplinks.requestCatalog(site, nowMs);
       }
@@ -112,6 +118,10 @@ final class Reception {
       Message.Relay next = site.early.remove();
       take(site, next.from(), (Reports) next.message(), nowMs);
     }
+  }
+
+  private long readableSince(Message.Relay waiting) {
+    return alertLog.ruleSet().readableSince(((Reports) waiting.message()).catalog());
   }
 
   /**

@@ -63,7 +63,7 @@ final class Revisions {
     tasks = alertLog.unrevised().isEmpty() && before.isEmpty() ? before : new IdentityHashMap<>();
     for (Command.Alert alert : alertLog.unrevised()) {
       Task task = before.get(alert);
-      if (task == null && docket.owns(alert.key())) {
+      if ((task == null || !docket.has(task.inspection.board)) && docket.owns(alert.key())) {
         task =
             docket
                 .inspect(alert.rule(), alert.key(), alert.endMs())

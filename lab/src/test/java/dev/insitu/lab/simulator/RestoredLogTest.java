@@ -68,6 +68,36 @@ class RestoredLogTest {
   }
 
   @Test
+  void aLostRevisionIsWrittenAgain() {
+    stage.cut("s2");
+    stage.pass(3_000);
+    stage.call("s2", 1, 0.9);
+    stage.pass(1_000);
+    match("+1");
+    int copy = stage.world.alertLog.length();
+    stage.heal("s2");
+    putRule("other", "NOT premium");
+    stage.pass(5_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::revision).containsOnlyOnce(true);
+
+    stage.restoreLog(copy);
+    stage.pass(10_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::revision).containsOnlyOnce(true);
+  }
+
+  /** A leader that was paused before the loss can name a version that no site has any more. */
+  @Test
+  void aStaleReportOfALostVersionHoldsUpNoLaterOne() {
+    Message stale =
+        new Message.Reports(Message.Reports.Kind.STREAM, 0, 1, 0, 0, 0, 12_345, false, List.of());
+    stage.world.sites.get("s0").get(0).send(stage.judge().name, stale);
+    stage.pass(3_000);
+    match("+1");
+    assertThat(matches()).containsExactly("busy +1");
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
   void aMereRestartLeavesNoGap() {
     putRule("other", "NOT premium");
     stage.restartCoordinators();
