@@ -168,7 +168,7 @@ public final class RaftLog implements ReplicatedLog {
         running.gate.admitsSomeCandidate() ? running.monitor.gated() : List.of(settings.self());
     if (gated.isEmpty() || settings.members().size() - absent.size() < settings.majority()) {
       return Optional.of(
-          "this node's group has no leader, and can't reach %s. It needs %d of its %d members"
+          "this node's group has no leader, and can't reach %s. It needs %d of its %d members, so start or reconnect %1$s"
               .formatted(names, settings.majority(), settings.members().size()));
     }
     return Optional.of(
