@@ -3,6 +3,7 @@ package dev.insitu.cli;
 import static dev.insitu.cli.Run.insitu;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,8 +40,17 @@ class MisreadInputTest {
     assertThat(refused.exitCode()).isEqualTo(Failures.BAD_INPUT);
     assertThat(refused.err()).contains("line 2", "--time-unit");
 
-    Run named = insitu("reference", "--rules", rules(""), "--time-unit", unit, trace);
+    Run named = insitu(command, "--rules", rules(""), "--time-unit", unit, trace);
     assertThat(named.err()).contains("2 events, 0 alerts");
+  }
+
+  @Test
+  void aTraceInEpochTimeIsSimulatedWithItsOwnTimes() throws IOException {
+    Path trace = file("t.csv", "time,site,caller\n1799000000,s0,a\n1799000007,s1,a\n");
+    JsonNode alert = insitu("simulate", "--rules", rules(""), "--time-unit", "s", trace).json();
+    assertThat(alert.get("end").asLong()).isEqualTo(1799000007000L);
+    assertThat(alert.get("events").findValuesAsText("time"))
+        .containsExactlyInAnyOrder("1799000000000", "1799000007000");
   }
 
   @Test

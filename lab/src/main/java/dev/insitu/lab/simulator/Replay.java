@@ -24,9 +24,7 @@ public final class Replay {
   /** Long enough after the last event for any alert that is not hopelessly late. */
   private static final long DRAIN_MS = 10_000;
 
-  /**
-   * Every beat is simulated, so a trace in epoch milliseconds would never reach its first event.
-   */
+  /** Every beat is simulated, so a longer silence would take too long to play. */
   private static final long LONGEST_SILENCE_MS = 30 * 86_400_000L;
 
   private static final int EVENTS_READ_AHEAD = 4096;
@@ -55,6 +53,7 @@ public final class Replay {
   private final Schema stream;
   private final int threads;
   private final List<Runnable> readAhead = new ArrayList<>();
+  private final TimeOrigin origin = new TimeOrigin();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
   private long published;
@@ -80,7 +79,7 @@ public final class Replay {
         (coordinator, offset, record) -> {
           if (offset == published) {
             published++;
-            records.accept(record);
+            records.accept(origin.toTrace(record));
           }
           if (record instanceof Command.Alert alert) {
             slowestAlertMs = Math.max(slowestAlertMs, world.timeline.nowMs() - alert.endMs());
@@ -100,7 +99,7 @@ public final class Replay {
     return this;
   }
 
-  /** The events must be in time order, from 0. */
+  /** The events must be in time order. */
   public Outcome play(Iterator<Event> events) {
     List<Partition> sites =
         world.sites.values().stream().map(members -> members.get(0).partition).toList();
@@ -109,14 +108,13 @@ public final class Replay {
       sites.forEach(Partition::flush);
       Map<String, List<Event>> instant = new LinkedHashMap<>();
       long lastMs = 0;
-      ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
+      ArrivalOrder arrivals = new ArrivalOrder(origin.toSimulated(events), delaysMs);
       for (long read = 0; arrivals.hasNext(); read++) {
         ArrivalOrder.Arrival arrival = arrivals.next();
         Event event = arrival.event();
         if (arrival.atMs() - lastMs > LONGEST_SILENCE_MS) {
           throw new IllegalArgumentException(
-              "over 30 days pass before the event at %d; count a trace's times in milliseconds from 0"
-                  .formatted(event.time()));
+              "over 30 days pass before event %d of the trace; check its time".formatted(read + 1));
         }
         if (arrival.atMs() > lastMs) {
           offer(instant, lastMs);
