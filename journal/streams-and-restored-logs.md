@@ -62,7 +62,8 @@ processes included, and the sites held only a few events. Recovery with full sit
 - We ran 400 ordeals with a restore added at a random moment, and excused lateness up to it. None gave a false
   alert, but they showed two bugs. A revision in progress kept a lane that recovery had replaced, and was never
   written. And a report from a long-paused leader, with a version that no site had any more, blocked all later
-  reports of its site. Both are now staged tests. The restore is not a standing fault of the ordeal, because
+  reports of its site. Both are now staged tests. Of 500 new seeds, two then broke a promise, by being late while a
+  voter stayed down through the restore. The restore is not a standing fault of the ordeal, because
   its checker assumes that the log never loses a record.
 - We first forgot the Kafka sink, which keeps its offset in Kafka. After a restore it would have skipped every
   new alert until the log had regained its old length. It now notes when its newest record was raised.
