@@ -186,7 +186,7 @@ class NodeTest {
       save("a", emptied + ",3000,1");
 
       assertThat(
-              call("y", "GET", "/v1/alerts?wait=60000&key=" + emptied, "")
+              call("y", "GET", "/v1/alerts?from=1&wait=60000&key=" + emptied, "")
                   .at("/records/0/version")
                   .asInt())
           .isEqualTo(2);
