@@ -68,7 +68,7 @@ public final class Chart {
     add(
         "<text x='%d' y='%d' text-anchor='middle'>%s</text>",
         (LEFT + RIGHT) / 2, BOTTOM + 38, axis.label);
-    for (Plan plan : Plan.values()) {
+    for (Plan plan : axis.plans()) {
       String line =
           points.stream()
               .filter(point -> point.plan() == plan)

@@ -24,7 +24,7 @@ public final class Sweep {
   public enum Axis {
     EVENT_RATE("times the calls a phone, the added ones harmless", 1, 2, 4, 8),
     KEY_RATE("events an hour of one key, at the same total rate", 1, 4, 15, 60, 240, 960),
-    RULES("rules", 1, 2, 4, 8, 16, 32),
+    RULES("rules", 1, 2, 4, 8, 16),
     MATCHES("frauds per 100,000 phones in ten minutes", 5, 50, 500, 5_000, 25_000),
     MOBILITY("per cent of phones that move", 5, 20, 50, 100),
     NOISE("per cent of innocent calls that are doubted", 3, 6, 12, 24, 48),
@@ -36,6 +36,11 @@ public final class Sweep {
     Axis(String label, double... values) {
       this.label = label;
       this.values = values;
+    }
+
+    /** With many rules, the even plan pulls nearly every key, which takes long to simulate. */
+    List<Plan> plans() {
+      return this == RULES ? List.of(Plan.ADAPTIVE, Plan.CENTRAL) : List.of(Plan.values());
     }
 
     private TrafficSpec traffic(double value, Size size) {
@@ -70,7 +75,7 @@ public final class Sweep {
     List<Supplier<Point>> tasks = new ArrayList<>();
     for (double value : axis.values) {
       Script rules = axis == Axis.RULES ? filledUp(script, (int) value, size.seed()) : script;
-      for (Plan plan : Plan.values()) {
+      for (Plan plan : axis.plans()) {
         tasks.add(() -> measure(value, rules, axis.traffic(value, size), plan));
       }
     }
