@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Keeping data**
 - [The replication library](replication-library.md) and [the vote gate](vote-gate.md).
+- [The alert log on disk](alert-store.md), and [how it shares itself in a flood](alert-floods.md).
 - [What goes into a site's log](the-sites-log.md).
 - [Streams in the log, and a log that goes back in time](streams-and-restored-logs.md).
 - [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).

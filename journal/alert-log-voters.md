@@ -1,5 +1,7 @@
 # Who votes in the alert log
 
+Who votes is still as described here. How mirrors follow has [since changed](alert-store.md#mirrors): they keep the log on disk, and can follow any voter.
+
 ## The problem
 
 At first every coordinator was a voter of the alert log's Raft group. A leader sends each entry and
