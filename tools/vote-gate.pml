@@ -1,0 +1,236 @@
+/*
+ * Raft for three members whose disks may forget, behind the vote gate (VoteGate.java).
+ * tools/check-vote-gate runs it with Spin, and journal/vote-gate.md explains the rule.
+ *
+ * It checks that no leader is elected without an entry that was committed in an earlier term, and
+ * that no two different entries are committed at one index. The only assumption is the one that
+ * nothing can do without: a member never loses the last copy of a committed entry.
+ *
+ * A request and the receiver's handling of it are one step. The answer is counted in that step but
+ * acted on in a later one, so the sender may use it after the receiver has crashed and forgotten.
+ * A message that is never sent stands for loss, pauses and partitions. Any member may stand at any
+ * time, which covers every election timer. Requests that arrive late are not modelled.
+ */
+#ifndef TERMS
+#define TERMS 3
+#endif
+#ifndef ENTRIES
+#define ENTRIES 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 2
+#endif
+/* Each of these switches off one part of the gate: NO_FLOOR, NO_LOG_CHECK, NO_WITNESS. */
+
+#define NOBODY 3
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+
+/* A log is a number with one digit for each entry, the last entry lowest. An entry's digit is its
+ * term and its leader, so that two leaders of one term write different entries. */
+#define BASE 16
+#define LENGTH(l) ((l) == 0 -> 0 : ((l) < BASE -> 1 : ((l) < BASE * BASE -> 2 : 3)))
+#define RANK(l) (((l) % BASE / 3) * 4 + LENGTH(l))
+#define CUT(l, n) ((l) >> (4 * (LENGTH(l) - (n))))
+#define EXTENDS(l, p) (LENGTH(l) >= LENGTH(p) && CUT(l, LENGTH(p)) == (p))
+
+/* `mark` is the run that last wrote a disk which was known to be current, or 0. */
+typedef Disk { byte term; byte vote = NOBODY; short log; byte mark }
+
+Disk disk[3];
+Disk aside[3];        /* an earlier copy, or the very disk that was once swapped out */
+byte role[3];
+byte votes[3];        /* a set of members */
+byte confirmed[3];    /* the longest part of its log that a leader has had confirmed */
+
+bool started[3] = true;
+bool trusted[3] = true;
+byte heard[3];        /* a set of members */
+byte termFloor[3];
+byte best[3];
+byte catchUpAt[3];    /* the index of the entry that a member had appended after its start */
+byte catchUpTerm[3];
+byte runOf[3] = 1;
+byte previous[3];
+byte met[9] = 1;      /* met[3 * w + m] is the latest run of m that w has met */
+bool vouches[9];
+
+byte restarts;
+short committed;
+byte committedIn;
+
+#ifdef NO_LOG_CHECK
+#define ADMITS(m, l) true
+#else
+#define ADMITS(m, l) (trusted[m] || ((heard[m] | 1 << m) == 7 && RANK(l) >= best[m]))
+#endif
+/* The members are alike, so it is enough that they first restart in the order of their names. */
+#define MAY_RESTART(m) (restarts < RESTARTS && (m == 0 || runOf[(m + 2) % 3] > 1))
+#define OTHERS_HOLD(m) \
+  (EXTENDS(disk[(m + 1) % 3].log, committed) || EXTENDS(disk[(m + 2) % 3].log, committed))
+
+inline copy(to, from) {
+  to.term = from.term; to.vote = from.vote; to.log = from.log; to.mark = from.mark
+}
+
+inline discard(d) {
+  d.term = 0; d.vote = NOBODY; d.log = 0; d.mark = 0
+}
+
+inline follow(one, newTerm) {
+  if
+  :: newTerm > disk[one].term -> disk[one].term = newTerm; disk[one].vote = NOBODY
+  :: else
+  fi;
+  role[one] = FOLLOWER; votes[one] = 0; confirmed[one] = 0
+}
+
+inline trust(who) {
+  trusted[who] = true; disk[who].mark = runOf[who];
+  heard[who] = 0; termFloor[who] = 0; best[who] = 0; catchUpAt[who] = 0; catchUpTerm[who] = 0
+}
+
+inline meet(w, who) {
+  if
+  :: met[3 * w + who] != runOf[who] ->
+     vouches[3 * w + who] = (previous[who] != 0 && previous[who] == met[3 * w + who]);
+     met[3 * w + who] = runOf[who]
+  :: else
+  fi
+}
+
+inline restart(who) {
+  restarts++; runOf[who]++; previous[who] = disk[who].mark; disk[who].mark = 0;
+  follow(who, 0);
+  started[who] = false; trusted[who] = false;
+  heard[who] = 0; termFloor[who] = 0; best[who] = 0; catchUpAt[who] = 0; catchUpTerm[who] = 0;
+  met[3 * who] = 0; met[3 * who + 1] = 0; met[3 * who + 2] = 0;
+  vouches[3 * who] = false; vouches[3 * who + 1] = false; vouches[3 * who + 2] = false;
+  if /* Disks that can never be used again only multiply the states. */
+  :: restarts == RESTARTS -> discard(aside[0]); discard(aside[1]); discard(aside[2])
+  :: else
+  fi
+}
+
+#ifdef NO_WITNESS
+#define PROVEN(m, o) (previous[m] != 0)
+#else
+#define PROVEN(m, o) vouches[3 * o + m]
+#endif
+
+hidden Disk spare;
+
+/* What member m can do by itself. */
+proctype member(byte m) {
+end:
+  do
+  :: d_step { /* It calls an election. */
+       started[m] && disk[m].term < TERMS && role[m] != LEADER && ADMITS(m, disk[m].log) ->
+       disk[m].term++; disk[m].vote = m; role[m] = CANDIDATE; votes[m] = 1 << m }
+  :: d_step { /* It wins. */
+       role[m] == CANDIDATE && votes[m] != 1 << m ->
+       assert(disk[m].term <= committedIn || EXTENDS(disk[m].log, committed));
+       role[m] = LEADER; votes[m] = 0 }
+  :: d_step { /* It appends a client's entry. */
+       role[m] == LEADER && LENGTH(disk[m].log) < ENTRIES ->
+       disk[m].log = disk[m].log * BASE + disk[m].term * 3 + m }
+  :: d_step { /* It commits an entry of its own term, and acknowledges it. */
+       role[m] == LEADER && confirmed[m] > 0 &&
+       CUT(disk[m].log, confirmed[m]) % BASE / 3 == disk[m].term ->
+       if
+       :: confirmed[m] > LENGTH(committed) ->
+          assert(EXTENDS(disk[m].log, committed));
+          committed = CUT(disk[m].log, confirmed[m]); committedIn = disk[m].term
+       :: else -> assert(EXTENDS(committed, CUT(disk[m].log, confirmed[m])))
+       fi }
+  :: d_step { /* It has heard from everyone, and starts Raft at their highest term. */
+       !started[m] && (heard[m] | 1 << m) == 7 ->
+#ifndef NO_FLOOR
+       if
+       :: termFloor[m] > 0 && termFloor[m] >= disk[m].term -> disk[m].term = termFloor[m]; disk[m].vote = m
+       :: else
+       fi;
+#endif
+       started[m] = true; termFloor[m] = 0 }
+  :: d_step { /* It leads, and so has caught up once it has committed an entry. */
+       !trusted[m] && role[m] == LEADER && committedIn == disk[m].term -> trust(m) }
+  :: d_step { /* Somebody copies its disk. A copy has no valid mark. */
+       restarts < RESTARTS && m < RESTARTS && aside[m].term == 0 && aside[m].mark == 0 ->
+       copy(aside[m], disk[m]); aside[m].mark = 0 }
+  :: d_step { /* It restarts on its own disk. */
+       MAY_RESTART(m) -> restart(m) }
+  :: d_step { /* It restarts on the other disk, which is empty at first. */
+       MAY_RESTART(m) && OTHERS_HOLD(m) ->
+       copy(spare, aside[m]); copy(aside[m], disk[m]); copy(disk[m], spare); restart(m) }
+  od
+}
+
+/* What member m can ask of the other member o. */
+proctype link(byte m; byte o) {
+end:
+  do
+  :: d_step { /* They exchange statuses. */
+       !trusted[m] ->
+       meet(o, m); meet(m, o);
+       heard[m] = heard[m] | 1 << o;
+       if
+       :: !started[m] && disk[o].term > termFloor[m] -> termFloor[m] = disk[o].term
+       :: else
+       fi;
+       if
+       :: RANK(disk[o].log) > best[m] -> best[m] = RANK(disk[o].log)
+       :: else
+       fi;
+       if
+       :: PROVEN(m, o) -> started[m] = true; trust(m)
+       :: else
+       fi }
+  :: d_step { /* It asks for a vote. */
+       role[m] == CANDIDATE && started[o] && disk[m].term >= disk[o].term &&
+       ADMITS(o, disk[m].log) ->
+       if
+       :: disk[m].term > disk[o].term -> follow(o, disk[m].term)
+       :: else
+       fi;
+       if
+       :: disk[o].vote == m || (disk[o].vote == NOBODY && RANK(disk[m].log) >= RANK(disk[o].log)) ->
+          disk[o].vote = m; votes[m] = votes[m] | 1 << o
+       :: else
+       fi }
+  :: d_step { /* It sends the next entry that o lacks. */
+       role[m] == LEADER && started[o] && disk[m].term >= disk[o].term && disk[m].log != 0 ->
+       follow(o, disk[m].term);
+       spare.mark = 1;
+       do
+       :: spare.mark < LENGTH(disk[m].log) && EXTENDS(disk[o].log, CUT(disk[m].log, spare.mark)) ->
+          spare.mark++
+       :: else -> break
+       od;
+       if
+       :: !EXTENDS(disk[o].log, CUT(disk[m].log, spare.mark)) ->
+          disk[o].log = CUT(disk[m].log, spare.mark)
+       :: else
+       fi;
+       if
+       :: spare.mark > confirmed[m] -> confirmed[m] = spare.mark
+       :: else
+       fi }
+  :: d_step { /* It has the leader append an entry, by which it will know that it has caught up. */
+       started[m] && !trusted[m] && role[o] == LEADER && LENGTH(disk[o].log) < ENTRIES ->
+       disk[o].log = disk[o].log * BASE + disk[o].term * 3 + o;
+       catchUpAt[m] = LENGTH(disk[o].log); catchUpTerm[m] = disk[o].term }
+  :: d_step { /* That entry is committed, and it has applied it. */
+       catchUpAt[m] > 0 && LENGTH(committed) >= catchUpAt[m] &&
+       CUT(committed, catchUpAt[m]) % BASE / 3 == catchUpTerm[m] &&
+       EXTENDS(disk[m].log, CUT(committed, catchUpAt[m])) -> trust(m) }
+  od
+}
+
+init {
+  atomic {
+    disk[0].mark = 1; disk[1].mark = 1; disk[2].mark = 1;
+    run member(0); run member(1); run member(2);
+    run link(0, 1); run link(0, 2); run link(1, 0); run link(1, 2); run link(2, 0); run link(2, 1)
+  }
+}
