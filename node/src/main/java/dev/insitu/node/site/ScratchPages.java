@@ -25,17 +25,25 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the newest pages in memory, and the others in files that are never synced and are thrown
  * away at the next start. Another thread writes them, so that the core need not wait for the disk.
- * Pages that can't be written stay in memory, where they count toward the member being full.
+ * Pages that can't be written stay in memory, where they count toward the member being full. A page
+ * that comes back changed is an error, which stops the node before it can give a wrong answer.
  */
 public final class ScratchPages implements Pages, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ScratchPages.class);
   private static final int PAGES_PER_FILE = 128;
+
+  /** Most reads are of one row, so a page is checked in blocks, each followed by its CRC32C. */
+  private static final int BLOCK_BYTES = 1024;
+
+  private static final int STORED_BLOCK_BYTES = BLOCK_BYTES + Integer.BYTES;
+  private static final int BLOCKS_PER_PAGE = PAGE_BYTES / BLOCK_BYTES;
 
   private final Path folder;
   private final long memoryBytes;
@@ -80,15 +88,31 @@ public final class ScratchPages implements Pages, AutoCloseable {
       return;
     }
     FileChannel file = Objects.requireNonNull(files.get(page / PAGES_PER_FILE));
-    ByteBuffer buffer = ByteBuffer.wrap(target, targetOffset, length).slice();
+    int firstBlock = offset / BLOCK_BYTES;
+    int blocks = Math.floorDiv(offset + length - 1, BLOCK_BYTES) + 1 - firstBlock;
+    ByteBuffer stored = ByteBuffer.allocate(blocks * STORED_BLOCK_BYTES);
     try {
-      while (buffer.hasRemaining()) {
-        if (file.read(buffer, placeOf(page) + offset + buffer.position()) < 0) {
-          throw new EOFException("a file has been cut short");
+      while (stored.hasRemaining()) {
+        if (file.read(stored, placeOf(page, firstBlock) + stored.position()) < 0) {
+          throw new EOFException("it has been cut short");
         }
       }
+      for (int block = 0, done = 0; block < blocks; block++) {
+        int start = block * STORED_BLOCK_BYTES;
+        if (stored.getInt(start + BLOCK_BYTES)
+            != checksum(page, firstBlock + block, stored.array(), start)) {
+          throw new IOException("its checksum is wrong");
+        }
+        int skipped = (offset + done) % BLOCK_BYTES;
+        int count = Math.min(length - done, BLOCK_BYTES - skipped);
+        stored.get(start + skipped, target, targetOffset + done, count);
+        done += count;
+      }
     } catch (IOException e) {
-      throw new UncheckedIOException("can't read " + folder, e);
+      throw new UncheckedIOException(
+          "can't read %s: %s. A restart rebuilds it from the log"
+              .formatted(pathOf(page / PAGES_PER_FILE), e.getMessage()),
+          e);
     }
   }
 
@@ -120,8 +144,8 @@ public final class ScratchPages implements Pages, AutoCloseable {
     try {
       for (byte[] bytes : pages) {
         FileChannel file = open(page / PAGES_PER_FILE);
-        for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-          file.write(buffer, placeOf(page) + buffer.position());
+        for (ByteBuffer buffer = withChecksums(page, bytes); buffer.hasRemaining(); ) {
+          file.write(buffer, placeOf(page, 0) + buffer.position());
         }
         page++;
       }
@@ -175,7 +199,23 @@ public final class ScratchPages implements Pages, AutoCloseable {
     return folder.resolve("pages-" + number);
   }
 
-  private static long placeOf(long page) {
-    return page % PAGES_PER_FILE * PAGE_BYTES;
+  private static long placeOf(long page, int block) {
+    return (page % PAGES_PER_FILE * BLOCKS_PER_PAGE + block) * STORED_BLOCK_BYTES;
+  }
+
+  private static ByteBuffer withChecksums(long page, byte[] bytes) {
+    ByteBuffer stored = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
+    for (int block = 0; block < BLOCKS_PER_PAGE; block++) {
+      stored.put(bytes, block * BLOCK_BYTES, BLOCK_BYTES);
+      stored.putInt(checksum(page, block, bytes, block * BLOCK_BYTES));
+    }
+    return stored.flip();
+  }
+
+  /** The block's number is mixed in, so that a sound block in the wrong place is noticed too. */
+  private static int checksum(long page, int block, byte[] bytes, int offset) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, BLOCK_BYTES);
+    return (int) (checksum.getValue() + page * BLOCKS_PER_PAGE + block);
   }
 }

@@ -2,8 +2,10 @@ package dev.insitu.node.site;
 
 import static dev.insitu.site.Pages.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,6 +43,22 @@ class ScratchPagesTest {
       add(pages, 40, 50);
       assertThat(pages.heldBytes()).isLessThanOrEqualTo(3 * MEMORY_BYTES);
       assertReadable(pages, 0, 50);
+    }
+  }
+
+  @Test
+  void aChangedByteIsNoticedByTheReadsThatCoverIt() throws IOException {
+    try (ScratchPages pages = new ScratchPages(folder, MEMORY_BYTES)) {
+      add(pages, 0, 40);
+      try (RandomAccessFile file = new RandomAccessFile(folder.resolve("pages-0").toFile(), "rw")) {
+        file.write(~page(0)[0]);
+      }
+
+      assertThatThrownBy(() -> pages.read(0, 0, new byte[4], 0, 4))
+          .hasMessageContaining("checksum is wrong");
+      byte[] rest = new byte[PAGE_BYTES - 2000];
+      pages.read(0, 2000, rest, 0, rest.length);
+      assertThat(rest).isEqualTo(Arrays.copyOfRange(page(0), 2000, PAGE_BYTES));
     }
   }
 
