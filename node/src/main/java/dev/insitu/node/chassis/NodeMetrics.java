@@ -61,6 +61,7 @@ public final class NodeMetrics {
         "1 while this node leads its group's log",
         () -> log.leader().filter(self::equals).isPresent() ? 1 : 0);
     gauge("insitu_log_term", "Rises with every election in this node's group", log::term);
+    gauge("insitu_log_format", "The newest format that all members of the log have", log::format);
     gauge("insitu_log_caught_up", "1 once the log has caught up", () -> log.isCaughtUp() ? 1 : 0);
     gauge(
         "insitu_log_failed",

@@ -36,7 +36,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Peer dialed;
   private @Nullable Peer peer;
   private @Nullable OrderedTransport transport;
-  private boolean greeted;
+
+  /** The link format that the two ends have agreed on, or 0 before the greeting. */
+  private int version;
 
   // Made on first use, since most links are spares and these hold adaptive models.
   private @Nullable LinkEncoder encoder;
@@ -104,8 +106,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer == null || !channel.isOpen()) {
       return;
     }
-    if (frame instanceof Signal.Greeting) {
-      greeted = true;
+    if (frame instanceof Signal.Greeting greeting) {
+      version = greeting.version();
+      transport().receive(greeting);
       peer.onLive(this);
       endDial();
     } else if (frame instanceof Signal.Farewell) {
@@ -145,6 +148,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         .schedule(this::requireGreeting, LinkTimeouts.HANDSHAKE_MS, TimeUnit.MILLISECONDS);
   }
 
+  int version() {
+    return version;
+  }
+
   private Peer identified() {
     return Objects.requireNonNull(peer, "the connection is not live");
   }
@@ -154,7 +161,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void requireGreeting() {
-    if (!greeted) {
+    if (version == 0) {
       drop();
     }
   }

@@ -7,12 +7,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
- * What lies inside TLS: a version byte, and then frames, each a varint length and one encoded
- * message. An empty frame says that the next one is a {@link Signal} instead.
+ * What lies inside TLS: a {@link VersionRange}, and then frames, each a varint length and one
+ * encoded message. An empty frame says that the next one is a {@link Signal} instead.
  */
 public final class Frames extends ByteToMessageDecoder {
+  static final VersionRange VERSIONS =
+      new VersionRange(LinkEncoder.OLDEST_VERSION, LinkEncoder.VERSION);
   static final int LIMIT_BYTES = 8 * 1024 * 1024;
   private static final int LENGTH_LIMIT_BITS = 28;
 
@@ -54,11 +57,13 @@ public final class Frames extends ByteToMessageDecoder {
       in.skipBytes(in.readableBytes());
     } else if (greeted) {
       readFrame(in, out);
-    } else {
-      int version = in.readUnsignedByte();
-      require(version == LinkEncoder.VERSION, "it speaks another version of the link protocol");
+    } else if (in.readableBytes() >= VersionRange.BYTES) {
+      VersionRange theirs =
+          VersionRange.decode(ByteBufUtil.getBytes(in.readSlice(VersionRange.BYTES)));
+      OptionalInt version = VERSIONS.agreeWith(theirs);
+      require(version.isPresent(), VERSIONS.explainMismatch("link", theirs));
       greeted = true;
-      out.add(new Signal.Greeting());
+      out.add(new Signal.Greeting(version.getAsInt()));
     }
   }
 

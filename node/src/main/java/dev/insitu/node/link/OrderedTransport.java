@@ -1,7 +1,6 @@
 package dev.insitu.node.link;
 
 import dev.insitu.node.link.LinkCounters.Count;
-import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +21,7 @@ final class OrderedTransport implements RetransmitSender.Ways {
   private final ReorderBuffer reorderBuffer;
   private final DatagramLossDetector lossDetector;
   private @Nullable ByteBuf unflushed;
+  private boolean greeted;
 
   OrderedTransport(Channel channel, Peer peer, Datagrams datagrams, Consumer<byte[]> receiver) {
     this.channel = channel;
@@ -33,7 +33,7 @@ final class OrderedTransport implements RetransmitSender.Ways {
   }
 
   void greet() {
-    buffer().writeByte(LinkEncoder.VERSION);
+    buffer().writeBytes(Frames.VERSIONS.encode());
     path.listen(reorderBuffer::next, this::receiveDatagram).ifPresent(this::signal);
     flush();
   }
@@ -63,7 +63,9 @@ final class OrderedTransport implements RetransmitSender.Ways {
 
   /** Takes a message or a signal from the stream. */
   void receive(Object frame) {
-    if (frame instanceof byte[] payload) {
+    if (frame instanceof Signal.Greeting) {
+      greeted = true;
+    } else if (frame instanceof byte[] payload) {
       reorderBuffer.fromStream(payload);
       lossDetector.onMessage();
     } else if (frame instanceof Signal.Jump jump) {
@@ -95,6 +97,9 @@ final class OrderedTransport implements RetransmitSender.Ways {
   }
 
   private void receiveDatagram(DatagramCipher.Opened datagram) {
+    if (!greeted) {
+      return; // It has overtaken the greeting, so its format is unknown. It will be sent again.
+    }
     try {
       reorderBuffer.fromDatagram(datagram.number(), datagram.payload());
     } catch (RuntimeException unfit) {

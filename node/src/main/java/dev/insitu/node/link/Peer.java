@@ -99,7 +99,7 @@ final class Peer {
     counters.add(Count.CONNECTIONS, 1);
     if (live.isEmpty()) {
       connectedAtMs = nowMs();
-      LOG.info("Linked to {}", name);
+      LOG.info("Linked to {}, in link format {}", name, newest.version());
     }
     live.addLast(newest);
     if (live.size() > 1) {

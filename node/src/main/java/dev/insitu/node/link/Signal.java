@@ -6,8 +6,8 @@ import io.netty.handler.codec.CorruptedFrameException;
 
 /** What the two ends of a connection tell each other about the connection itself. */
 public sealed interface Signal {
-  /** The first byte has come, and names this version of the protocol. */
-  record Greeting() implements Signal {}
+  /** The first bytes have come, and this is the newest format that both ends have. */
+  record Greeting(int version) implements Signal {}
 
   /** The sender has moved on to a newer connection. */
   record Farewell() implements Signal {}

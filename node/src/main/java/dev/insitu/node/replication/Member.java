@@ -141,7 +141,6 @@ final class Member {
 
   private CompletableFuture<byte[]> serve(String caller, Call call, byte[] body) {
     return switch (call) {
-      case PING -> CompletableFuture.completedFuture(body);
       case STATUS -> CompletableFuture.completedFuture(monitor.exchangeStatus(caller, body));
       case FORWARD -> appends.appendInTerm(body, RaftNode.ANY_TERM);
       case READ_ENTRY ->
@@ -155,6 +154,10 @@ final class Member {
 
   void snapshot() {
     raft.ifPresent(node -> workers.execute(node::snapshot));
+  }
+
+  int commonFormat() {
+    return peers.commonFormat();
   }
 
   long term() {

@@ -3,6 +3,7 @@ package dev.insitu.node.replication;
 import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.election.VoteGate;
+import dev.insitu.node.replication.peers.Peers;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.List;
@@ -137,6 +138,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public long term() {
     return Optional.ofNullable(member).map(Member::term).orElse(0L);
+  }
+
+  @Override
+  public int format() {
+    return Optional.ofNullable(member).map(Member::commonFormat).orElse(Peers.FORMATS.oldest());
   }
 
   @Override

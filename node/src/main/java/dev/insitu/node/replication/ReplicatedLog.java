@@ -40,6 +40,14 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Rises with every election. It is 0 while this member is out of service, or has no vote. */
   long term();
 
+  /**
+   * The newest version of the log's format that every member can read. No entry may be written in a
+   * newer one. It is 0 for a member without a vote.
+   */
+  default int format() {
+    return 0;
+  }
+
   /** Why this member is out of service, if it is. */
   Optional<String> failure();
 

@@ -30,7 +30,7 @@ class FramesTest {
     while (stream.isReadable()) {
       channel.writeInbound(stream.readRetainedSlice(Math.min(pieceBytes, stream.readableBytes())));
     }
-    assertThat(channel.<Object>readInbound()).isEqualTo(new Signal.Greeting());
+    assertThat(channel.<Object>readInbound()).isEqualTo(new Signal.Greeting(LinkEncoder.VERSION));
     assertThat(channel.inboundMessages()).containsExactlyElementsOf(payloads);
   }
 
@@ -43,13 +43,18 @@ class FramesTest {
   }
 
   @Test
-  void refusesAnotherVersion() {
-    ByteBuf stream = Unpooled.buffer().writeByte(LinkEncoder.VERSION + 1);
+  void agreesWithTheNextReleaseAndRefusesTheOneAfterIt() {
+    int ours = LinkEncoder.VERSION;
+    EmbeddedChannel channel = new EmbeddedChannel(new Frames());
+    channel.writeInbound(Unpooled.wrappedBuffer(new VersionRange(ours, ours + 1).encode()));
+    assertThat(channel.<Object>readInbound()).isEqualTo(new Signal.Greeting(ours));
+
+    ByteBuf stream = Unpooled.wrappedBuffer(new VersionRange(ours + 1, ours + 2).encode());
     assertThatThrownBy(() -> new EmbeddedChannel(new Frames()).writeInbound(stream))
-        .hasMessageContaining("another version");
+        .hasMessageContaining("one release at a time");
   }
 
   private static ByteBuf greeting() {
-    return Unpooled.buffer().writeByte(LinkEncoder.VERSION);
+    return Unpooled.buffer().writeBytes(Frames.VERSIONS.encode());
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.insitu.protocol.wire.WireException;
-import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -76,7 +75,7 @@ class SignalFuzzTest {
   }
 
   private static byte[] anySignals(Random random) {
-    ByteBuf out = Unpooled.buffer().writeByte(LinkEncoder.VERSION);
+    ByteBuf out = Unpooled.buffer().writeBytes(Frames.VERSIONS.encode());
     for (int frame = 0; frame < 20; frame++) {
       long number = random.nextInt(4) == 0 ? random.nextLong() : random.nextInt(frame + 1);
       List<Signal> signals =

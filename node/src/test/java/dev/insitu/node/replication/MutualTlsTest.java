@@ -53,7 +53,7 @@ class MutualTlsTest {
     try (Peers peers = new Peers(settings, Runnable::run)) {
       peers.open((name, call, body) -> Peers.refuse("unused"));
       for (int attempt = 0; attempt < 100; attempt++) {
-        var answer = peers.call(expectedName, Call.PING, new byte[0]);
+        var answer = peers.call(expectedName, Call.HELLO, Peers.FORMATS.encode());
         if (answer.handle((bytes, failure) -> failure == null).join()) {
           return true;
         }

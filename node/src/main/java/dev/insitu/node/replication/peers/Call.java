@@ -18,6 +18,6 @@ public enum Call {
   FORWARD,
   /** Fetches a committed entry, to repair a damaged copy. */
   READ_ENTRY,
-  /** Does nothing, but shows whether the connection still works. */
-  PING
+  /** Tells the caller's log formats. It is the first call on a connection, and may be repeated. */
+  HELLO
 }

@@ -3,6 +3,7 @@ package dev.insitu.node.replication.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.node.link.LinkSecurity;
+import dev.insitu.node.link.VersionRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -15,10 +16,12 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /**
  * One end of a TLS connection that carries calls and their answers. A frame has three bytes of
@@ -35,8 +38,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Peers.Service service;
   private final BiPredicate<String, PeerConnection> admits;
   private final Map<Integer, CompletableFuture<byte[]>> pending = new ConcurrentHashMap<>();
+  private final Consumer<String> onMismatch;
   private final AtomicInteger numbers = new AtomicInteger();
   private volatile String peer = "";
+  private volatile boolean ready;
+  private volatile int commonFormat = Peers.FORMATS.oldest();
   private volatile long waitingSinceNanos = System.nanoTime();
 
   /** {@code admits} is given the name in the other end's certificate, once that is verified. */
@@ -44,7 +50,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       Channel channel,
       SslHandler tls,
       Peers.Service service,
-      BiPredicate<String, PeerConnection> admits) {
+      BiPredicate<String, PeerConnection> admits,
+      Consumer<String> onMismatch) {
+    this.onMismatch = onMismatch;
     this.channel = channel;
     this.service = service;
     this.admits = admits;
@@ -53,7 +61,28 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   boolean isReady() {
-    return !peer.isEmpty() && channel.isActive();
+    return ready && channel.isActive();
+  }
+
+  /** The newest log format that both ends have, or the oldest while that is unknown. */
+  int commonFormat() {
+    return commonFormat;
+  }
+
+  void hello() {
+    call(Call.HELLO, Peers.FORMATS.encode());
+  }
+
+  private void onHello(int number, VersionRange theirs) {
+    OptionalInt common = Peers.FORMATS.agreeWith(theirs);
+    if (common.isPresent()) {
+      commonFormat = common.getAsInt();
+      send(ANSWER, number, new byte[0]);
+    } else {
+      onMismatch.accept(peer + " is refused: " + Peers.FORMATS.explainMismatch("log", theirs));
+      peer = "";
+      close();
+    }
   }
 
   boolean isOpen() {
@@ -94,7 +123,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       String name = LinkSecurity.peerName(channel.pipeline().get(SslHandler.class));
       if (admits.test(name, this)) {
+        // No other call may come before this one.
         peer = name;
+        hello();
+        ready = true;
       } else {
         close();
       }
@@ -111,7 +143,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     int type = frame.readByte();
     int number = frame.readInt();
     byte[] body = ByteBufUtil.getBytes(frame);
-    if (type >= 0) {
+    if (type == Call.HELLO.ordinal()) {
+      onHello(number, VersionRange.decode(body));
+      return;
+    } else if (type >= 0) {
       serve(type, number, body);
       return;
     }

@@ -3,6 +3,7 @@ package dev.insitu.node.replication.peers;
 import dev.insitu.node.config.Address;
 import dev.insitu.node.link.LinkSecurity;
 import dev.insitu.node.link.Sockets;
+import dev.insitu.node.link.VersionRange;
 import dev.insitu.node.replication.LogSettings;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Listens for the other members' calls, and keeps one connection to each for this member's own, so
@@ -29,6 +32,14 @@ public final class Peers implements AutoCloseable {
   public interface Service {
     CompletableFuture<byte[]> serve(String caller, Call call, byte[] body);
   }
+
+  /**
+   * The versions of what members send each other and write into their log. A release that adds one
+   * writes entries in it only once {@link #commonFormat} has reached it.
+   */
+  public static final VersionRange FORMATS = new VersionRange(1, 1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
   /** A connection that stays mute this long is replaced, as TCP may take minutes to recover. */
   private static final long MUTE_LIMIT_MS = 4000;
@@ -41,6 +52,7 @@ public final class Peers implements AutoCloseable {
   private final EventLoopGroup thread;
   private final Map<String, Dialled> outgoing = new ConcurrentHashMap<>();
   private final Map<String, PeerConnection> incoming = new ConcurrentHashMap<>();
+  private final Set<String> complaints = ConcurrentHashMap.newKeySet();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
   private Optional<Channel> listener = Optional.empty();
   private volatile Service service = (caller, call, body) -> refuse("it is starting");
@@ -83,7 +95,7 @@ public final class Peers implements AutoCloseable {
     // The caller may have restarted. If its machine lost power, only using our own connection to
     // it shows that the connection is dead.
     keepConnected(name);
-    call(name, Call.PING, new byte[0]);
+    call(name, Call.HELLO, FORMATS.encode());
     return true;
   }
 
@@ -123,11 +135,30 @@ public final class Peers implements AutoCloseable {
       @Override
       protected void initChannel(Channel channel) {
         PeerConnection connection =
-            new PeerConnection(channel, security.newHandler(channel, dialled), service, admits);
+            new PeerConnection(
+                channel,
+                security.newHandler(channel, dialled),
+                service,
+                admits,
+                Peers.this::complain);
         channel.pipeline().addLast(connection);
         made.accept(connection);
       }
     };
+  }
+
+  private void complain(String complaint) {
+    if (complaints.add(complaint)) {
+      LOG.error("{}", complaint);
+    }
+  }
+
+  /** The newest format that every member had when it last called. One not yet heard has none. */
+  public int commonFormat() {
+    return settings.others().stream()
+        .map(incoming::get)
+        .mapToInt(connection -> connection == null ? FORMATS.oldest() : connection.commonFormat())
+        .reduce(FORMATS.newest(), Math::min);
   }
 
   public boolean isConnected(String name) {

@@ -11,8 +11,11 @@ import dev.insitu.protocol.wire.coding.RangeEncoder;
  * a push that repeats another lane's event comes earlier: see {@link RepeatModel}.
  */
 public final class LinkEncoder {
-  /** Both ends must have the same. It changes whenever any model does. */
+  /** The newest version of the link format. It rises whenever any model changes. */
   public static final int VERSION = 6;
+
+  /** A release that changes a model keeps the version before it, and leaves this at that one. */
+  public static final int OLDEST_VERSION = VERSION;
 
   private final RangeEncoder coder = new RangeEncoder();
   private final RecordMeter meter;
