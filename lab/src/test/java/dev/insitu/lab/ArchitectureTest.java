@@ -39,6 +39,24 @@ class ArchitectureTest {
   }
 
   @Test
+  void onePackageKnowsTheRaftLibraryAndNoneReflectsIntoIt() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.insitu.node.replication.jraft")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("com.alipay..", "com.google.protobuf..")
+        .check(ALL);
+    noClasses()
+        .that()
+        .resideInAPackage("dev.insitu.node.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("java.lang.reflect..")
+        .check(ALL);
+  }
+
+  @Test
   void theReferenceSharesNoEvaluationWithTheEngine() {
     noClasses()
         .that()

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Mirrors have no vote, and know only what their voter has applied.
  */
 final class ModelLog {
-  // The coordinators' log on the wire, for each follower, as measured on Ratis.
-  private static final int IDLE_BYTES_PER_SECOND = 1_180;
+  // The coordinators' log on the wire, for each follower, as measured between real processes.
+  private static final int IDLE_BYTES_PER_SECOND = 1_050;
   private static final int IDLE_FRAMES_PER_SECOND = 10;
-  private static final int ENTRY_OVERHEAD_BYTES = 340;
+  private static final int ENTRY_OVERHEAD_BYTES = 280;
 
   private static final long LEAST_ELECTION_MS = 250;
   private static final long MOST_ELECTION_MS = 500;

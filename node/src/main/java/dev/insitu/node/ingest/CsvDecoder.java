@@ -90,6 +90,10 @@ final class CsvDecoder {
   }
 
   private double chance(int column, String cell) {
+    double fraction = shortFraction(cell);
+    if (fraction >= 0) {
+      return fraction;
+    }
     if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
       return Boolean.parseBoolean(cell) ? 1 : 0;
     }
@@ -98,6 +102,26 @@ final class CsvDecoder {
       throw events.bad(column, "must be a probability, not " + EventBuilder.quote(cell));
     }
     return events.probability(column, NumberInput.parseDouble(cell, true));
+  }
+
+  /**
+   * The value of a text such as 0.0371, which nearly every score is, or else -1. With at most 15
+   * digits both sides of the division are exact, so its result is the correctly rounded one.
+   */
+  private static double shortFraction(String cell) {
+    if (cell.length() < 3 || cell.length() > 17 || !cell.startsWith("0.")) {
+      return -1;
+    }
+    long digits = 0;
+    long scale = 1;
+    for (int i = 2; i < cell.length(); i++, scale *= 10) {
+      int digit = cell.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      digits = digits * 10 + digit;
+    }
+    return (double) digits / scale;
   }
 
   private Value choice(int column, String cell) {

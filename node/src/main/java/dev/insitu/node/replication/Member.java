@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +154,11 @@ final class Member {
   }
 
   void snapshot() {
-    raft.ifPresent(node -> workers.execute(node::snapshot));
+    try {
+ raft.ifPresent(node -> workers.execute(node::snapshot));
+} catch (RejectedExecutionException closed) {
+ LOG.debug("No snapshot is taken, as this member has just closed");
+}
   }
 
   int commonFormat() {

@@ -25,7 +25,7 @@ class FramesTest {
     ByteBuf stream = greeting();
     payloads.forEach(payload -> Frames.write(payload, stream));
     assertThat(stream.readableBytes())
-        .isEqualTo(1 + payloads.stream().mapToInt(Frames::bytesOf).sum());
+        .isEqualTo(VersionRange.BYTES + payloads.stream().mapToInt(Frames::bytesOf).sum());
     EmbeddedChannel channel = new EmbeddedChannel(new Frames());
     while (stream.isReadable()) {
       channel.writeInbound(stream.readRetainedSlice(Math.min(pieceBytes, stream.readableBytes())));

@@ -14,6 +14,7 @@ import com.google.protobuf.Message;
 import dev.insitu.node.replication.LogSettings;
 import dev.insitu.node.replication.Uptime;
 import dev.insitu.node.replication.election.ElectionMonitor;
+import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -69,19 +70,32 @@ final class OutgoingCalls implements RpcClient {
     if (node.monitor.isStalled()) {
       return Peers.refuse("this member has stalled");
     }
-    LogSettings.Profile profile = node.settings.profile();
-    long earlyMs = appendedAtMs.getOrDefault(member, 0L) + profile.heartbeatMs - clock.nowMs();
-    if (profile.savesBytes && earlyMs > 0 && append.getEntriesCount() == 0 && !append.hasData()) {
-      // The library times each heartbeat from the answer to the last, and sends it even between
-      // entries. Holding it until the link has been idle gives the same rate at any distance.
-      CompletableFuture<Void> due = new CompletableFuture<>();
-      node.peers.schedule(() -> due.complete(null), earlyMs);
-      return due.thenCompose(now -> send(member, kind, request, timeoutMs));
+    if (node.settings.profile().savesBytes && append.getEntriesCount() == 0 && !append.hasData()) {
+      CompletableFuture<Void> idle = new CompletableFuture<>();
+      completeWhenIdle(member, idle);
+      return idle.thenCompose(now -> append(member, append, timeoutMs));
     }
+    return append(member, append, timeoutMs);
+  }
+
+  /**
+   * The library times each heartbeat from the answer to the last, and sends it even between
+   * entries. Holding it until the link has been idle gives the same rate at any distance.
+   */
+  private void completeWhenIdle(String member, CompletableFuture<Void> idle) {
+    long dueMs = appendedAtMs.getOrDefault(member, 0L) + node.settings.profile().heartbeatMs;
+    if (dueMs > clock.nowMs()) {
+      node.peers.schedule(() -> completeWhenIdle(member, idle), dueMs - clock.nowMs());
+    } else {
+      idle.complete(null);
+    }
+  }
+
+  private CompletableFuture<byte[]> append(String member, AppendEntriesRequest append, long timeoutMs) {
     appendedAtMs.put(member, clock.nowMs());
     // The connection already says whose message this is.
     Message brief = append.toBuilder().setGroupId("").setServerId("").setPeerId("").build();
-    return call(member, kind, brief, timeoutMs);
+    return call(member, RaftCall.of(Call.APPEND_ENTRIES), brief, timeoutMs);
   }
 
   private CompletableFuture<byte[]> call(
