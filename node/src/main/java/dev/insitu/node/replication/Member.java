@@ -155,10 +155,10 @@ final class Member {
 
   void snapshot() {
     try {
- raft.ifPresent(node -> workers.execute(node::snapshot));
-} catch (RejectedExecutionException closed) {
- LOG.debug("No snapshot is taken, as this member has just closed");
-}
+      raft.ifPresent(node -> workers.execute(node::snapshot));
+    } catch (RejectedExecutionException closed) {
+      LOG.debug("No snapshot is taken, as this member has just closed");
+    }
   }
 
   int commonFormat() {

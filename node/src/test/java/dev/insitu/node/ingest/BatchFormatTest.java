@@ -80,6 +80,13 @@ class BatchFormatTest {
   }
 
   @Property
+  void roundsAShortFractionAsJavaDoes(@ForAll long digits, @ForAll byte places) {
+    String text = "0." + "%019d".formatted(digits >>> 1).substring(1 + Math.floorMod(places, 18));
+    assertThat(decode(CSV, HEADER + ROW.replace("0.5", text)).get(0).values())
+        .contains(new Value.Chance(Double.parseDouble(text)));
+  }
+
+  @Property
   void keepsTheDoubleThatWasSent(@ForAll long bits) {
     double sent = Double.longBitsToDouble(bits >>> 2);
     Assume.that(sent <= 1);

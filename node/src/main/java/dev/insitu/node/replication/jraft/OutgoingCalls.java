@@ -91,7 +91,8 @@ final class OutgoingCalls implements RpcClient {
     }
   }
 
-  private CompletableFuture<byte[]> append(String member, AppendEntriesRequest append, long timeoutMs) {
+  private CompletableFuture<byte[]> append(
+      String member, AppendEntriesRequest append, long timeoutMs) {
     appendedAtMs.put(member, clock.nowMs());
     // The connection already says whose message this is.
     Message brief = append.toBuilder().setGroupId("").setServerId("").setPeerId("").build();
