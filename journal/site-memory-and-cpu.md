@@ -169,7 +169,7 @@ their 21 members and senders on 10 cores of a busy machine. One run each:
 | the senders too; metrics first read before the start; one request rehearsed over HTTP | 45 / 299 / 445 ms |
 | a hundred requests rehearsed, with filters and reports; on 9 cores | 29 / 187 / 242 ms |
 
-A sender repeats a batch after 500 ms, so a slow start feeds itself. `Rehearsal` used to leave out the
+A sender repeats a batch after 500 ms, so a slow start feeds itself. `JitWarmup` used to leave out the
 HTTP server, the rules and the link's encoder. Its third row is an accident: the second request never
 went, as the first was refused.
 

@@ -21,19 +21,20 @@ public record ClockMemory(long clusterMs, String boot, long bootMs, long wallMs)
       // An older memory may have drifted too far, or be from an old copy of the disk.
       return recollection(
           ranMs < Time.timeToDrift(Time.CLOCK_TOLERANCE_MS - ClusterClock.ownErrorMs())
-              ? Trust.BOOT_MEMORY
-              : Trust.WALL_MEMORY,
+              ? ClockSourceRank.BOOT_MEMORY
+              : ClockSourceRank.WALL_MEMORY,
           ranMs,
           now);
     }
     long passedMs = now.wallMs() - wallMs;
     // A wall clock that was set back past the memory says nothing, but time did not run backwards.
     return passedMs >= 0
-        ? recollection(Trust.WALL_MEMORY, passedMs, now)
-        : new Recollection(Trust.WALL, Math.max(clusterMs, now.wallMs()) - now.steadyMs(), 0);
+        ? recollection(ClockSourceRank.WALL_MEMORY, passedMs, now)
+        : new Recollection(
+            ClockSourceRank.WALL, Math.max(clusterMs, now.wallMs()) - now.steadyMs(), 0);
   }
 
-  private Recollection recollection(Trust trust, long passedMs, Moment now) {
+  private Recollection recollection(ClockSourceRank trust, long passedMs, Moment now) {
     return new Recollection(trust, clusterMs + passedMs - now.steadyMs(), 0);
   }
 }

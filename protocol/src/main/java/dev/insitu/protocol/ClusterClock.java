@@ -33,7 +33,7 @@ public final class ClusterClock {
   private volatile long doubtMs;
   private volatile boolean set;
   private volatile boolean memorable;
-  private Trust trust;
+  private ClockSourceRank trust;
   private long guessAtMs = Time.FOREVER;
   private boolean leading;
   private String source = "";
@@ -53,7 +53,9 @@ public final class ClusterClock {
     this.nextPingMs = startedMs;
     this.offsetMs = start.wallMs() - startedMs;
     Recollection own =
-        memory.map(kept -> kept.recall(start)).orElse(new Recollection(Trust.WALL, offsetMs, 0));
+        memory
+            .map(kept -> kept.recall(start))
+            .orElse(new Recollection(ClockSourceRank.WALL, offsetMs, 0));
     this.recollections = new Recollections(node, own);
     this.trust = own.trust();
   }
@@ -131,7 +133,7 @@ public final class ClusterClock {
       if (pong.sentMs() >= startedMs
           && roundTripMs >= 0
           && roundTripMs <= 2 * (Time.CLOCK_TOLERANCE_MS - ownErrorMs())) {
-        Trust theirs = Trust.of(pong.trust());
+        ClockSourceRank theirs = ClockSourceRank.of(pong.trust());
         long theirOffsetMs = pong.clusterMs() + roundTripMs / 2 - steadyMs;
         if (theirs.isRecollection()) {
           consider(from, new Recollection(theirs, theirOffsetMs, roundTripMs));
@@ -156,7 +158,7 @@ public final class ClusterClock {
   private Message.Pong answer(Message.Ping ping, long steadyMs) {
     long clusterMs =
         trust.isRecollection() ? steadyMs + recollections.own().offsetMs() : now(steadyMs);
-    Trust shown = leading && trust.isLive() ? Trust.AUTHORITY : trust;
+    ClockSourceRank shown = leading && trust.isLive() ? ClockSourceRank.AUTHORITY : trust;
     return new Message.Pong(ping.sentMs(), clusterMs, shown.ordinal());
   }
 
@@ -173,7 +175,7 @@ public final class ClusterClock {
 
   private void consider(String from, Recollection heard) {
     // A new cluster takes its time from the wall clocks of the coordinators alone.
-    if (atSite || heard.trust() != Trust.WALL || coordinators.contains(from)) {
+    if (atSite || heard.trust() != ClockSourceRank.WALL || coordinators.contains(from)) {
       recollections.note(from, heard);
     }
     if (atSite && set && trust.isRecollection()) {
@@ -187,7 +189,7 @@ public final class ClusterClock {
     Recollection best = recollections.best();
     doubtMs = recollections.areConvincing() ? 0 : GUESS_ERROR_MS;
     offsetMs = best.offsetMs();
-    memorable = best.trust() == Trust.BOOT_MEMORY;
+    memorable = best.trust() == ClockSourceRank.BOOT_MEMORY;
     set = true;
   }
 
@@ -196,26 +198,28 @@ public final class ClusterClock {
     adopt(best.offsetMs(), best.trust().proposed());
   }
 
-  private void adopt(long adoptedOffsetMs, Trust gained) {
+  private void adopt(long adoptedOffsetMs, ClockSourceRank gained) {
     offsetMs = adoptedOffsetMs;
     doubtMs = 0;
     trust = gained;
-    memorable = gained.outranks(Trust.BOOT_MEMORY);
+    memorable = gained.outranks(ClockSourceRank.BOOT_MEMORY);
     set = true;
   }
 
-  private void learn(String from, Trust theirs, long theirOffsetMs, long steadyMs) {
+  private void learn(String from, ClockSourceRank theirs, long theirOffsetMs, long steadyMs) {
     boolean fromCoordinator = coordinators.contains(from);
     // A first reading may have waited for its link, so one that moves the clock is soon checked.
     boolean steady = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) < 2 * Time.CLOCK_NOISE_MS;
     boolean refreshes =
-        !leading && fromCoordinator && (atSite ? theirs.isLive() : theirs == Trust.AUTHORITY);
-    Trust gained = theirs.isLive() ? Trust.LEARNED : theirs;
+        !leading
+            && fromCoordinator
+            && (atSite ? theirs.isLive() : theirs == ClockSourceRank.AUTHORITY);
+    ClockSourceRank gained = theirs.isLive() ? ClockSourceRank.LEARNED : theirs;
     if (refreshes || gained.outranks(trust)) {
       boolean noise = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) <= Time.CLOCK_NOISE_MS;
       adopt(noise ? offsetMs : theirOffsetMs, gained);
     } else if (leading && !fromCoordinator && gained == trust) {
-      adopt(offsetMs, Trust.LEARNED);
+      adopt(offsetMs, ClockSourceRank.LEARNED);
     }
     if (refreshes) {
       source = from;

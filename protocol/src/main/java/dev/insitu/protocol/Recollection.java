@@ -6,7 +6,7 @@ package dev.insitu.protocol;
  * @param offsetMs from the steady clock of the node that holds this record
  * @param roundTripMs of the reading that brought it here
  */
-record Recollection(Trust trust, long offsetMs, long roundTripMs) {
+record Recollection(ClockSourceRank trust, long offsetMs, long roundTripMs) {
 
   boolean agreesWith(Recollection other) {
     return trust == other.trust && Math.abs(offsetMs - other.offsetMs) <= Time.CLOCK_TOLERANCE_MS;

@@ -30,22 +30,25 @@ final class Recollections {
 
   /** The median of the best kind. Of two it is the earlier, since being ahead holds up alerts. */
   Recollection best() {
-    Trust kind =
-        byNode.values().stream().map(Recollection::trust).max(Trust::compareTo).orElseThrow();
+    ClockSourceRank kind =
+        byNode.values().stream()
+            .map(Recollection::trust)
+            .max(ClockSourceRank::compareTo)
+            .orElseThrow();
     List<Recollection> sorted =
         byNode.values().stream()
             .filter(one -> one.trust() == kind)
             .sorted(Comparator.comparingLong(Recollection::offsetMs))
             .toList();
     Recollection median = sorted.get((sorted.size() - 1) / 2);
-    return kind == Trust.BOOT_MEMORY && own.agreesWith(median) ? own : median;
+    return kind == ClockSourceRank.BOOT_MEMORY && own.agreesWith(median) ? own : median;
   }
 
   /** A wall clock may have been set while its machine was down, so its memory needs a second. */
   boolean areConvincing() {
     Recollection best = best();
-    return best.trust() == Trust.BOOT_MEMORY
-        || (best.trust() == Trust.WALL_MEMORY
+    return best.trust() == ClockSourceRank.BOOT_MEMORY
+        || (best.trust() == ClockSourceRank.WALL_MEMORY
             && byNode.values().stream().filter(best::agreesWith).count() > 1);
   }
 }

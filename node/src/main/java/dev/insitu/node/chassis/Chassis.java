@@ -7,7 +7,7 @@ import dev.insitu.node.clock.ClockFile;
 import dev.insitu.node.clock.MachineClocks;
 import dev.insitu.node.clock.Timekeeper;
 import dev.insitu.node.config.NodeConfig;
-import dev.insitu.node.connect.Crew;
+import dev.insitu.node.connect.ConnectorRunner;
 import dev.insitu.node.health.CertificateCheck;
 import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.health.NodeHealth;
@@ -60,7 +60,7 @@ public final class Chassis implements AutoCloseable {
   private volatile Role role;
   private volatile ReplicatedLog log;
   private volatile HttpServer http;
-  private volatile Crew crew;
+  private volatile ConnectorRunner connectorRunner;
 
   public Chassis(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
@@ -104,7 +104,7 @@ public final class Chassis implements AutoCloseable {
       LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
     }
     links.open();
-    crew = new Crew(role.connectors(), this::leadsLog, metrics.registry());
+    connectorRunner = new ConnectorRunner(role.connectors(), this::leadsLog, metrics.registry());
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
@@ -268,8 +268,8 @@ public final class Chassis implements AutoCloseable {
   public void close() {
     vigil.close();
     timekeeper.close();
-    if (crew != null) {
-      crew.close();
+    if (connectorRunner != null) {
+      connectorRunner.close();
     }
     if (http != null) {
       http.close();

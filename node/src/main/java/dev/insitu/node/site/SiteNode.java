@@ -102,7 +102,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public HttpServer serve(HttpServer.Settings settings) throws IOException {
-    Rehearsal.ofSite(chassis.config(), chassis.script());
+    JitWarmup.ofSite(chassis.config(), chassis.script());
     return Api.forSite(settings, this);
   }
 

@@ -28,7 +28,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The site of a {@link Rehearsal}. It filters by the first rules and encodes its reports, but its
+ * The site of a {@link JitWarmup}. It filters by the first rules and encodes its reports, but its
  * log is a queue, nobody hears it, and its time passes only with each batch.
  */
 final class Understudy implements SiteApi, Network {

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs each connector on a thread of its own while this node is on duty, and retries for ever. */
-public final class Crew implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Crew.class);
+public final class ConnectorRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectorRunner.class);
 
   private final BooleanSupplier onDuty;
   private final Counter records;
@@ -20,7 +20,8 @@ public final class Crew implements AutoCloseable {
   private final List<Thread> threads;
   private volatile boolean closed;
 
-  public Crew(List<Connector> connectors, BooleanSupplier onDuty, PrometheusRegistry metrics) {
+  public ConnectorRunner(
+      List<Connector> connectors, BooleanSupplier onDuty, PrometheusRegistry metrics) {
     this.onDuty = onDuty;
     records = counter("insitu_connector_records_total", "Records carried in or out", metrics);
     failures = counter("insitu_connector_failures_total", "Tries that failed", metrics);

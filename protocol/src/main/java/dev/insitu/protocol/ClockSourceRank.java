@@ -4,7 +4,7 @@ package dev.insitu.protocol;
  * What a node's idea of cluster time rests on, from the weakest ground to the strongest. Each kind
  * of recollection is followed by a lead's proposal that was made from such recollections.
  */
-enum Trust {
+enum ClockSourceRank {
   /** Only a wall clock. */
   WALL,
   PROPOSED_FROM_WALL,
@@ -19,11 +19,11 @@ enum Trust {
   AUTHORITY;
 
   /** Reads the number in a {@link Message.Pong}. */
-  static Trust of(int rank) {
+  static ClockSourceRank of(int rank) {
     return rank >= 0 && rank < values().length ? values()[rank] : WALL;
   }
 
-  boolean outranks(Trust other) {
+  boolean outranks(ClockSourceRank other) {
     return compareTo(other) > 0;
   }
 
@@ -36,7 +36,7 @@ enum Trust {
   }
 
   /** The trust in a proposal that is made from this kind of recollection. */
-  Trust proposed() {
+  ClockSourceRank proposed() {
     return values()[ordinal() + 1];
   }
 }

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * Posts made-up batches to a site that is thrown away, so that the first real ones find their code
  * loaded and compiled, from the socket to the report.
  */
-final class Rehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+final class JitWarmup {
+  private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
   private static final int BATCHES = 100;
   private static final int EVENTS = 50;
   private static final int PATIENCE_MS = 30_000;
@@ -35,11 +35,11 @@ final class Rehearsal {
   private final String token = UUID.randomUUID().toString();
   private int serial;
 
-  private Rehearsal() {}
+  private JitWarmup() {}
 
   static void ofSite(NodeConfig config, Script script) {
     try {
-      new Rehearsal().play(new Understudy(config, script));
+      new JitWarmup().play(new Understudy(config, script));
     } catch (IOException failure) {
       LOG.warn("The first batches may be slow, as a rehearsal failed: {}", failure.getMessage());
     }
