@@ -72,7 +72,7 @@ public final class Soak implements Network {
     List<LaneSpec> lanes = List.of(lane(0, rules.get(0), rules.get(2)), lane(1, rules.get(1)));
     run(() -> site.receive("c0", new Message.Catalog(1, 0, script.streams(), lanes)));
     site.receive(
-        "c0", new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
+        "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
   }
 
   /** Takes the events a second, the minutes, and a folder for scratch files. */

@@ -3,39 +3,60 @@ package dev.insitu.coordinator;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.RuleVersion;
+import dev.insitu.coordinator.ingress.CatalogBootstrap;
+import dev.insitu.coordinator.ingress.FilterPlanner;
+import dev.insitu.coordinator.ingress.GapTracker;
+import dev.insitu.coordinator.ingress.MemoryBackpressure;
+import dev.insitu.coordinator.ingress.ReportReceiver;
+import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.ingress.SiteGateway;
+import dev.insitu.coordinator.ingress.SiteRouter;
+import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.coordinator.liveness.ClusterView;
+import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.query.QueryClient;
+import dev.insitu.coordinator.query.QueryServer;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.coordinator.standby.CheckpointReceiver;
+import dev.insitu.coordinator.standby.CheckpointSender;
+import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Message.Pulse.Role;
-import dev.insitu.protocol.Message.Subscribe.Pace;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * One coordinator. Reports come in through the {@link Reception} and land on each lane's {@link
- * Board}; its {@link Judge} pulls through the {@link Uplinks} and proposes alerts to the {@link
- * AlertLogStateMachine}. Only the alert log is durable. All else can be had again from the sites.
+ * One coordinator. It runs on three kinds of thread, so that none waits for another's work:
  *
- * <p>All calls must come from one thread.
+ * <ul>
+ *   <li>one for the {@link LivenessTracker}, whose cost does not depend on traffic;
+ *   <li>one for every other method of this class, which only routes messages;
+ *   <li>any number of {@link Workers}, which evaluate the keys of the shards that it owns.
+ * </ul>
+ *
+ * <p>Only the alert log is durable. All else can be had again from the sites.
  */
 public final class Coordinator {
-  /** A longer time between polls means that this process was paused, or its clock stepped. */
-  private static final long PAUSE_MS = 350;
-
-  /** A site that was last heard this long ago may have been cut off for the promised 2 s. */
-  private static final long STATUS_STALE_MS = 1_800;
-
-  private static final long FORGET_AS_SPARE_MS = 60_000;
-  private static final long TALLY_EVERY_MS = 120_000;
+  /** Checkpoints and the slow chores come once in so many beats. */
+  private static final int BEATS_PER_ROUND = 2;
 
   /**
    * A rule, and the sites that it covers and that can't be heard. It is pending if there are any.
@@ -45,41 +66,32 @@ public final class Coordinator {
   /** Whether a site can be heard, and the last instant that it has reported on. */
   public record Contact(String site, boolean reachable, OptionalLong closedMs) {}
 
-  /** Sizes, for monitoring. */
-  public record Stats(long keys, long openKeys, long heldBytes) {}
-
   private final String node;
   private final Topology topology;
-  private final CatalogBootstrap bootstrap;
   private final Network network;
-  private final List<SiteView> sites = new ArrayList<>();
-  private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
   private final AlertLogStateMachine alertLog;
   private final AlertProposer proposer;
-  private final Roles roles;
-  private final Uplinks uplinks;
-  private final Gaps gaps;
-  private final Hearsay hearsay;
-  private final Docket docket;
-  private final Planner planner;
-  private final Reception reception;
-  private final Attendance attendance;
-  private final Revisions revisions;
-  private final Queries queries;
-  private final Answers answers;
-  private final Budget budget;
-  private final Router router;
-  private final Passes passes;
-  private Role role = Role.SPARE;
-  private long roleSinceMs = Time.FOREVER;
-  private long polledMs = Time.DAWN;
+  private final Queue<ShardOutput> outputs = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
 
-  /** When this core last ran, and its longest break since the last poll: a pause, not a queue. */
-  private long busyMs;
+  private final LivenessTracker liveness;
+  private final SiteStreams streams;
+  private final ShardDispatcher dispatcher;
+  private final GapTracker gaps;
+  private final FilterPlanner planner;
+  private final ReportReceiver receiver;
+  private final CatalogBootstrap bootstrap;
+  private final SiteGateway gateway;
+  private final SiteRouter router;
+  private final MemoryBackpressure backpressure;
+  private final CheckpointSender checkpointSender;
+  private final CheckpointReceiver checkpointReceiver;
+  private final QueryClient queryClient;
+  private final QueryServer queryServer;
 
-  private long idleMs;
-  private long resumedMs;
-  private long talliedMs = Time.DAWN;
+  private ClusterView view;
+  private long round;
+  private boolean ready;
 
   /** The rules and the plan count only if the log has none yet. */
   public Coordinator(
@@ -90,68 +102,78 @@ public final class Coordinator {
       long budgetBytes,
       Network network,
       AlertLogStateMachine alertLog,
-      AlertProposer proposer) {
+      AlertProposer proposer,
+      Workers workers) {
     this.node = node;
     this.topology = topology;
-
     this.network = network;
-    Topology.Group team = topology.teamOf(node);
-    for (Topology.Group group : topology.sites()) {
-      boolean own = topology.gateway(team, sites.size()).equals(node);
-      sites.add(new SiteView(sites.size(), group.name(), own));
-    }
     this.alertLog = alertLog;
     this.proposer = proposer;
-    bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
-    roles = new Roles(node, topology, network, sites);
-    uplinks = new Uplinks(node, topology, network, alertLog, sites);
-    gaps = new Gaps(topology, alertLog, proposer, sites);
-    hearsay = new Hearsay(alertLog, proposer, sites);
-    docket =
-        new Docket(
-            node,
+    SiteIds sites = new SiteIds(topology);
+    liveness = new LivenessTracker(node, topology, network);
+    view = liveness.view();
+    streams = new SiteStreams(sites);
+    dispatcher =
+        new ShardDispatcher(
             topology,
-            (lane, earlier) ->
-                new Judge(
-                    new Board(lane, sites, hearsay), alertLog, uplinks, proposer, gaps, earlier));
-    planner = new Planner(topology, alertLog, proposer);
-    reception =
-        new Reception(
-            node, topology, network, alertLog, sites, docket, uplinks, gaps, planner, bootstrap);
-    attendance = new Attendance(topology, sites, roles, docket);
-    revisions = new Revisions(topology, alertLog, docket, uplinks, proposer, gaps);
-    queries = new Queries(topology, this::send);
-    answers = new Answers(docket, alertLog, uplinks, this::send);
-    budget = new Budget(budgetBytes, sites, docket, uplinks);
-    router = new Router(node, topology, network, sites, reception, uplinks);
-    passes = new Passes(topology, sites, docket, reception, revisions, answers);
+            new ShardEnvironment(sites, alertLog, proposer, workers, outputs::add),
+            streams);
+    gaps = new GapTracker(topology, alertLog, proposer, streams);
+    planner = new FilterPlanner(sites, alertLog, proposer);
+    receiver = new ReportReceiver(topology, alertLog, streams, dispatcher, gaps, planner);
+    bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
+    gateway = new SiteGateway(node, topology, sites, network, alertLog, bootstrap, view, receiver);
+    router =
+        new SiteRouter(node, topology, sites, network, () -> view.assignment(), gateway, receiver);
+    backpressure = new MemoryBackpressure(budgetBytes, sites);
+    checkpointSender = new CheckpointSender(network, dispatcher::shard);
+    checkpointReceiver =
+        new CheckpointReceiver(topology.teamOf(node).members(), network, dispatcher::shard);
+    queryClient = new QueryClient(this::send);
+    queryServer = new QueryServer(dispatcher, this::send);
   }
 
-  // Clients.
+  /** Any thread may ask for this. It takes the messages that {@link LivenessTracker#handles}. */
+  public LivenessTracker liveness() {
+    return liveness;
+  }
 
   public AlertLogStateMachine alertLog() {
     return alertLog;
   }
 
+  // Clients.
+
+  /** Whether this coordinator is a live member of the active location. */
   public boolean isActive() {
-    return role == Role.ACTIVE;
+    return view.assignment().active();
   }
 
-  /** Whether there are rules, some team judges by them, and this one has what its role needs. */
+  public long warmShards() {
+    return checkpointReceiver.warm();
+  }
+
+  public long ownedShards() {
+    return dispatcher.owned();
+  }
+
+  /**
+   * Whether there are rules, some location evaluates them, and this one's shards have been ready.
+   */
   public boolean isReady() {
-    return docket.version() > 0
-        && roles.knowsActive(polledMs)
-        && (!isActive() || docket.isOpenAtReachable(sites));
+    return ready;
   }
 
-  /** The sites that the active team can't hear, as far as this coordinator knows. */
+  /** The sites that verdicts leave out, as far as this coordinator knows. */
   public List<String> unreachable() {
-    return roles.unreachable();
+    return List.copyOf(view.unheard());
   }
 
   /** Empty while it is not known which sites can be heard, as for a moment during a takeover. */
   public Optional<List<RuleStatus>> ruleStatuses(long nowMs) {
-    if (nowMs - roles.heardMs() > STATUS_STALE_MS) {
+    ClusterView latest = liveness.view();
+    if (nowMs - topology.timeOf(latest.heardBeat())
+        > Timeouts.ALERT_DEADLINE_MS - Timeouts.ROUND_TRIP_MS) {
       return Optional.empty();
     }
     return Optional.of(
@@ -160,68 +182,60 @@ public final class Coordinator {
             .map(
                 rule ->
                     new RuleStatus(
-                        rule.name(), roles.unreachable().stream().filter(rule::covers).toList()))
+                        rule.name(), latest.unheard().stream().filter(rule::covers).toList()))
             .toList());
   }
 
-  /** The verdict on a key's last window. It fails if no active team answers in time. */
+  /** The verdict on a key's last window. It fails if the key's owner does not answer in time. */
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key, long nowMs) {
-    return queries.keyStatus(rule, key, nowMs);
+    return queryClient.keyStatus(rule, key, nowMs);
   }
 
   /** The first pending windows after a cursor; of one key, unless that is empty. */
   public CompletableFuture<List<PendingWindow>> pending(
       String key, PendingWindow.Cursor after, int limit, long nowMs) {
-    return queries.pending(key, after, limit, nowMs);
+    return queryClient.pending(key, after, limit, nowMs);
   }
 
-  /** The sites that this coordinator is its team's gateway for. */
+  /** The sites that this coordinator is the active gateway of. */
   public List<Contact> contacts() {
-    return sites.stream()
-        .filter(site -> site.isOwn)
+    return gateway.closedBeats().entrySet().stream()
         .map(
             site ->
                 new Contact(
-                    site.name,
-                    site.reachable,
-                    site.hasCursor()
-                        ? OptionalLong.of(topology.timeOf(site.closedBeat))
-                        : OptionalLong.empty()))
+                    site.getKey().name(),
+                    !gateway.unreachable().contains(site.getKey().name()),
+                    site.getValue() == Long.MIN_VALUE
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(topology.timeOf(site.getValue()))))
         .toList();
   }
 
-  public Stats stats() {
-    return new Stats(
-        docket.judges().stream().mapToLong(judge -> judge.board().keys()).sum(),
-        docket.judges().stream().mapToLong(judge -> judge.board().cases().size()).sum(),
-        budget.heldBytes());
+  /** Of each shard that this coordinator owns, as of about a second ago. */
+  public List<ShardStats> stats() {
+    return dispatcher.stats();
   }
 
   // Links.
 
   public void receive(String from, Message message, long nowMs) {
-    if (polledMs == Time.DAWN) {
+    receiver.setTime(nowMs);
+    followView(nowMs);
+    if (router.route(from, message, nowMs)) {
       return;
     }
-    docket.adopt(alertLog.catalog());
-    idleMs = Math.max(idleMs, nowMs - busyMs);
-    busyMs = nowMs;
-    roles.hear(from, nowMs);
-    if (router.isForSites(from, message)) {
-      // What waited out a pause of this process is stale, and would send a site back to old
-      // reports.
-      boolean fresh = nowMs - polledMs <= PAUSE_MS && nowMs - resumedMs > PAUSE_MS;
-      router.route(from, message, role == Role.SPARE, fresh, nowMs);
-    } else if (message instanceof Message.Pulse pulse) {
-      roles.receive(from, pulse, nowMs);
+    if (message instanceof Message.Checkpoint checkpoint) {
+      checkpointReceiver.receive(from, checkpoint, dispatcher.owned(), topology.beatOf(nowMs));
+    } else if (message instanceof Message.CheckpointRequest request) {
+      checkpointSender.receive(from, request);
     } else if (message instanceof Message.KeyAnswer answer) {
-      queries.receive(answer);
+      queryClient.receive(answer);
     } else if (message instanceof Message.PendingAnswer answer) {
-      queries.receive(from, answer);
-    } else if (isActive() && message instanceof Message.KeyQuery query) {
-      answers.receive(from, query, nowMs);
-    } else if (isActive() && message instanceof Message.PendingQuery query) {
-      answers.receive(from, query, nowMs);
+      queryClient.receive(answer);
+    } else if (message instanceof Message.KeyQuery query) {
+      queryServer.receive(from, query, nowMs);
+    } else if (message instanceof Message.PendingQuery query) {
+      queryServer.receive(from, query, nowMs);
     }
   }
 
@@ -235,85 +249,117 @@ public final class Coordinator {
 
   // Time.
 
-  /** Lets cluster time pass. Call it every few milliseconds, once the log has caught up. */
+  /** Lets cluster time pass. Call it every few milliseconds. */
   public void poll(long nowMs) {
-    docket.adopt(alertLog.catalog());
-    long elapsedMs = nowMs - polledMs;
-    // What has arrived since the last poll may still be queued, so silence counts only up to it.
-    long listenedMs = polledMs;
-    polledMs = nowMs;
-    if (elapsedMs < 0 || elapsedMs > PAUSE_MS) {
-      listenedMs = nowMs;
-      roles.restartTimers(Math.max(idleMs, nowMs - busyMs), nowMs);
-      resumedMs = nowMs;
-      attendance.resume(elapsedMs, nowMs);
-      passes.restartTimer();
+    receiver.setTime(nowMs);
+    dispatcher.followCatalog();
+    followView(nowMs);
+    gateway.poll(nowMs);
+    receiver.updateHeard(gateway.unreachable(), view.unheard());
+    receiver.poll(router::send);
+    dispatcher.poll(nowMs);
+    queryClient.poll(view.assignment(), nowMs);
+    receiveFromSelf(nowMs);
+    queryServer.poll(nowMs);
+    receiveFromSelf(nowMs);
+    // Just before a beat, the keys of the last one are decided and a checkpoint has least to list.
+    long nowRound =
+        Math.floorDiv(
+            nowMs + Timeouts.HEARTBEAT_INTERVAL_MS / 2, (long) BEATS_PER_ROUND * topology.beatMs());
+    if (nowRound != round && checkpointSender.isIdle()) {
+      round = nowRound;
+      startRound(nowMs);
     }
-    idleMs = 0;
-    busyMs = nowMs;
-    roles.poll(elapsedMs, listenedMs, nowMs);
-    takeRole(nowMs);
-    reception.drain(nowMs);
-    if (attendance.poll(isActive(), listenedMs, nowMs)) {
-      reconsiderAll();
+    for (ShardOutput output; (output = outputs.poll()) != null; ) {
+      take(output);
     }
-    uplinks.probe(roles.slackMs(), nowMs);
-    queries.poll(nowMs);
+    if (liveness.isFit()) {
+      bootstrap.poll(nowMs);
+    }
+    router.flush();
+    proposer.flush();
+    checkpointSender.poll();
+    liveness.report(
+        new MemberStatus.Ingress(
+            checkpointReceiver.warm(),
+            gateway.heardBeat(),
+            gateway.overdue(),
+            List.copyOf(gateway.unreachable()),
+            streams.unheard()));
+    ready = view.assignment().isServing() && (ready || dispatcher.isReady());
+  }
+
+  private void receiveFromSelf(long nowMs) {
     while (!toSelf.isEmpty()) {
       receive(node, toSelf.remove(), nowMs);
     }
-    bootstrap.poll(nowMs);
-    hearsay.poll(nowMs);
-    passes.poll(isActive(), nowMs);
-    gaps.poll(isActive(), nowMs);
-
-    if (isActive()) {
-      plan(nowMs);
-    }
-    if (role != Role.SPARE) {
-      budget.poll(nowMs);
-    }
-    uplinks.flushUrgent();
-    proposer.flush();
-    docket
-        .judges()
-        .forEach(judge -> judge.board().sweep(Math.max(0, Math.min(elapsedMs, PAUSE_MS)), nowMs));
   }
 
-  private void takeRole(long nowMs) {
-    if (roles.role() != role) {
-      role = roles.role();
-      roleSinceMs = nowMs;
-      // A team that has only just begun to judge would tell the sites that there are no pulls.
-      talliedMs = nowMs;
-      attendance.restartTimers(nowMs);
-      if (isActive()) {
-        attendance.takeOver(nowMs);
-      }
-      revisions.forget();
-      answers.forget();
-      uplinks.setPace(isActive() ? Pace.LIVE : role == Role.STANDBY ? Pace.LAZY : Pace.OFF, nowMs);
-      reconsiderAll();
-    } else if (role == Role.SPARE && nowMs - roleSinceMs > FORGET_AS_SPARE_MS) {
-      roleSinceMs = Time.FOREVER;
-      sites.forEach(SiteView::forget);
-      docket.clear(alertLog.catalog());
+  private void followView(long nowMs) {
+    ClusterView latest = liveness.view();
+    if (latest == view) {
+      return;
     }
+    boolean reassigned = latest.assignment() != view.assignment();
+    view = latest;
+    if (reassigned) {
+      followAssignment(latest.assignment(), nowMs);
+    }
+    gateway.follow(latest);
   }
 
-  private void reconsiderAll() {
-    hearsay.refresh(docket);
-    docket.judges().forEach(Judge::wakeAll);
+  private void followAssignment(Assignment assignment, long nowMs) {
+    if (assignment.owned() != dispatcher.owned()) {
+      queryServer.clear();
+    }
+    dispatcher.followCatalog();
+    dispatcher.retain(assignment.owned(), assignment.active());
+    receiver.retain(assignment.owned(), assignment.active());
+    if (!assignment.active()) {
+      gaps.clear();
+    }
+    long acquired = assignment.owned() & ~dispatcher.owned();
+    Shards.forEach(
+        acquired,
+        shard -> {
+          CheckpointReceiver.Start start = checkpointReceiver.takeStart(shard);
+          receiver.onAcquired(
+              shard,
+              site -> start == null ? Message.Recover.EVERYTHING : start.beatOf(site),
+              start != null && start.onlyDirectory());
+        });
+    dispatcher.acquire(acquired, nowMs);
   }
 
-  private void plan(long nowMs) {
-    if (alertLog.isFounded() && roles.isLead()) {
-      planner.poll(sites, docket, gaps, nowMs);
-      if (Math.abs(nowMs - talliedMs) >= TALLY_EVERY_MS) {
-        talliedMs = nowMs;
-        int teamSize = topology.teamOf(node).members().size();
-        docket.judges().forEach(judge -> judge.tally(teamSize, nowMs));
-      }
+  private void startRound(long nowMs) {
+    Assignment assignment = view.assignment();
+    long beat = topology.beatOf(nowMs);
+    checkpointReceiver.poll(beat);
+    dispatcher.dispatch(Shards.ALL, nowMs);
+    if (!assignment.active()) {
+      checkpointSender.begin(assignment, false, beat, beat, List.of());
+      return;
+    }
+    Map.Entry<Long, List<Message.Checkpoint.Laggard>> complete = streams.completeBeats(beat);
+    // The central plan is the baseline, and sends nothing but each event once.
+    boolean distant =
+        alertLog.catalog().lanes().stream().noneMatch(lane -> lane.plan() == Plan.CENTRAL);
+    checkpointSender.begin(assignment, distant, beat, complete.getKey(), complete.getValue());
+    boolean lead = assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
+    gaps.poll(lead && alertLog.isFounded(), nowMs);
+    planner.poll(lead, dispatcher, router, nowMs);
+    backpressure.poll(dispatcher.stats(), router);
+  }
+
+  private void take(ShardOutput output) {
+    if (output instanceof ShardOutput.ToSite request) {
+      router.request(request.site(), request.request(), request.urgent());
+    } else if (output instanceof ShardOutput.Owed owed) {
+      gaps.note(owed.site(), owed.fromMs());
+    } else if (output instanceof ShardOutput.NeedsAllKeys needs) {
+      receiver.requestAllKeys(needs.shard(), needs.fromMs());
+    } else {
+      checkpointSender.take((ShardOutput.Checkpointed) output);
     }
   }
 }

@@ -22,11 +22,12 @@ public final class ClusterClock {
    */
   private static final long FRESH_MS = 3_000;
 
+  private final String node;
   private final Network network;
   private final List<String> peers;
   private final Set<String> coordinators;
   private final boolean atSite;
-  private final boolean mayLead;
+
   private final long startedMs;
   private final Recollections recollections;
   private volatile long offsetMs;
@@ -44,11 +45,12 @@ public final class ClusterClock {
   /** The memory is the last that {@link #memory} gave in an earlier life of this node. */
   public ClusterClock(
       String node, Topology topology, Network network, Moment start, Optional<ClockMemory> memory) {
+    this.node = node;
     this.network = network;
     this.peers = topology.peersOf(node);
     this.coordinators = Set.copyOf(topology.coordinators());
     this.atSite = !coordinators.contains(node);
-    this.mayLead = topology.teams().stream().anyMatch(team -> team.members().get(0).equals(node));
+
     this.startedMs = start.steadyMs();
     this.nextPingMs = startedMs;
     this.offsetMs = start.wallMs() - startedMs;
@@ -89,12 +91,16 @@ public final class ClusterClock {
         : Optional.empty();
   }
 
-  /** Tells a coordinator's clock whether its team is the active one. */
-  public void lead(boolean active, long steadyMs) {
+  /** Tells a coordinator's clock who is the authority: the active location's lead, or nobody. */
+  public void followLead(String lead, long steadyMs) {
+    boolean active = lead.equals(node);
+    if (!active && !lead.isEmpty() && !lead.equals(source)) {
+      refreshFrom(lead, steadyMs);
+    }
     if (leading && !active) {
       nextPingMs = steadyMs;
     }
-    leading = active && mayLead;
+    leading = active;
     if (leading && !set) {
       propose();
     }
@@ -143,15 +149,21 @@ public final class ClusterClock {
       }
       return true;
     }
-    if (trust.isLive()
-        && steadyMs - refreshedMs > FRESH_MS
-        && suggestsNewAuthority(from, message)) {
+    Message content = message instanceof Message.Relay relay && atSite ? relay.message() : message;
+    if (content instanceof Message.Subscribe subscribe
+        && subscribe.action() == Message.Subscribe.Action.TRY) {
+      refreshFrom(from, steadyMs);
+    }
+    return false;
+  }
+
+  private void refreshFrom(String peer, long steadyMs) {
+    if (trust.isLive() && steadyMs - refreshedMs > FRESH_MS) {
       refreshedMs = steadyMs;
-      source = from;
+      source = peer;
       nextPingMs = steadyMs;
       retryMs = RETRY_MS;
     }
-    return false;
   }
 
   /** A guess is not passed on, so that no recollection is counted twice. */
@@ -160,17 +172,6 @@ public final class ClusterClock {
         trust.isRecollection() ? steadyMs + recollections.own().offsetMs() : now(steadyMs);
     ClockSourceRank shown = leading && trust.isLive() ? ClockSourceRank.AUTHORITY : trust;
     return new Message.Pong(ping.sentMs(), clusterMs, shown.ordinal());
-  }
-
-  private boolean suggestsNewAuthority(String from, Message message) {
-    Message content = message instanceof Message.Relay relay && atSite ? relay.message() : message;
-    return content instanceof Message.Subscribe subscribe
-            && subscribe.pace() == Message.Subscribe.Pace.LIVE
-        || content instanceof Message.Pulse pulse
-            && pulse.role() == Message.Pulse.Role.ACTIVE
-            && pulse.contactMs() == 0
-            && !from.equals(source)
-            && !leading;
   }
 
   private void consider(String from, Recollection heard) {

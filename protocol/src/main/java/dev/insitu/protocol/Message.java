@@ -7,21 +7,31 @@ import java.util.List;
 /** Everything that crosses a link. */
 public sealed interface Message {
 
-  // From a site to a team of coordinators.
+  // From a site to its gateway.
 
   /** The sender leads its site, and would like to be subscribed to by the direct path. */
   record Hello() implements Message {}
 
-  /** The sender leads its site, and is at work on something that holds up its next report. */
-  record Busy() implements Message {}
+  /** Answers a {@link Probe}. */
+  record ProbeAck(State state) implements Message {
+    /** From the least to the most assuring. */
+    public enum State {
+      /** The sender does not lead its site. */
+      FOLLOWING,
+      /** It leads, but is behind with its beats. */
+      BUSY,
+      WORKING
+    }
+  }
 
   /**
    * A stretch of the site's numbered reports, to be taken in whole.
    *
-   * @param first the number of the first report in it; in a snapshot, the number of this part
-   * @param next the number of the report that follows it, or that follows the whole snapshot
-   * @param edition tells snapshots apart, and is 0 in the stream. Two leaders may each take one
-   *     before the same report, in different orders, and their parts must not be mixed.
+   * @param shards the {@link Shards} whose statements it holds. A site sends all of them, and its
+   *     gateway passes each owner a share.
+   * @param greeting whether it is the first answer to a {@link Subscribe}
+   * @param first the number of the first report in it
+   * @param next the number of the report that follows it
    * @param closedBeat every event saved up to this beat is accounted for, and no more will be
    * @param lateMinutes how long before that beat, in whole minutes, the oldest event lies of those
    *     that are newly accounted for
@@ -29,42 +39,116 @@ public sealed interface Message {
    * @param answers whether it completes the answer to urgent requests
    */
   record Reports(
-      Kind kind,
+      long shards,
+      boolean greeting,
       long first,
       long next,
-      int edition,
       long closedBeat,
       int lateMinutes,
       long catalog,
       boolean answers,
       List<Statement> statements)
       implements Message {
-    /** A snapshot replaces all that the site has said. It comes in parts, numbered from 0. */
-    public enum Kind {
-      STREAM,
-      SNAPSHOT_PART,
-      SNAPSHOT_END
+    /** So many statements show that the site's line is busy. */
+    public static final int BULK = 256;
+
+    public Reports withGreeting(boolean greets) {
+      return greets == greeting
+          ? this
+          : new Reports(
+              shards, greets, first, next, closedBeat, lateMinutes, catalog, answers, statements);
+    }
+
+    public Reports share(long some, List<Statement> theirs) {
+      return new Reports(
+          some, greeting, first, next, closedBeat, lateMinutes, catalog, answers, theirs);
     }
   }
 
-  // From a team to a site.
+  /**
+   * Says again what the site has said of some keys, in answer to a {@link Request.Fetch} or a
+   * {@link Recover}. Each key's statements begin with a {@link Statement.Resend}.
+   *
+   * @param next it is true just before this report, and must be taken in there or not at all
+   */
+  record Restatements(long next, long catalog, Recover.Part part, List<Statement> statements)
+      implements Message {
+    public Restatements share(long some, List<Statement> theirs) {
+      return new Restatements(
+          next,
+          catalog,
+          part.id() == Recover.Part.NONE.id()
+              ? part
+              : new Recover.Part(
+                  part.id(),
+                  some,
+                  part.number(),
+                  part.last(),
+                  part.lateMinutes(),
+                  part.allowancesChangedFromMs()),
+          theirs);
+    }
+  }
+
+  // From a coordinator to a site.
+
+  /** Asks any member of a site for a sign of life. */
+  record Probe() implements Message {}
 
   /**
-   * Asks for the site's reports from this number on, by the path that this message came.
+   * Starts or stops the site's reports to a gateway, by the path that this message came.
    *
-   * @param next the first report wanted; or {@link #SNAPSHOT}, less the parts of it that have
-   *     arrived
-   * @param settledBeat the beat up to which the site's events are known to have been judged
+   * @param epoch the gateway's; the site stops feeding those of earlier epochs
+   * @param next the first report wanted, or {@link #LATEST}. If the site no longer has it, the
+   *     reports begin with the latest.
    */
-  record Subscribe(Pace pace, long next, long settledBeat) implements Message {
-    public static final long SNAPSHOT = -1;
+  record Subscribe(Action action, long epoch, long next) implements Message {
+    public static final long LATEST = -1;
 
-    public enum Pace {
-      /** Every report, at once. */
-      LIVE,
-      /** Many reports at a time, to keep a standby warm. */
-      LAZY,
-      OFF
+    public enum Action {
+      /** Send from {@code next} on by this path, besides any others. */
+      TRY,
+      /** This path works, so go on by it alone. */
+      KEEP,
+      STOP
+    }
+  }
+
+  /**
+   * Asks a site to restate the keys of some shards. Asking again with the same id does nothing.
+   *
+   * @param from a beat or an instant, as the scope says
+   * @param settledBeat the beat up to which the site's events are known to have been evaluated
+   */
+  record Recover(long id, long shards, Scope scope, long from, long settledBeat)
+      implements Message {
+    /** As the beat of {@link Scope#MISSED}, it asks for all that the site has ever said. */
+    public static final long EVERYTHING = Long.MIN_VALUE / 2;
+
+    public enum Scope {
+      /** The keys of the reports that closed this beat or a later one. Verdicts wait for these. */
+      MISSED,
+      /** Every key, so that its windows from this instant on can be looked at again. */
+      ALL,
+      /** The keys with recently pushed events. They keep windows pending if the site is cut off. */
+      RECENT
+    }
+
+    /**
+     * Places some {@link Restatements} in the answer to a recovery.
+     *
+     * @param lateMinutes as in {@link Reports}, for all events saved after the settled beat
+     * @param allowancesChangedFromMs from when a missed report changed an allowance, if one did
+     */
+    public record Part(
+        long id,
+        long shards,
+        int number,
+        boolean last,
+        int lateMinutes,
+        long allowancesChangedFromMs) {
+      /** For restatements of which nobody keeps count. */
+      public static final Part NONE = new Part(0, Shards.ALL, 0, false, 0, Time.FOREVER);
     }
   }
 
@@ -98,41 +182,37 @@ public sealed interface Message {
   // Among coordinators.
 
   /**
-   * A sign of life, between the leads of teams, and between a lead and its teammates.
-   *
-   * @param epoch rises with each takeover; of two active teams equally warm, the lower yields
-   * @param fit to another lead, whether the whole team can serve; to a teammate, whether some team
-   *     is known to judge
-   * @param warm whether it has every reachable site's claims
-   * @param slackMs how much longer than usual the sender may be silent, being short of processor
-   *     time
-   * @param contactMs when the sender's team last heard from another, in cluster time
-   * @param heardMs since when the active team has heard every site that it does not list
-   * @param overdue sites that are late: other leads reply at once, and whoever takes over waits
-   *     less for them
-   * @param unreachable the sites that the active team can't hear. To its lead, a teammate lists
-   *     only the sites that it is the gateway of, here and as overdue.
+   * A sign of life. Within a location each coordinator sends its own status. Between locations one
+   * member sends those of all live members, its own first, and the receiver passes them on.
    */
-  record Pulse(
-      Role role,
-      long epoch,
-      boolean fit,
-      boolean warm,
-      long slackMs,
-      long contactMs,
-      long heardMs,
-      List<String> overdue,
-      List<String> unreachable)
-      implements Message {
-    public static final Pulse BLANK =
-        new Pulse(Role.SPARE, 0, false, false, 0, 0, 0, List.of(), List.of());
+  record Heartbeat(List<MemberStatus> members) implements Message {}
 
-    public enum Role {
-      ACTIVE,
-      STANDBY,
-      SPARE
+  /**
+   * Brings a standby's copy of some shards up to date. Every report that closed a beat before
+   * {@code beat} is decided, apart from the open keys.
+   *
+   * @param number one more than in the sender's last checkpoint to this standby
+   * @param first whether it begins a new series of numbers
+   * @param laggards the sites for which that holds only before an earlier beat
+   */
+  record Checkpoint(
+      long number,
+      boolean first,
+      long shards,
+      long sentBeat,
+      long beat,
+      List<Laggard> laggards,
+      List<ShardUpdate> updates)
+      implements Message {
+    public record Laggard(String site, long beat) {}
+
+    public Checkpoint withoutUpdates() {
+      return new Checkpoint(number, first, shards, sentBeat, beat, laggards, List.of());
     }
   }
+
+  /** A standby has missed the checkpoints from this number on. */
+  record CheckpointRequest(long number) implements Message {}
 
   /** Asks for the last window of one key. */
   record KeyQuery(long id, String rule, String key) implements Message {}
@@ -143,7 +223,8 @@ public sealed interface Message {
   record PendingQuery(long id, String key, PendingWindow.Cursor after, int limit)
       implements Message {}
 
-  record PendingAnswer(long id, List<PendingWindow> windows) implements Message {}
+  /** The part of a page that lies in these {@link Shards}. */
+  record PendingAnswer(long id, long shards, List<PendingWindow> windows) implements Message {}
 
   // Between a team's lead, which votes in the alert log, and a teammate that mirrors that log.
 

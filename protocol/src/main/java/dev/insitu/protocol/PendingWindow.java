@@ -3,9 +3,24 @@ package dev.insitu.protocol;
 import java.util.Comparator;
 import java.util.List;
 
-/** A window that may be a hit, and gets no verdict until some sites return. */
+/**
+ * A window that may be a hit, and has no verdict yet.
+ *
+ * @param waitingFor the sites that must return first
+ * @param evaluating whether its key is costly, and is still being evaluated in the background
+ */
 public record PendingWindow(
-    String rule, String key, long endMs, double atLeast, List<String> waitingFor) {
+    String rule,
+    String key,
+    long endMs,
+    double atLeast,
+    List<String> waitingFor,
+    boolean evaluating) {
+  public PendingWindow(
+      String rule, String key, long endMs, double atLeast, List<String> waitingFor) {
+    this(rule, key, endMs, atLeast, waitingFor, false);
+  }
+
   /** A place in the order in which pending windows are listed. */
   public record Cursor(String rule, String key, long endMs) implements Comparable<Cursor> {
     public static final Cursor START = new Cursor("", "", Time.DAWN);

@@ -2,6 +2,9 @@ package dev.insitu.protocol;
 
 /** What a coordinator asks of a site. The site answers with statements; repeats are harmless. */
 public sealed interface Request {
+  /** Requests that are not urgent are gathered for this long, to share a message. */
+  long LINGER_MS = 10_000;
+
   int lane();
 
   sealed interface OfKey extends Request {
@@ -16,6 +19,9 @@ public sealed interface Request {
    */
   record Pull(int lane, String key, long fromMs, long untilMs, int level, int quota)
       implements OfKey {}
+
+  /** Say again the key's terms, and its pushed events from this instant on. */
+  record Fetch(int lane, String key, long fromMs) implements OfKey {}
 
   /** The key has many claimants: release the claim, or make do with this level. */
   record Shrink(int lane, String key, int level) implements OfKey {}

@@ -13,6 +13,18 @@ public sealed interface Statement {
 
   sealed interface OfKey extends Statement {
     String key();
+
+    /** The first window end that this could turn into a hit, or {@link Time#FOREVER}. */
+    default long raisesFromMs() {
+      if (this instanceof Push push) {
+        return push.timeMs();
+      } else if (this instanceof Claim claim) {
+        return claim.fromMs();
+      } else if (this instanceof Lift lift) {
+        return lift.fromMs();
+      }
+      return this instanceof Restate ? Time.DAWN : Time.FOREVER;
+    }
   }
 
   /**
@@ -41,6 +53,14 @@ public sealed interface Statement {
 
   /** The whole terms, for a reader who missed how they came about. */
   record Restate(int lane, String key, Terms terms) implements OfKey {}
+
+  /**
+   * The statements that follow replace the key's terms, and its pushed events from {@code fromMs}
+   * on.
+   *
+   * @param changedFromMs the first window end that the reader may have missed news of
+   */
+  record Resend(int lane, String key, long fromMs, long changedFromMs) implements OfKey {}
 
   /** The level that the site has for every key unasked. The first one opens the lane. */
   record Allowance(int lane, Steps level) implements Statement {}

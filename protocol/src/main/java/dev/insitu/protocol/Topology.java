@@ -21,9 +21,18 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
     this(sites, teams, beatMs, Roster.of(sites, 0));
   }
 
-  /** The member of a team that holds the link to the site at this position. */
-  public String gateway(Group team, int site) {
-    return team.members().get(roster.seatOf(sites.get(site).name()) % team.members().size());
+  /**
+   * The members of a team that have links to the site at this position. The first that is alive is
+   * the site's gateway.
+   */
+  public List<String> gateways(Group team, int site) {
+    int size = team.members().size();
+    int seat = roster.seatOf(sites.get(site).name());
+    String first = team.members().get(seat % size);
+    // The sites of a member that fails are spread over all the others.
+    return size == 1
+        ? List.of(first)
+        : List.of(first, team.members().get((seat + 1 + seat / size % (size - 1)) % size));
   }
 
   public List<String> coordinators() {
@@ -74,12 +83,12 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
     int site = indexOf(sites, node);
     if (site >= 0) {
       peers.addAll(sites.get(site).members());
-      teams.forEach(team -> peers.add(gateway(team, site)));
+      teams.forEach(team -> peers.addAll(gateways(team, site)));
     } else {
       peers.addAll(coordinators());
       Group team = teamOf(node);
       for (int i = 0; i < sites.size(); i++) {
-        if (gateway(team, i).equals(node)) {
+        if (gateways(team, i).contains(node)) {
           peers.addAll(sites.get(i).members());
         }
       }

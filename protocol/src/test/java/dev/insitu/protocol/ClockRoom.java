@@ -126,7 +126,8 @@ final class ClockRoom {
   private void poll(Host host) {
     Moment now = host.moment();
     host.clock.poll(now.steadyMs());
-    host.clock.lead(host.name.equals("x") && now.steadyMs() >= ELECTION_MS, now.steadyMs());
+    host.clock.followLead(
+        host.name.equals("x") && now.steadyMs() >= ELECTION_MS ? "x" : "", now.steadyMs());
     host.clock
         .memory(now)
         .filter(later -> host.disk.map(last -> last.isOutdatedBy(later)).orElse(true))

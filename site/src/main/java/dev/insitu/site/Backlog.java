@@ -1,6 +1,5 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.Statement;
 import java.util.List;
 
 /** The site's latest reports, from which a subscriber that has fallen behind can catch up. */
@@ -17,10 +16,6 @@ final class Backlog {
 
   private final Filed[] ring = new Filed[MOST_REPORTS];
 
-  /** For each report, how many notes other than claims all earlier reports held. */
-  private final long[] notClaimsBefore = new long[MOST_REPORTS];
-
-  private long notClaims;
   private long first;
   private long next;
   private int notes;
@@ -39,13 +34,13 @@ final class Backlog {
     return number >= first && number <= next;
   }
 
-  Filed get(long number) {
-    return ring[slot(number)];
+  /** Whether it holds every report that closed this beat or a later one. */
+  boolean reachesBeat(long beat) {
+    return first < next && get(first).closedBeat() < beat;
   }
 
-  /** How many notes other than claims this report and the later ones hold. */
-  int notClaimsFrom(long number) {
-    return number >= next ? 0 : (int) (notClaims - notClaimsBefore[slot(number)]);
+  Filed get(long number) {
+    return ring[slot(number)];
   }
 
   void add(Filed report) {
@@ -53,16 +48,9 @@ final class Backlog {
       notes -= get(first).notes().size();
       ring[slot(first++)] = null;
     }
-    notClaimsBefore[slot(next)] = notClaims;
-    for (Note note : report.notes()) {
-      notClaims += isClaim(note) ? 0 : 1;
-    }
+
     ring[slot(next++)] = report;
     notes += report.notes().size();
-  }
-
-  private static boolean isClaim(Note note) {
-    return note instanceof Note.Said said && said.statement() instanceof Statement.Claim;
   }
 
   private static int slot(long number) {

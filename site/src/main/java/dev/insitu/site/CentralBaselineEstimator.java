@@ -1,6 +1,7 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.link.LinkEncoder;
@@ -53,15 +54,7 @@ public final class CentralBaselineEstimator {
     pushes.sort(Comparator.comparing(Statement.Push::key));
     Message report =
         new Message.Reports(
-            Message.Reports.Kind.STREAM,
-            reports,
-            ++reports,
-            0,
-            beat,
-            0,
-            1,
-            false,
-            List.copyOf(pushes));
+            Shards.ALL, false, reports, ++reports, beat, 0, 1, false, List.copyOf(pushes));
     pushes.clear();
     return encoder.encode(report);
   }

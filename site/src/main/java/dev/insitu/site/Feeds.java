@@ -2,26 +2,36 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** The leader's way to the coordinators: a {@link Feed} for each team that subscribes. */
+/**
+ * The leader's way to the coordinators. Normally there is one {@link Feed}, straight to the site's
+ * gateway in the active location. For a moment there are several, while a gateway tries other paths
+ * or two gateways both take themselves for the active one.
+ */
 final class Feeds {
-  private static final long HELLO_EVERY_MS = 2_000;
+  /** While a gateway is fed by a detour, the direct path is tried once in so many beats. */
+  private static final int HELLO_EVERY_BEATS = 4;
+
+  /** The way to a gateway. It is direct if {@code via} is the gateway itself. */
+  record Path(String gateway, String via) {
+    boolean isDirect() {
+      return via.equals(gateway);
+    }
+  }
 
   private final String node;
   private final Topology topology;
   private final Network network;
-  private final Map<Integer, Feed> byTeam = new TreeMap<>();
+  private final Map<Path, Feed> feeds = new LinkedHashMap<>();
+
   private boolean announced;
-
-  /** The gateway that is being fed by way of another coordinator, and when it was last hailed. */
-  private @Nullable String detoured;
-
-  private long helloMs;
+  private long helloBeat;
 
   Feeds(String node, Topology topology, Network network) {
     this.node = node;
@@ -29,66 +39,84 @@ final class Feeds {
     this.network = network;
   }
 
-  /**
-   * Follows a subscription that a team's gateway has sent, directly or by way of another
-   * coordinator.
-   */
-  void subscribe(
-      SiteState state, String gateway, String via, Message.Subscribe subscription, long nowMs) {
-    int team = Topology.indexOf(topology.teams(), gateway);
-    Feed earlier = byTeam.remove(team);
-    if (subscription.pace() == Message.Subscribe.Pace.LIVE) {
-      byTeam.values().removeIf(Feed::isLive);
-      detoured = via.equals(gateway) ? null : gateway;
-      helloMs = nowMs;
+  void subscribe(SiteState state, Path path, Message.Subscribe subscription, long nowMs) {
+    Message.Subscribe.Action action = subscription.action();
+    feeds.values().removeIf(feed -> feed.epoch < subscription.epoch());
+    if (action != Message.Subscribe.Action.TRY) {
+      feeds
+          .keySet()
+          .removeIf(
+              other ->
+                  other.gateway().equals(path.gateway())
+                      && (action == Message.Subscribe.Action.STOP || !other.equals(path)));
     }
-
-    if (earlier != null && earlier.isLive() && subscription.pace() != Message.Subscribe.Pace.LIVE) {
-      // The team may be giving way to one whose feed it had displaced, and which does not know.
-      announced = false;
-    }
-    if (subscription.pace() != Message.Subscribe.Pace.OFF) {
-      Consumer<Message> send =
-          message ->
-              network.send(
-                  via, via.equals(gateway) ? message : new Message.Relay(node, gateway, message));
-      byTeam.put(
-          team, new Feed(state, subscription, earlier, send, () -> network.isCongested(via)));
+    if (action == Message.Subscribe.Action.TRY
+        || action == Message.Subscribe.Action.KEEP && !feeds.containsKey(path)) {
+      feeds
+          .computeIfAbsent(
+              path,
+              unused ->
+                  new Feed(
+                      state,
+                      subscription.epoch(),
+                      message -> send(path, message),
+                      () -> network.isCongested(path.via())))
+          .seek(subscription.next());
+      helloBeat = topology.beatOf(nowMs);
     }
   }
 
-  /** Answers a gateway by the path that its request came. */
-  void reply(String via, Message request, Message answer) {
+  void send(Path path, Message message) {
     network.send(
-        via,
-        request instanceof Message.Relay relay
-            ? new Message.Relay(node, relay.from(), answer)
-            : answer);
+        path.via(), path.isDirect() ? message : new Message.Relay(node, path.gateway(), message));
   }
 
-  /** Hails whoever should subscribe anew, and sends what is due. */
-  void pump(boolean standbyToo, long nowMs) {
+  /** Without a feed on this path, the gateway will subscribe and then ask again. */
+  void recover(Path path, Message.Recover recover) {
+    Feed feed = feeds.get(path);
+    if (feed != null) {
+      feed.restater.add(recover);
+    }
+  }
+
+  /** Queues the fetches, which only read, and returns the requests that are for the filter. */
+  List<Request> takeFetches(Path path, List<Request> requests) {
+    Feed feed = feeds.get(path);
+    List<Request> others = new ArrayList<>(requests.size());
+    for (Request request : requests) {
+      if (!(request instanceof Request.Fetch fetch)) {
+        others.add(request);
+      } else if (feed != null) {
+        feed.restater.add(fetch);
+      }
+    }
+    return others;
+  }
+
+  /** Invites gateways to subscribe, and sends what is due. */
+  void pump(long nowMs) {
     if (!announced) {
       announced = true;
       int site = Topology.indexOf(topology.sites(), node);
-      topology
-          .teams()
-          .forEach(team -> network.send(topology.gateway(team, site), new Message.Hello()));
-    }
-    if (detoured != null && Math.abs(nowMs - helloMs) >= HELLO_EVERY_MS) {
-      helloMs = nowMs;
-      network.send(detoured, new Message.Hello());
-    }
-    for (Feed feed : byTeam.values()) {
-      if (feed.isLive() || standbyToo) {
-        feed.pump(nowMs);
+      for (Topology.Group location : topology.teams()) {
+        topology
+            .gateways(location, site)
+            .forEach(gateway -> network.send(gateway, new Message.Hello()));
       }
+    }
+    long beat = topology.beatOf(nowMs);
+    boolean hail = Math.abs(beat - helloBeat) >= HELLO_EVERY_BEATS;
+    helloBeat = hail ? beat : helloBeat;
+    for (Map.Entry<Path, Feed> feed : feeds.entrySet()) {
+      if (hail && !feed.getKey().isDirect()) {
+        network.send(feed.getKey().gateway(), new Message.Hello());
+      }
+      feed.getValue().pump(beat);
     }
   }
 
   void clear() {
     announced = false;
-    detoured = null;
-    byTeam.clear();
+    feeds.clear();
   }
 }

@@ -241,7 +241,10 @@ final class KeyFilter {
   }
 
   private void limit(long fromMs, long untilMs, int level) {
-    say(new Statement.Limit(lane.id(), trail.key, fromMs, untilMs, level));
+    // The asker may not know of an earlier limit, so this one is said even if it changes nothing.
+    Statement.Limit limit = new Statement.Limit(lane.id(), trail.key, fromMs, untilMs, level);
+    terms = terms.after(limit);
+    said.add(limit);
     recheckFrom(fromMs);
   }
 

@@ -26,11 +26,6 @@ final class Reporter {
 
   private static final int MOST_REQUESTS = 1 << 17;
 
-  /** A standby is fed only while both copies together cost less than pushing everything once. */
-  private static final double COPY_BELOW = 0.4;
-
-  private static final double COPY_UNTIL = 0.5;
-
   private final SiteState state;
   private final Map<LaneCache, LaneFilter> filters = new HashMap<>();
   private final Map<LaneCache, ArrayDeque<Trail>> uncarried = new HashMap<>();
@@ -41,15 +36,9 @@ final class Reporter {
   private long lastBeat = Long.MIN_VALUE;
   private boolean urgent;
   private boolean reportDue;
-  private boolean copying;
 
   Reporter(SiteState state) {
     this.state = state;
-  }
-
-  /** Whether the site says so little that a standby is worth a copy. */
-  boolean isWorthCopying() {
-    return copying;
   }
 
   void receive(Message.Requests received) {
@@ -114,8 +103,7 @@ final class Reporter {
     }
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
-    double said = 0;
-    double ifPushed = 0;
+
     for (LaneCache cache : state.lanes()) {
       if (!cache.isBuilt()) {
         continue;
@@ -124,10 +112,8 @@ final class Reporter {
       List<Request> own = new ArrayList<>(requests);
       own.removeIf(request -> request.lane() != cache.lane().id());
       notes.addAll(filter.report(own, urgent, carry(cache, carried)));
-      said += filter.tactics().recentSaid();
-      ifPushed += filter.tactics().recentIfPushed();
     }
-    copying = said <= ifPushed * (copying ? COPY_UNTIL : COPY_BELOW);
+
     split(notes, carried);
     requests.removeIf(request -> !isUnbuilt(state.lane(request.lane())));
     urgent = false;

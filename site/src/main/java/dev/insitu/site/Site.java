@@ -3,6 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.ByteReader;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Site {
   private static final byte[] NO_RESULT = {};
+  private static final long NOT_LEADING = Long.MIN_VALUE;
 
   private final int position;
   private final Topology topology;
@@ -34,6 +36,7 @@ public final class Site {
   private final Tape tape;
 
   private final Function<byte[], CompletableFuture<?>> log;
+  private final Network network;
   private final Feeds feeds;
   private final TrimPoints trimPoints = new TrimPoints();
 
@@ -43,6 +46,10 @@ public final class Site {
   private @Nullable Reporter reporter;
   private @Nullable CompletableFuture<?> inFlight;
   private byte @Nullable [] proposed;
+
+  /** While this member leads, the last beat that it has reported. */
+  private volatile long ledBeat = NOT_LEADING;
+
   private boolean caughtUp;
   private boolean leading;
   private long throttledMs = Time.FOREVER;
@@ -66,6 +73,7 @@ public final class Site {
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
 
+    this.network = network;
     this.feeds = new Feeds(node, topology, network);
     this.log = log;
   }
@@ -230,20 +238,40 @@ public final class Site {
     }
     Message content = message instanceof Message.Relay relay ? relay.message() : message;
     throttledMs = content instanceof Message.Throttle ? nowMs : throttledMs;
+    if (content instanceof Message.Probe) {
+      network.send(from, probeAck(nowMs));
+    }
     if (!leading || state == null) {
       return;
     }
+    Feeds.Path path =
+        new Feeds.Path(message instanceof Message.Relay relay ? relay.from() : from, from);
     if (content instanceof Message.Subscribe subscription) {
-      String gateway = message instanceof Message.Relay relay ? relay.from() : from;
-      feeds.subscribe(state, gateway, from, subscription, nowMs);
+      feeds.subscribe(state, path, subscription, nowMs);
+    } else if (content instanceof Message.Recover recover) {
+      feeds.recover(path, recover);
     } else if (content instanceof Message.Requests requests) {
-      reporter(state).receive(requests);
+      List<Request> forFilter = feeds.takeFetches(path, requests.requests());
+      if (!forFilter.isEmpty()) {
+        reporter(state).receive(new Message.Requests(requests.urgent(), forFilter));
+      }
     } else if (content instanceof Message.Catalog catalog) {
       reporter(state).receive(catalog);
     } else if (content instanceof Message.CatalogRequest) {
-      feeds.reply(from, message, state.catalog());
+      feeds.send(path, state.catalog());
     }
     advance();
+  }
+
+  /** Any thread may call this, so that a member that is busy can still say so. */
+  public Message.ProbeAck probeAck(long atMs) {
+    long beat = ledBeat;
+    return new Message.ProbeAck(
+        beat == NOT_LEADING
+            ? Message.ProbeAck.State.FOLLOWING
+            : atMs - topology.timeOf(beat) <= 5L * topology.beatMs() / 4
+                ? Message.ProbeAck.State.WORKING
+                : Message.ProbeAck.State.BUSY);
   }
 
   /**
@@ -277,8 +305,9 @@ public final class Site {
       }
       return;
     }
+    ledBeat = state.reportedBeat();
     Reporter current = reporter(state);
-    feeds.pump(current.isWorthCopying(), nowMs);
+    feeds.pump(nowMs);
     Entry.Move move = inFlight == null ? current.next(nowMs) : null;
     if (move != null) {
       propose(move);
@@ -311,6 +340,7 @@ public final class Site {
   }
 
   private void standDown() {
+    ledBeat = NOT_LEADING;
     reporter = null;
     inFlight = null;
 

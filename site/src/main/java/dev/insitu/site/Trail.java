@@ -96,6 +96,16 @@ final class Trail {
     return (words[2 * index + 1] & PUSHED) != 0;
   }
 
+  /** Whether an event in this span was pushed. */
+  boolean hasPushed(long fromMs, long untilMs) {
+    for (int index = indexOf(fromMs); index < size && timeMs(index) < untilMs; index++) {
+      if (isPushed(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The position of the first event at or after this instant. */
   int indexOf(long timeMs) {
     int low = 0;

@@ -9,6 +9,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
@@ -33,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SiteTest {
+  private static final Message SUBSCRIBE =
+      new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST);
+  private static final Message RESTATE_ALL =
+      new Message.Recover(
+          1, Shards.ALL, Message.Recover.Scope.MISSED, Message.Recover.EVERYTHING, 0);
+
   private static final long WITHIN_MS = 20_000;
   private static final Script SCRIPT =
       Script.parse(
@@ -74,7 +81,8 @@ class SiteTest {
       site.onLeadership(true);
       pass(0);
       tell(new Message.Catalog(1, 0, SCRIPT.streams(), List.of(LANE)));
-      tell(new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
+      tell(SUBSCRIBE);
+      tell(RESTATE_ALL);
     }
 
     void pass(long spanMs) {
@@ -111,6 +119,8 @@ class SiteTest {
     public void send(String node, Message message) {
       if (message instanceof Message.Reports reports) {
         said.addAll(reports.statements());
+      } else if (message instanceof Message.Restatements restated) {
+        said.addAll(restated.statements());
       }
     }
 
@@ -170,8 +180,8 @@ class SiteTest {
         harness.site.onLeadership(true);
         harness.said.clear();
         terms.clear();
-        harness.tell(
-            new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
+        harness.tell(SUBSCRIBE);
+        harness.tell(RESTATE_ALL);
       }
       harness.pass(500);
 
@@ -276,6 +286,8 @@ class SiteTest {
               public void send(String node, Message message) {
                 if (message instanceof Message.Reports reports) {
                   snapshot.addAll(reports.statements());
+                } else if (message instanceof Message.Restatements restated) {
+                  snapshot.addAll(restated.statements());
                 }
               }
 
@@ -290,8 +302,8 @@ class SiteTest {
     }
     member.onLeadership(true);
     member.poll(harness.nowMs);
-    member.receive(
-        "c0", new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
+    member.receive("c0", SUBSCRIBE);
+    member.receive("c0", RESTATE_ALL);
 
     assertThat(member.read("calls", 1_200, 5_000).events())
         .hasSize(801)

@@ -7,14 +7,21 @@ import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.alertlog.RecordLog;
+import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.protocol.Message;
+import dev.insitu.rules.WorkBudget;
 
-/** A simulated coordinator. */
-final class CoordinatorMachine extends Machine {
+/**
+ * A simulated coordinator. Its shards take their first turn at once, and further work takes time.
+ */
+final class CoordinatorMachine extends Machine implements Workers {
   private static final long POLL_MS = 20;
+  private static final long TURN_MS = 4;
 
   private Coordinator coordinator;
   private AlertProposer proposer;
+  private boolean inTurn;
 
   CoordinatorMachine(String name, String location, World world, ModelLog log) {
     super(name, location, world, log);
@@ -39,7 +46,11 @@ final class CoordinatorMachine extends Machine {
 
   @Override
   void handle(String from, Message message) {
-    coordinator.receive(from, message, nowMs());
+    if (LivenessTracker.handles(message)) {
+      coordinator.liveness().receive(from, message);
+    } else {
+      coordinator.receive(from, message, nowMs());
+    }
   }
 
   @Override
@@ -56,11 +67,37 @@ final class CoordinatorMachine extends Machine {
     return new byte[0];
   }
 
-  private void poll() {
-    if (log.isCaughtUp(this)) {
-      coordinator.poll(nowMs());
-      clock().lead(coordinator.isActive(), steadyMs());
+  @Override
+  public void execute(Runnable turn) {
+    if (inTurn) {
+      after(TURN_MS, () -> execute(turn));
+    } else {
+      inTurn = true;
+      turn.run();
+      inTurn = false;
     }
+  }
+
+  @Override
+  public void executeCostly(int level, String rule, CostlyTask task) {
+    after(0, () -> after(task.run() / WorkBudget.UNITS_PER_MILLISECOND, task::finish));
+  }
+
+  /** The voter that it follows, if it has no vote. */
+  Machine logVoter() {
+    return world.machine(coordinator.liveness().view().assignment().logVoter());
+  }
+
+  /**
+   * A real node polls these two on separate threads and twice as often, so liveness goes twice
+   * here.
+   */
+  private void poll() {
+    LivenessTracker liveness = coordinator.liveness();
+    liveness.poll(log.isCaughtUp(this), steadyMs(), nowMs());
+    coordinator.poll(nowMs());
+    liveness.poll(log.isCaughtUp(this), steadyMs(), nowMs());
+    clock().followLead(liveness.view().assignment().lead(), steadyMs());
     after(POLL_MS, this::poll);
   }
 
@@ -77,6 +114,7 @@ final class CoordinatorMachine extends Machine {
         world.budgetBytes,
         this,
         new AlertLogStateMachine(world.topology, new InMemoryStore()),
-        proposer);
+        proposer,
+        this);
   }
 }

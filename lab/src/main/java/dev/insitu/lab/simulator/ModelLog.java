@@ -35,13 +35,9 @@ final class ModelLog {
   }
 
   private static final class Mirror {
-    final Machine voter;
+
     int applied;
     long levelMs = Time.DAWN;
-
-    Mirror(Machine voter) {
-      this.voter = voter;
-    }
   }
 
   final Partition partition;
@@ -71,8 +67,8 @@ final class ModelLog {
     size++;
   }
 
-  void mirror(Machine machine, Machine voter) {
-    mirrors.put(machine, new Mirror(voter));
+  void mirror(Machine machine) {
+    mirrors.put(machine, new Mirror());
   }
 
   /** How many entries a log that is never trimmed has. */
@@ -92,7 +88,7 @@ final class ModelLog {
 
   void join(Machine machine) {
     members.computeIfPresent(machine, (unused, old) -> new Member());
-    mirrors.computeIfPresent(machine, (unused, old) -> new Mirror(old.voter));
+    mirrors.computeIfPresent(machine, (unused, old) -> new Mirror());
   }
 
   void leave(Machine machine) {
@@ -118,7 +114,7 @@ final class ModelLog {
   CompletableFuture<byte[]> append(Machine from, byte[] entry) {
     CompletableFuture<byte[]> outcome = new CompletableFuture<>();
     Mirror mirror = mirrors.get(from);
-    Machine voter = mirror == null ? from : mirror.voter;
+    Machine voter = mirror == null ? from : voterOf(from);
     Machine to = leader;
     if (to == null
         || (mirror != null && !linked(from, voter))
@@ -247,7 +243,7 @@ final class ModelLog {
     if (member.applied < firstIndex + entries.size()) {
       mirrors.forEach(
           (other, mirror) -> {
-            if (mirror.voter == machine) {
+            if (voterOf(other) == machine) {
               partition.timeline.after(hopMs(machine, other), () -> reflect(other));
             }
           });
@@ -264,13 +260,17 @@ final class ModelLog {
   /** Applies what a mirror lacks of what its voter has. A log with mirrors is never trimmed. */
   private void reflect(Machine machine) {
     Mirror mirror = Objects.requireNonNull(mirrors.get(machine));
-    if (linked(machine, mirror.voter)) {
-      Member voter = Objects.requireNonNull(members.get(mirror.voter));
+    if (linked(machine, voterOf(machine))) {
+      Member voter = Objects.requireNonNull(members.get(voterOf(machine)));
       for (; mirror.applied < voter.applied; mirror.applied++) {
         machine.apply(mirror.applied, entries.get(mirror.applied));
       }
       mirror.levelMs = voter.caughtUp ? partition.timeline.nowMs() : Time.DAWN;
     }
+  }
+
+  private static Machine voterOf(Machine mirror) {
+    return ((CoordinatorMachine) mirror).logVoter();
   }
 
   private long hopMs(Machine from, Machine to) {

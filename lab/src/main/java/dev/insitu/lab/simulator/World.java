@@ -85,7 +85,7 @@ final class World {
     coordinators.forEach(coordinator -> machines.put(coordinator.name, coordinator));
     for (String voter : topology.voters()) {
       alertLog.enrol(machine(voter));
-      topology.mirrorsOf(voter).forEach(name -> alertLog.mirror(machine(name), machine(voter)));
+      topology.mirrorsOf(voter).forEach(name -> alertLog.mirror(machine(name)));
     }
     timeline.every(20, alertLog::tend);
     timeline.every(1_000, alertLog::meterIdleSecond);

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,22 +19,8 @@ class CatchUpTest {
   private final Stage stage = new Stage(Stage.RULES);
   private final SplittableRandom random = new SplittableRandom(1);
 
-  @Test
-  void afterABriefCutItIsNotCalledUnheardWhileItAnswers() {
-    stage.cut("s0");
-    pileUp(2_000, 1_500);
-    stage.heal("s0");
-    stage.pass(4_000);
-    assertThat(lagMs()).isGreaterThan(2_000);
-    assertThat(stage.judge().coordinator().unreachable()).isEmpty();
-
-    stage.call("s1", 2, 0.9);
-    stage.pass(20_000);
-    assertThat(stage.alerts()).extracting(Command.Alert::unheard).containsExactly(List.of());
-  }
-
   @ParameterizedTest
-  @CsvSource({"5000, 2000", "35000, 200", "35000, 400", "70000, 400"})
+  @CsvSource({"2000, 1500", "5000, 2000", "35000, 200", "35000, 400", "70000, 400"})
   void afterAnOutageItHoldsUpNoAlertsAndIsUnheardOnlyUntilItHasCaughtUp(
       long cutMs, int strangersPerBeat) {
     stage.cut("s0");

@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /** One site is flooded with heavy calls from numbers that never call again. */
 class FloodTest {
-  private static final long BUDGET_BYTES = 1_000_000;
+  private static final long BUDGET_BYTES = 170_000;
   private static final int FLOOD_PER_SECOND = 50;
   private static final Script SCRIPT =
       Script.parse(
@@ -96,6 +97,7 @@ class FloodTest {
     flood(300);
     world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
+        .limit(1)
         .forEach(Machine::kill);
     int before = strangers;
 
@@ -136,7 +138,9 @@ class FloodTest {
 
   private long mostHeldBytes() {
     return world.coordinators.stream()
-        .mapToLong(machine -> machine.coordinator().stats().heldBytes())
+        .mapToLong(
+            machine ->
+                machine.coordinator().stats().stream().mapToLong(ShardStats::totalHeldBytes).sum())
         .max()
         .orElseThrow();
   }

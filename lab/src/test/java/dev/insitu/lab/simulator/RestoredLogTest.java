@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
@@ -88,8 +89,7 @@ class RestoredLogTest {
   /** A leader that was paused before the loss can name a version that no site has any more. */
   @Test
   void aStaleReportOfALostVersionHoldsUpNoLaterOne() {
-    Message stale =
-        new Message.Reports(Message.Reports.Kind.STREAM, 0, 1, 0, 0, 0, 12_345, false, List.of());
+    Message stale = new Message.Reports(Shards.ALL, false, 0, 1, 0, 0, 12_345, false, List.of());
     stage.world.sites.get("s0").get(0).send(stage.judge().name, stale);
     stage.pass(3_000);
     match("+1");

@@ -58,8 +58,8 @@ class StallTest {
     Set<Long> slacksMs = new HashSet<>();
     teams.world.fabric.tap(
         (atMs, from, to, message) -> {
-          if (message instanceof Message.Pulse pulse) {
-            slacksMs.add(pulse.slackMs());
+          if (message instanceof Message.Heartbeat heartbeat) {
+            heartbeat.members().forEach(member -> slacksMs.add(member.slackMs()));
           }
         });
     teammates.forEach(Machine::pause);

@@ -13,7 +13,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Lists the windows that wait for unreachable sites, a page at a time. */
+/** Lists the windows that wait for unreachable sites or a long evaluation, a page at a time. */
 final class PendingRoutes {
   private static final int MAX_PAGE = 500;
 
@@ -49,6 +49,9 @@ final class PendingRoutes {
             json.writeNumberField("end", window.endMs());
             json.writeNumberField("at_least", window.atLeast());
             Json.writeNames(json, "waiting_for", window.waitingFor());
+            if (window.evaluating()) {
+              json.writeStringField("reason", "evaluating");
+            }
             json.writeEndObject();
           }
           json.writeEndArray();

@@ -121,6 +121,9 @@ final class RuleRoutes {
           json.writeStringField("status", status.verdict().name().toLowerCase(Locale.ROOT));
           json.writeNumberField("probability", status.probability());
           Json.writeNames(json, "unheard", status.unheard());
+          if (status.evaluating()) {
+            json.writeStringField("reason", "evaluating");
+          }
         });
   }
 }

@@ -48,8 +48,8 @@ public final class Chassis implements AutoCloseable {
   private final MachineClocks machine;
   private final CoreThread core = new CoreThread();
   private final Links links;
-  private final Pacemaker pacemaker;
-  private final Vigil vigil;
+
+  private final EventLoopWatchdog watchdog;
   private final ClusterClock clock;
   private final Timekeeper timekeeper;
   private final NodeMetrics metrics = new NodeMetrics();
@@ -67,9 +67,9 @@ public final class Chassis implements AutoCloseable {
     this.script = Script.parse(Files.readString(config.rules()));
     this.rulesFileCheck = new RulesFileCheck(config.rules(), script, metrics);
     this.machine = new MachineClocks(wall);
-    this.links = new Links(config, core, this::receive);
-    this.pacemaker = new Pacemaker(config.name(), links);
-    this.vigil = new Vigil(core, pacemaker::cover);
+    this.links =
+        new Links(config, core, this::receive, (from, message) -> role.intercept(from, message));
+    this.watchdog = new EventLoopWatchdog(core);
     ClockFile file = new ClockFile(config.data().resolve("clock"));
     this.clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());
@@ -108,7 +108,7 @@ public final class Chassis implements AutoCloseable {
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
-    vigil.start();
+    watchdog.start();
     timekeeper.start();
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
   }
@@ -159,7 +159,7 @@ public final class Chassis implements AutoCloseable {
   }
 
   private void poll() {
-    vigil.onPoll();
+
     clock.poll(steadyMs());
     healthCollector.poll(steadyMs());
     role.poll();
@@ -168,7 +168,7 @@ public final class Chassis implements AutoCloseable {
   /** Why the log or the core can't serve now, if it can't. */
   public Optional<String> hindrance() {
     return log.failure()
-        .or(vigil::hindrance)
+        .or(watchdog::hindrance)
         .or(() -> log.isCaughtUp() ? Optional.empty() : log.unavailability());
   }
 
@@ -243,10 +243,6 @@ public final class Chassis implements AutoCloseable {
     return links;
   }
 
-  public Pacemaker pacemaker() {
-    return pacemaker;
-  }
-
   /** The time by which a site saves and closes. */
   public long savingMs() {
     return clock.notAhead(steadyMs());
@@ -266,7 +262,7 @@ public final class Chassis implements AutoCloseable {
 
   @Override
   public void close() {
-    vigil.close();
+    watchdog.close();
     timekeeper.close();
     if (connectorRunner != null) {
       connectorRunner.close();

@@ -99,7 +99,7 @@ public final class CoreThread implements Executor, AutoCloseable {
   }
 
   /** Stops the node for an exception that a task would otherwise catch. */
-  void fail(Throwable bug) {
+  public void fail(Throwable bug) {
     LOG.error("This node met a bug, and stops", bug);
     end.completeExceptionally(
         new IllegalStateException("the node met a bug and stopped; start it again", bug));

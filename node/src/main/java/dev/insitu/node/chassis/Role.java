@@ -19,6 +19,12 @@ public interface Role {
   /** What it runs while it leads its log. Called once, on the thread that starts the node. */
   List<Connector> connectors();
 
+  /**
+   * Sees each message first, on the links' thread, and returns whether it has taken it. Signs of
+   * life go this way, so that they never wait behind other work.
+   */
+  boolean intercept(String from, Message message);
+
   void receive(String from, Message message);
 
   void poll();

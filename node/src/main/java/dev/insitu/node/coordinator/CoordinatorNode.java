@@ -8,11 +8,14 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
+import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.chassis.Chassis;
+import dev.insitu.node.chassis.CoreThread;
 import dev.insitu.node.chassis.NodeMetrics;
 import dev.insitu.node.chassis.Role;
 import dev.insitu.node.config.Connections;
@@ -30,6 +33,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Shards;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -42,6 +46,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +55,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
   private static final String FILES_DISAGREE =
       "the coordinators' rules files differ, and the cluster starts only once most of them have the same";
-  private static final String NO_ACTIVE_TEAM = "no team of coordinators is known to be judging";
+  private static final String NO_ACTIVE_LOCATION =
+      "no location of coordinators is known to be active";
 
   /** Sites within their share may take as much again. The rest is for alerts and the collector. */
   private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 3;
@@ -59,9 +65,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final Observatory observatory;
+  private final WorkerPool workers;
+  private final CoreThread livenessThread;
   private final Coordinator coordinator;
   private OptionalLong lossFoundMs = OptionalLong.empty();
+  private boolean tracking;
   private boolean active;
+  private long shards;
   private List<String> unreachable = List.of();
 
   /** Whether it has ever been ready, and so knows the cluster's rules and time. */
@@ -73,6 +83,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CoordinatorNode(Chassis chassis) {
     this.chassis = chassis;
     logService = new AlertLogService(chassis);
+    workers = new WorkerPool(Runtime.getRuntime().availableProcessors(), chassis.core()::fail);
+    livenessThread = chassis.newThread("liveness");
     coordinator = newCoordinator();
     ruleChanges = new RuleChanges(chassis, this::alertLog);
     observatory =
@@ -83,21 +95,36 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
             () -> active,
             () -> coordinator.contacts());
     NodeMetrics metrics = chassis.metrics();
-    metrics.coreGauge("insitu_coordinator_active", "1 if its team judges", () -> active ? 1 : 0);
-    metrics.coreGauge("insitu_coordinator_keys", "Keys known", () -> coordinator.stats().keys());
+    metrics.coreGauge(
+        "insitu_coordinator_active",
+        "1 if it is a live member of the active location",
+        () -> active ? 1 : 0);
+    metrics.coreGauge(
+        "insitu_coordinator_shards",
+        "Shards that it owns, of " + Shards.COUNT,
+        () -> Long.bitCount(coordinator.ownedShards()));
+    metrics.coreGauge(
+        "insitu_coordinator_warm_shards",
+        "Shards that it could take over at once",
+        () -> Long.bitCount(coordinator.warmShards()));
+    metrics.coreGauge("insitu_coordinator_keys", "Keys known", () -> total(ShardStats::keys));
     metrics.coreGauge(
         "insitu_coordinator_held_bytes",
         "Their estimated memory",
-        () -> coordinator.stats().heldBytes());
+        () -> total(ShardStats::totalHeldBytes));
     metrics.coreGauge(
         "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> BUDGET_BYTES);
     metrics.coreGauge(
-        "insitu_coordinator_open_keys", "Keys being judged", () -> coordinator.stats().openKeys());
+        "insitu_coordinator_open_keys", "Keys being evaluated", () -> total(ShardStats::openKeys));
     metrics.coreGauge(
         "insitu_alert_log_loss_timestamp_seconds",
         "When the log was last found to have been restored or emptied, or 0",
         () -> lossFoundMs.orElse(0) / 1000);
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
+  }
+
+  private long total(ToLongFunction<ShardStats> figure) {
+    return coordinator.stats().stream().mapToLong(figure).sum();
   }
 
   private Coordinator newCoordinator() {
@@ -108,15 +135,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         chassis.script(),
         config.plan(),
         BUDGET_BYTES,
-        chassis.pacemaker(),
+        chassis.links(),
         logService.state(),
-        logService.proposer());
+        logService.proposer(),
+        workers);
   }
 
   /** The alert log, for a question about rules. */
   private AlertLogStateMachine alertLog() {
     if (!begun) {
-      throw Problem.unavailable(hindrance().orElse(NO_ACTIVE_TEAM));
+      throw Problem.unavailable(hindrance().orElse(NO_ACTIVE_LOCATION));
     }
     return coordinator.alertLog();
   }
@@ -145,13 +173,22 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public ReplicatedLog openLog() throws IOException {
-    NodeConfig config = chassis.config();
-    return logService.openLog(() -> config.topology().leadOf(config.name()));
+    return logService.openLog(() -> coordinator.liveness().view().assignment().logVoter());
   }
 
   @Override
   public void close() {
+    livenessThread.close();
+    workers.close();
     logService.close();
+  }
+
+  @Override
+  public boolean intercept(String from, Message message) {
+    if (LivenessTracker.handles(message)) {
+      livenessThread.execute(() -> coordinator.liveness().receive(from, message));
+    }
+    return LivenessTracker.handles(message);
   }
 
   @Override
@@ -168,16 +205,21 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public void poll() {
     boolean caughtUp = chassis.log().isCaughtUp();
-    if (caughtUp) {
-      coordinator.poll(chassis.nowMs());
-    } else {
-      chassis.pacemaker().forget();
+    if (!tracking) {
+      tracking = true;
+      livenessThread.repeat(
+          Chassis.POLL_MS,
+          () ->
+              coordinator
+                  .liveness()
+                  .poll(chassis.hindrance().isEmpty(), steadyMs(), chassis.nowMs()));
     }
+    coordinator.poll(chassis.nowMs());
     if (caughtUp) {
       noteRules(logService.state().ruleSet());
     }
     noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
-    chassis.clock().lead(active, steadyMs());
+    chassis.clock().followLead(coordinator.liveness().view().assignment().lead(), steadyMs());
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
     observatory.poll(chassis.nowMs());
@@ -203,7 +245,14 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private void noteChanges(boolean activeNow, List<String> unreachableNow) {
     if (active != activeNow) {
       active = activeNow;
-      LOG.info(active ? "This coordinator now judges" : "This coordinator no longer judges");
+      LOG.info(
+          active
+              ? "This coordinator's location is active"
+              : "This coordinator is no longer active");
+    }
+    if (shards != coordinator.ownedShards()) {
+      shards = coordinator.ownedShards();
+      LOG.info("This coordinator now owns {} of {} shards", Long.bitCount(shards), Shards.COUNT);
     }
     if (!unreachable.equals(unreachableNow)) {
       unreachable = unreachableNow;
@@ -234,7 +283,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
             () ->
                 ready
                     ? Optional.empty()
-                    : Optional.of(filesDisagree ? FILES_DISAGREE : NO_ACTIVE_TEAM));
+                    : Optional.of(filesDisagree ? FILES_DISAGREE : NO_ACTIVE_LOCATION));
   }
 
   @Override
@@ -257,7 +306,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     AlertLogStateMachine alertLog = alertLog();
     return coordinator
         .ruleStatuses(chassis.nowMs())
-        .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_TEAM))
+        .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_LOCATION))
         .stream()
         .map(
             status -> {
@@ -285,7 +334,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
-    return askActiveTeam(
+    return askActiveLocation(
         () -> {
           RuleChanges.find(alertLog(), rule);
           return coordinator.keyStatus(rule, key, chassis.nowMs());
@@ -295,12 +344,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public CompletableFuture<List<PendingWindow>> pending(
       String key, PendingWindow.Cursor after, int limit) {
-    return askActiveTeam(() -> coordinator.pending(key, after, limit, chassis.nowMs()));
+    return askActiveLocation(() -> coordinator.pending(key, after, limit, chassis.nowMs()));
   }
 
   @Override
   public CompletableFuture<Standing> overview(long sinceMs) {
-    return askActiveTeam(
+    return askActiveLocation(
         () ->
             observatory
                 .ask(sinceMs, chassis.nowMs())
@@ -320,8 +369,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     return Explanation.of(rule, List.of(rule), config.plan(), config.topology().roster());
   }
 
-  private <T> CompletableFuture<T> askActiveTeam(Supplier<CompletableFuture<T>> question) {
-    return chassis.forClient(askAndWait(question), "the coordinators that judge did not answer");
+  private <T> CompletableFuture<T> askActiveLocation(Supplier<CompletableFuture<T>> question) {
+    return chassis.forClient(askAndWait(question), "the active coordinators did not answer");
   }
 
   private <T> CompletableFuture<T> askAndWait(Supplier<CompletableFuture<T>> question) {

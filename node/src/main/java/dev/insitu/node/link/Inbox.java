@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 
 /** Hands the messages of one connection on, and stops reading it while the receiver lags. */
 final class Inbox {
@@ -14,20 +15,29 @@ final class Inbox {
   private final Topology topology;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
+  private final BiPredicate<String, Message> interceptor;
   private final Channel channel;
   private final AtomicInteger waitingBytes = new AtomicInteger();
 
   Inbox(
-      Topology topology, Executor executor, BiConsumer<String, Message> receiver, Channel channel) {
+      Topology topology,
+      Executor executor,
+      BiConsumer<String, Message> receiver,
+      BiPredicate<String, Message> interceptor,
+      Channel channel) {
     this.topology = topology;
     this.executor = executor;
     this.receiver = receiver;
+    this.interceptor = interceptor;
     this.channel = channel;
   }
 
   void deliver(String from, Message message) {
     if (message instanceof Message.Relay relay && !maySpeakFor(from, relay.from())) {
       throw new SecurityException("it claims to speak for " + relay.from());
+    }
+    if (interceptor.test(from, message)) {
+      return;
     }
     int bytes = Outbox.guessBytes(message);
     if (waitingBytes.addAndGet(bytes) >= LIMIT_BYTES) {

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class Links implements Network, AutoCloseable {
   private final NodeConfig config;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
+  private final BiPredicate<String, Message> interceptor;
   private final LinkSecurity security;
   private final LinkCounters near = new LinkCounters();
   private final LinkCounters distant = new LinkCounters();
@@ -52,12 +54,19 @@ public final class Links implements Network, AutoCloseable {
    *
    * @param receiver takes each message with the name of the peer that sent it, on the executor. If
    *     that runs tasks in order, the messages of one connection arrive in order.
+   * @param interceptor sees each message first, on the event loop, and returns whether it has taken
+   *     it
    */
-  public Links(NodeConfig config, Executor executor, BiConsumer<String, Message> receiver)
+  public Links(
+      NodeConfig config,
+      Executor executor,
+      BiConsumer<String, Message> receiver,
+      BiPredicate<String, Message> interceptor)
       throws IOException {
     this.config = config;
     this.executor = executor;
     this.receiver = receiver;
+    this.interceptor = interceptor;
     security = new LinkSecurity(config.tls());
     thread = Sockets.newThread("links");
     loop = thread.next();
@@ -161,7 +170,7 @@ public final class Links implements Network, AutoCloseable {
           channel.close();
           return;
         }
-        Inbox inbox = new Inbox(config.topology(), executor, receiver, channel);
+        Inbox inbox = new Inbox(config.topology(), executor, receiver, interceptor, channel);
         Connection connection =
             new Connection(channel, peers, dialed, inbox, datagrams, config.topology().beatMs());
         Sockets.watch(channel, dialed != null);

@@ -2,6 +2,7 @@ package dev.insitu.node.link;
 
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.ShardUpdate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -85,9 +86,15 @@ final class Outbox {
     if (message instanceof Message.Append append) {
       return MESSAGE_GUESS_BYTES + append.entry().limit();
     }
+    if (message instanceof Message.Checkpoint checkpoint) {
+      return MESSAGE_GUESS_BYTES
+          + checkpoint.updates().stream().mapToInt(ShardUpdate::guessBytes).sum();
+    }
     int records = 0;
     if (message instanceof Message.Reports reports) {
       records = reports.statements().size();
+    } else if (message instanceof Message.Restatements restated) {
+      records = restated.statements().size();
     } else if (message instanceof Message.Requests requests) {
       records = requests.requests().size();
     }

@@ -74,7 +74,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public SiteNode(Chassis chassis) {
     this.chassis = chassis;
     NodeConfig config = chassis.config();
-    stethoscope = new Stethoscope(chassis.pacemaker(), chassis.links().distant());
+    stethoscope = new Stethoscope(chassis.links(), chassis.links().distant());
     pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
     site =
         new Site(
@@ -135,8 +135,16 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       LOG.info(leading ? "This member now leads its site" : "This member no longer leads its site");
     }
     this.leading = leading;
-    chassis.pacemaker().forget();
+
     site.onLeadership(leading);
+  }
+
+  @Override
+  public boolean intercept(String from, Message message) {
+    if (message instanceof Message.Probe) {
+      chassis.links().send(from, site.probeAck(chassis.savingMs()));
+    }
+    return message instanceof Message.Probe;
   }
 
   @Override

@@ -55,7 +55,7 @@ final class Understudy implements SiteApi, Network {
     site.receive(coordinator, catalog());
     site.receive(
         coordinator,
-        new Message.Subscribe(Message.Subscribe.Pace.LIVE, Message.Subscribe.SNAPSHOT, 0));
+        new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
   }
 
   private Message.Catalog catalog() {

@@ -8,6 +8,7 @@ import dev.insitu.node.config.PortBlocks;
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.node.link.TestLinks.End;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -129,8 +130,7 @@ class DatagramsTest {
 
   private Message nextBeat() {
     beats++;
-    return new Message.Reports(
-        Message.Reports.Kind.STREAM, beats, beats + 1, 0, beats, 0, 1, false, List.of());
+    return new Message.Reports(Shards.ALL, false, beats, beats + 1, beats, 0, 1, false, List.of());
   }
 
   private long count(Count count) {

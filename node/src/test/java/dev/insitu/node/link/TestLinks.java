@@ -93,7 +93,12 @@ final class TestLinks implements AutoCloseable {
             Connections.NONE,
             RetentionSettings.DEFAULT);
     BlockingQueue<Received> received = new LinkedBlockingQueue<>();
-    made.add(new Links(config, executor, (from, what) -> received.add(new Received(from, what))));
+    made.add(
+        new Links(
+            config,
+            executor,
+            (from, what) -> received.add(new Received(from, what)),
+            (from, what) -> false));
     return new End(made.get(made.size() - 1), received);
   }
 

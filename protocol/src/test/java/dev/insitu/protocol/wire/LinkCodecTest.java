@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.wire.coding.Coder;
@@ -91,30 +92,25 @@ class LinkCodecTest {
   }
 
   private static Message reports(List<Statement> statements) {
-    return new Message.Reports(Message.Reports.Kind.STREAM, 7, 8, 0, 9, 0, 1, false, statements);
+    return new Message.Reports(Shards.ALL, false, 7, 8, 9, 0, 1, false, statements);
   }
 
   /** Sorts stably, so that only a change of order within a key makes a difference. */
   static Message inKeyOrder(Message message) {
+    Comparator<Statement> order =
+        Comparator.comparing(s -> s.lane() + (s instanceof Statement.OfKey k ? "/" + k.key() : ""));
     if (message instanceof Message.Relay relay) {
       return new Message.Relay(relay.from(), relay.to(), inKeyOrder(relay.message()));
     } else if (message instanceof Message.Requests batch) {
-      Comparator<Request> order = Comparator.comparing(LinkCodecTest::subject);
-      return new Message.Requests(batch.urgent(), batch.requests().stream().sorted(order).toList());
+      Comparator<Request> bySubject = Comparator.comparing(LinkCodecTest::subject);
+      return new Message.Requests(
+          batch.urgent(), batch.requests().stream().sorted(bySubject).toList());
     } else if (message instanceof Message.Reports reports) {
-      Comparator<Statement> order =
-          Comparator.comparing(
-              s -> s.lane() + (s instanceof Statement.OfKey k ? "/" + k.key() : ""));
-      return new Message.Reports(
-          reports.kind(),
-          reports.first(),
-          reports.next(),
-          reports.edition(),
-          reports.closedBeat(),
-          reports.lateMinutes(),
-          reports.catalog(),
-          reports.answers(),
-          withLeadingPushesSorted(reports.statements(), order));
+
+      return reports.share(reports.shards(), withLeadingPushesSorted(reports.statements(), order));
+    } else if (message instanceof Message.Restatements restated) {
+      return restated.share(
+          restated.part().shards(), restated.statements().stream().sorted(order).toList());
     }
     return message;
   }
@@ -136,12 +132,7 @@ class LinkCodecTest {
   }
 
   private static String subject(Request request) {
-    if (request instanceof Request.Pull pull) {
-      return request.lane() + "/" + pull.key();
-    } else if (request instanceof Request.Shrink shrink) {
-      return request.lane() + "/" + shrink.key();
-    }
-    return request.lane() + (request instanceof Request.Rest rest ? "/" + rest.key() : "");
+    return request.lane() + (request instanceof Request.OfKey ofKey ? "/" + ofKey.key() : "");
   }
 
   /** Only such a push can be another lane's copy of an event, which is no record of its own. */
@@ -164,6 +155,16 @@ class LinkCodecTest {
       return reports.statements().stream().filter(Statement.OfKey.class::isInstance).count();
     } else if (message instanceof Message.Requests batch) {
       return batch.requests().stream().filter(one -> !(one instanceof Request.Tally)).count();
+    } else if (message instanceof Message.Restatements restated) {
+      return restated.statements().stream().filter(Statement.OfKey.class::isInstance).count();
+    } else if (message instanceof Message.Checkpoint checkpoint) {
+      return checkpoint.updates().stream()
+          .mapToLong(
+              update ->
+                  update.copies().size()
+                      + update.openKeys().size()
+                      + update.directory().stream().mapToInt(block -> block.entries().size()).sum())
+          .sum();
     } else if (message instanceof Message.PendingAnswer answer) {
       return answer.windows().size();
     }

@@ -3,6 +3,7 @@ package dev.insitu.protocol.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Statement.Push;
 import dev.insitu.protocol.wire.link.LinkDecoder;
@@ -80,7 +81,6 @@ class RepeatedPushTest {
   }
 
   private static Message reports(long closedBeat, List<Statement> statements) {
-    return new Message.Reports(
-        Message.Reports.Kind.STREAM, 7, 8, 0, closedBeat, 0, 1, false, statements);
+    return new Message.Reports(Shards.ALL, false, 7, 8, closedBeat, 0, 1, false, statements);
   }
 }

@@ -4,12 +4,15 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
+import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.ShardUpdate;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
@@ -19,6 +22,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,45 +86,105 @@ final class Samples {
     return switch (random.nextInt(18)) {
       case 17 -> ofLog();
       case 16 -> forPeople();
-      case 0 -> flag() ? new Message.Hello() : flag() ? new Message.Throttle() : new Message.Busy();
-      case 1 -> new Message.Subscribe(oneOf(Message.Subscribe.Pace.values()), number(), number());
+      case 0 ->
+          flag()
+              ? new Message.Hello()
+              : flag()
+                  ? new Message.Throttle()
+                  : flag()
+                      ? new Message.Probe()
+                      : new Message.ProbeAck(oneOf(Message.ProbeAck.State.values()));
+      case 1 ->
+          flag()
+              ? new Message.Subscribe(oneOf(Message.Subscribe.Action.values()), number(), number())
+              : new Message.Recover(
+                  number(), number(), oneOf(Message.Recover.Scope.values()), number(), number());
       case 2 -> catalog();
       case 3 ->
-          new Message.Pulse(
-              oneOf(Message.Pulse.Role.values()),
-              number(),
-              flag(),
-              flag(),
-              number(),
-              time(),
-              time(),
-              texts(),
-              texts());
+          flag()
+              ? new Message.Heartbeat(few(this::status))
+              : flag() ? checkpoint() : new Message.CheckpointRequest(number());
       case 4 -> new Message.KeyQuery(number(), text(), text());
       case 5 ->
           new Message.KeyAnswer(
-              number(), new KeyStatus(oneOf(KeyStatus.Verdict.values()), real(), texts()));
+              number(), new KeyStatus(oneOf(KeyStatus.Verdict.values()), real(), texts(), flag()));
       case 6 -> new Message.PendingQuery(number(), text(), window().cursor(), integer());
-      case 7 -> new Message.PendingAnswer(number(), few(this::window));
+      case 7 -> new Message.PendingAnswer(number(), number(), few(this::window));
       case 8 -> new Message.Ping(time());
       case 9 -> new Message.Pong(time(), time(), integer());
       case 10, 11 -> new Message.Requests(flag(), batch(this::request));
-      default ->
-          reports(flag() ? Message.Reports.Kind.STREAM : oneOf(Message.Reports.Kind.values()));
+      default -> flag() ? reports() : restatements();
     };
   }
 
-  private Message reports(Message.Reports.Kind kind) {
+  private Message reports() {
     return new Message.Reports(
-        kind,
+        number(),
+        flag(),
         number(),
         number(),
-        kind == Message.Reports.Kind.STREAM ? 0 : integer(),
         number(),
         integer(),
         integer(),
         flag(),
         batch(this::statement));
+  }
+
+  private Message restatements() {
+    Message.Recover.Part part =
+        flag()
+            ? Message.Recover.Part.NONE
+            : new Message.Recover.Part(
+                number() | 1, number(), integer(), flag(), integer(), time());
+    return new Message.Restatements(
+        number(),
+        number(),
+        part,
+        batch(
+            () -> flag() ? statement() : new Statement.Resend(integer(), text(), time(), time())));
+  }
+
+  private MemberStatus status() {
+    return new MemberStatus(
+        text(),
+        number(),
+        integer(),
+        flag(),
+        flag(),
+        number(),
+        number(),
+        time(),
+        texts(),
+        new MemberStatus.Ingress(number(), number(), texts(), texts(), texts()));
+  }
+
+  private Message checkpoint() {
+    return new Message.Checkpoint(
+        number(),
+        flag(),
+        number(),
+        integer(),
+        number(),
+        few(() -> new Message.Checkpoint.Laggard(text(), number())),
+        few(this::shardUpdate));
+  }
+
+  private ShardUpdate shardUpdate() {
+    Supplier<ShardUpdate.DirectoryEntries> entries =
+        () ->
+            new ShardUpdate.DirectoryEntries(
+                20, few(() -> number() >>> 28).stream().sorted().toList());
+    return new ShardUpdate(
+        integer() & Shards.COUNT - 1,
+        oneOf(ShardUpdate.Kind.values()),
+        flag(),
+        time(),
+        few(entries),
+        few(
+            () ->
+                new ShardUpdate.KeyCopy(
+                    integer(), ByteBuffer.wrap(text().getBytes(StandardCharsets.UTF_8)))),
+        few(() -> new ShardUpdate.OpenKey(integer(), text(), time())));
   }
 
   Message.Catalog catalog() {
@@ -156,7 +220,8 @@ final class Samples {
   }
 
   private Request request() {
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(5)) {
+      case 3 -> new Request.Fetch(lane(), text(), time());
       case 0 -> new Request.Pull(lane(), text(), time(), time(), level(), integer());
       case 1 -> new Request.Shrink(lane(), text(), level());
       case 2 -> new Request.Rest(lane(), text(), time(), time());

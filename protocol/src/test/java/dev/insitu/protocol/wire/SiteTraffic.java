@@ -1,6 +1,7 @@
 package dev.insitu.protocol.wire;
 
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Value;
@@ -92,6 +93,6 @@ final class SiteTraffic {
   private Message report(List<Statement> statements) {
     long first = report++;
     return new Message.Reports(
-        Message.Reports.Kind.STREAM, first, first + 1, 0, beat++, 0, 1, false, statements);
+        Shards.ALL, false, first, first + 1, beat++, 0, 1, false, statements);
   }
 }

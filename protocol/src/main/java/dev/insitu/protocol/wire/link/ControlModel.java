@@ -2,14 +2,15 @@ package dev.insitu.protocol.wire.link;
 
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message.Catalog;
+import dev.insitu.protocol.Message.CheckpointRequest;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Pong;
-import dev.insitu.protocol.Message.Pulse;
+import dev.insitu.protocol.Message.ProbeAck;
+import dev.insitu.protocol.Message.Recover;
 import dev.insitu.protocol.Message.Subscribe;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.wire.Plain;
 import dev.insitu.protocol.wire.coding.Coder;
-import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
 import dev.insitu.protocol.wire.coding.SymbolModel;
 import dev.insitu.protocol.wire.coding.TextModel;
@@ -27,9 +28,10 @@ final class ControlModel {
     NEXT_REPORT,
     SETTLED_BEAT,
     EPOCH,
-    SLACK,
-    CONTACT_TIME,
-    HEARD_TIME,
+    RECOVERY,
+    SHARDS,
+    RECOVER_FROM,
+    CHECKPOINT,
     PING_TIME,
     ECHOED_TIME,
     CLUSTER_TIME,
@@ -41,15 +43,16 @@ final class ControlModel {
   }
 
   // What a constant is.
-  private static final int PACE = 0;
-  private static final int ROLE = 1;
-  private static final int PLAN = 2;
+  private static final int ACTION = 0;
+  private static final int SCOPE = 1;
+  private static final int STATE = 2;
+  private static final int PLAN = 3;
 
   private final long[] last = new long[Field.values().length];
   private final NumberModel numbers;
   private final NumberModel counts;
   private final SymbolModel constants;
-  private final FlagModel flags;
+
   private final Lazy<TimeModel> bounds;
   private final Lazy<TextModel> texts;
 
@@ -57,29 +60,33 @@ final class ControlModel {
     this.numbers = new NumberModel(coder, last.length);
     this.counts = new NumberModel(coder, 1);
     this.constants = new SymbolModel(coder, 2, PLAN + 1);
-    this.flags = new FlagModel(coder, 2);
+
     this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
   }
 
   Subscribe code(Subscribe given) {
     return new Subscribe(
-        constants.code(PACE, given.pace(), Subscribe.Pace.values()),
-        number(Field.NEXT_REPORT, given.next()),
+        constants.code(ACTION, given.action(), Subscribe.Action.values()),
+        number(Field.EPOCH, given.epoch()),
+        number(Field.NEXT_REPORT, given.next()));
+  }
+
+  Recover code(Recover given) {
+    return new Recover(
+        number(Field.RECOVERY, given.id()),
+        number(Field.SHARDS, given.shards()),
+        constants.code(SCOPE, given.scope(), Recover.Scope.values()),
+        number(Field.RECOVER_FROM, given.from()),
         number(Field.SETTLED_BEAT, given.settledBeat()));
   }
 
-  Pulse code(Pulse given) {
-    return new Pulse(
-        constants.code(ROLE, given.role(), Pulse.Role.values()),
-        number(Field.EPOCH, given.epoch()),
-        flags.code(0, given.fit()),
-        flags.code(1, given.warm()),
-        number(Field.SLACK, given.slackMs()),
-        number(Field.CONTACT_TIME, given.contactMs()),
-        number(Field.HEARD_TIME, given.heardMs()),
-        counts.list(0, given.overdue(), "", this::text),
-        counts.list(0, given.unreachable(), "", this::text));
+  ProbeAck code(ProbeAck given) {
+    return new ProbeAck(constants.code(STATE, given.state(), ProbeAck.State.values()));
+  }
+
+  CheckpointRequest code(CheckpointRequest given) {
+    return new CheckpointRequest(number(Field.CHECKPOINT, given.number()));
   }
 
   Ping code(Ping given) {

@@ -18,12 +18,18 @@ final class MessageModel {
 
   private static final List<Message> BLANKS =
       List.of(
-          new Message.Reports(Message.Reports.Kind.STREAM, 0, 0, 0, 0, 0, 0, false, List.of()),
+          new Message.Reports(0, false, 0, 0, 0, 0, 0, false, List.of()),
+          new Message.Restatements(0, 0, Message.Recover.Part.NONE, List.of()),
           new Message.Requests(false, List.of()),
           new Message.Ping(0),
           new Message.Pong(0, 0, 0),
-          Message.Pulse.BLANK,
-          new Message.Subscribe(Message.Subscribe.Pace.OFF, 0, 0),
+          new Message.Heartbeat(List.of()),
+          new Message.Checkpoint(0, false, 0, 0, 0, List.of(), List.of()),
+          new Message.CheckpointRequest(0),
+          new Message.Probe(),
+          new Message.ProbeAck(Message.ProbeAck.State.FOLLOWING),
+          new Message.Recover(0, 0, Message.Recover.Scope.MISSED, 0, 0),
+          new Message.Subscribe(Message.Subscribe.Action.STOP, 0, 0),
           Message.Catalog.NONE,
           new Message.CatalogRequest(),
           BLANK,
@@ -31,7 +37,7 @@ final class MessageModel {
           new Message.KeyQuery(0, "", ""),
           new Message.KeyAnswer(0, new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of())),
           new Message.PendingQuery(0, "", PendingWindow.Cursor.START, 0),
-          new Message.PendingAnswer(0, List.of()),
+          new Message.PendingAnswer(0, 0, List.of()),
           Message.Vitals.NONE,
           new Message.OverviewQuery(0, 0),
           new Message.OverviewAnswer(0, new Overview(List.of(), List.of())),
@@ -44,8 +50,7 @@ final class MessageModel {
           new Message.Entries(0, List.of()),
           new Message.Append(0, MirrorModel.BLANK_ENTRY),
           new Message.Outcome(0, false, 0),
-          new Message.Throttle(),
-          new Message.Busy());
+          new Message.Throttle());
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -55,6 +60,8 @@ final class MessageModel {
   private final Lazy<ReportsModel> reports;
   private final Lazy<RequestModel> requests;
   private final Lazy<ControlModel> control;
+  private final Lazy<HeartbeatModel> heartbeats;
+  private final Lazy<CheckpointModel> checkpoints;
   private final Lazy<QueryModel> queries;
   private final Lazy<OverviewModel> overviews;
   private final Lazy<MirrorModel> mirroring;
@@ -65,6 +72,8 @@ final class MessageModel {
     this.reports = new Lazy<>(() -> new ReportsModel(coder, meter, beatMs));
     this.requests = new Lazy<>(() -> new RequestModel(coder, meter));
     this.control = new Lazy<>(() -> new ControlModel(coder));
+    this.heartbeats = new Lazy<>(() -> new HeartbeatModel(coder));
+    this.checkpoints = new Lazy<>(() -> new CheckpointModel(coder, meter, beatMs));
     this.queries = new Lazy<>(() -> new QueryModel(coder, meter));
     this.overviews = new Lazy<>(() -> new OverviewModel(coder));
     this.mirroring = new Lazy<>(() -> new MirrorModel(coder));
@@ -92,8 +101,18 @@ final class MessageModel {
       return control.get().code(ping);
     } else if (given instanceof Message.Pong pong) {
       return control.get().code(pong);
-    } else if (given instanceof Message.Pulse pulse) {
-      return control.get().code(pulse);
+    } else if (given instanceof Message.Heartbeat heartbeat) {
+      return heartbeats.get().code(heartbeat);
+    } else if (given instanceof Message.Restatements restatements) {
+      return reports.get().code(restatements);
+    } else if (given instanceof Message.Checkpoint checkpoint) {
+      return checkpoints.get().code(checkpoint);
+    } else if (given instanceof Message.CheckpointRequest request) {
+      return control.get().code(request);
+    } else if (given instanceof Message.Recover recover) {
+      return control.get().code(recover);
+    } else if (given instanceof Message.ProbeAck ack) {
+      return control.get().code(ack);
     } else if (given instanceof Message.Subscribe subscribe) {
       return control.get().code(subscribe);
     } else if (given instanceof Message.Catalog catalog) {
@@ -103,9 +122,9 @@ final class MessageModel {
     } else if (given instanceof Message.OfLog ofLog) {
       return mirroring.get().code(ofLog);
     } else if (given instanceof Message.Hello
+        || given instanceof Message.Probe
         || given instanceof Message.CatalogRequest
-        || given instanceof Message.Throttle
-        || given instanceof Message.Busy) {
+        || given instanceof Message.Throttle) {
       return given;
     }
     return queries.get().code(given);

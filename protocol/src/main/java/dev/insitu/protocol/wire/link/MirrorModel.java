@@ -79,7 +79,7 @@ final class MirrorModel {
     return texts.code(0, given);
   }
 
-  private ByteBuffer entry(ByteBuffer given) {
+  ByteBuffer entry(ByteBuffer given) {
     byte[] bytes = new byte[coder.allocate(numbers.code(SIZE, given.limit()), 1)];
     for (int i = 0; i < bytes.length; i++) {
       bytes[i] = (byte) coder.raw(Byte.SIZE, i < given.limit() ? given.get(i) : 0);

@@ -9,6 +9,7 @@ import dev.insitu.protocol.Message.PendingQuery;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.DoubleModel;
+import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
 import dev.insitu.protocol.wire.coding.SymbolModel;
 import dev.insitu.protocol.wire.coding.TextModel;
@@ -27,6 +28,7 @@ final class QueryModel {
   private static final int ID = 0;
   private static final int END = 1;
   private static final int COUNT = 2;
+  private static final int SHARDS = 3;
 
   private final Coder coder;
   private final RecordMeter meter;
@@ -34,6 +36,7 @@ final class QueryModel {
   private final NumberModel numbers;
   private final SymbolModel verdicts;
   private final DoubleModel probabilities;
+  private final FlagModel evaluating;
   private long lastId;
   private long lastEndMs;
 
@@ -41,8 +44,9 @@ final class QueryModel {
     this.coder = coder;
     this.meter = meter;
     this.texts = new TextModel(coder, SITE + 1);
-    this.numbers = new NumberModel(coder, COUNT + 1);
+    this.numbers = new NumberModel(coder, SHARDS + 1);
     this.verdicts = new SymbolModel(coder, 2, 1);
+    this.evaluating = new FlagModel(coder, 1);
     this.probabilities = new DoubleModel(coder);
   }
 
@@ -69,14 +73,17 @@ final class QueryModel {
     }
     PendingAnswer answer = (PendingAnswer) given;
     return new PendingAnswer(
-        id(answer.id()), numbers.list(COUNT, answer.windows(), BLANK_WINDOW, this::window));
+        id(answer.id()),
+        numbers.code(SHARDS, answer.shards()),
+        numbers.list(COUNT, answer.windows(), BLANK_WINDOW, this::window));
   }
 
   private KeyStatus status(KeyStatus given) {
     return new KeyStatus(
         verdicts.code(0, given.verdict(), KeyStatus.Verdict.values()),
         probabilities.code(given.probability()),
-        sites(given.unheard()));
+        sites(given.unheard()),
+        evaluating.code(0, given.evaluating()));
   }
 
   private PendingWindow window(PendingWindow given) {
@@ -86,7 +93,8 @@ final class QueryModel {
         cursor.key(),
         cursor.endMs(),
         probabilities.code(given.atLeast()),
-        sites(given.waitingFor()));
+        sites(given.waitingFor()),
+        evaluating.code(0, given.evaluating()));
   }
 
   private PendingWindow.Cursor cursor(PendingWindow.Cursor given) {

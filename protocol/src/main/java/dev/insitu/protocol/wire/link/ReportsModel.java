@@ -1,73 +1,110 @@
 package dev.insitu.protocol.wire.link;
 
+import dev.insitu.protocol.Message.Recover;
 import dev.insitu.protocol.Message.Reports;
+import dev.insitu.protocol.Message.Restatements;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
 import dev.insitu.protocol.wire.coding.SteadyModel;
-import dev.insitu.protocol.wire.coding.SymbolModel;
 
-/** Codes reports. One that follows the last and says nothing takes a fraction of a bit. */
+/**
+ * Codes a site's feed. A report that follows the last and says nothing takes a fraction of a bit.
+ */
 final class ReportsModel {
-  private static final Reports.Kind[] KINDS = Reports.Kind.values();
+  private enum Field {
+    SHARDS,
+    LENGTH,
+    BEAT,
+    ANSWERING_BEAT,
+    LATE_MINUTES,
+    CATALOG,
+    RECOVERY,
+    RECOVERY_SHARDS,
+    PART,
+    ALLOWANCES_ROSE
+  }
 
-  private final Coder coder;
-  private final RecordMeter meter;
-  private final int beatMs;
-  private final SymbolModel kinds;
-  private final FlagModel answers;
+  private enum Flag {
+    GREETING,
+    ANSWERS,
+    LAST
+  }
+
+  private final FlagModel flags;
   private final NumberModel firsts;
-  private final SteadyModel lengths;
-  private final SteadyModel editions;
-  private final SteadyModel beats;
-  private final SteadyModel lateMinutes;
-  private final SteadyModel catalogs;
+  private final SteadyModel fields;
   private final StatementModel stream;
   private final RepeatModel repeats;
+
+  /** Thousands of old statements would teach the stream's model the wrong odds. */
+  private final Lazy<StatementModel> restated;
+
   private long next;
   private long closedBeat;
+  private long part;
 
   ReportsModel(Coder coder, RecordMeter meter, int beatMs) {
-    this.coder = coder;
-    this.meter = meter;
-    this.beatMs = beatMs;
-    this.kinds = new SymbolModel(coder, 2, 1);
-    this.repeats = new RepeatModel(coder, meter);
-    this.answers = new FlagModel(coder, 1);
+    this.flags = new FlagModel(coder, Flag.values().length);
     this.firsts = new NumberModel(coder, 1);
-    this.lengths = new SteadyModel(coder, 1);
-    this.editions = new SteadyModel(coder, 1);
-    this.beats = new SteadyModel(coder, 2);
-    this.lateMinutes = new SteadyModel(coder, 1);
-    this.catalogs = new SteadyModel(coder, 1);
+    this.fields = new SteadyModel(coder, Field.values().length);
     this.stream = new StatementModel(coder, meter, beatMs);
+    this.repeats = new RepeatModel(coder, meter);
+    this.restated = new Lazy<>(() -> new StatementModel(coder, meter, beatMs));
   }
 
   Reports code(Reports given) {
-    Reports.Kind kind = kinds.code(0, given.kind(), KINDS);
-    boolean answering = answers.code(0, given.answers());
+    boolean greeting = flags.code(Flag.GREETING.ordinal(), given.greeting());
+    boolean answers = flags.code(Flag.ANSWERS.ordinal(), given.answers());
     long first = firsts.near(0, next, given.first());
-    next = lengths.near(0, first, given.next());
-    int edition = kind == Reports.Kind.STREAM ? 0 : (int) editions.code(0, given.edition());
+    next = fields.near(Field.LENGTH.ordinal(), first, given.next());
     long beatBefore = closedBeat;
-    closedBeat = beats.near(answering ? 1 : 0, closedBeat, given.closedBeat());
-    // A snapshot's thousands of old statements would teach the stream's model the wrong odds.
-    StatementModel statements =
-        kind == Reports.Kind.STREAM ? stream : new StatementModel(coder, meter, beatMs);
+    closedBeat =
+        fields.near(
+            (answers ? Field.ANSWERING_BEAT : Field.BEAT).ordinal(),
+            closedBeat,
+            given.closedBeat());
     Reports coded =
         new Reports(
-            kind,
+            field(Field.SHARDS, given.shards()),
+            greeting,
             first,
             next,
-            edition,
             closedBeat,
-            (int) lateMinutes.code(0, given.lateMinutes()),
-            catalogs.code(0, given.catalog()),
-            answering,
-            repeats.code(given.statements(), full -> statements.code(closedBeat, answering, full)));
+            (int) field(Field.LATE_MINUTES, given.lateMinutes()),
+            field(Field.CATALOG, given.catalog()),
+            answers,
+            repeats.code(given.statements(), full -> stream.code(closedBeat, answers, full)));
     if (closedBeat != beatBefore) {
       repeats.endBeat();
     }
     return coded;
+  }
+
+  Restatements code(Restatements given) {
+    return new Restatements(
+        firsts.near(0, next, given.next()),
+        field(Field.CATALOG, given.catalog()),
+        part(given.part()),
+        restated.get().code(closedBeat, true, given.statements()));
+  }
+
+  private Recover.Part part(Recover.Part given) {
+    long id = field(Field.RECOVERY, given.id());
+    if (id == Recover.Part.NONE.id()) {
+      return Recover.Part.NONE;
+    }
+    part = fields.near(Field.PART.ordinal(), part, given.number());
+    return new Recover.Part(
+        id,
+        field(Field.RECOVERY_SHARDS, given.shards()),
+        (int) part,
+        flags.code(Flag.LAST.ordinal(), given.last()),
+        (int) field(Field.LATE_MINUTES, given.lateMinutes()),
+        field(Field.ALLOWANCES_ROSE, given.allowancesChangedFromMs()));
+  }
+
+  private long field(Field field, long given) {
+    return fields.code(field.ordinal(), given);
   }
 }

@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
 /** Codes what a coordinator asks. Requests carry no clock, so a span starts near the last one. */
 final class RequestModel extends BatchModel<Request> {
   private static final List<Request> KEYED =
-      List.of(new Pull(0, "", 0, 0, 0, 0), new Shrink(0, "", 0), new Rest(0, "", 0, 0));
+      List.of(
+          new Pull(0, "", 0, 0, 0, 0),
+          new Shrink(0, "", 0),
+          new Rest(0, "", 0, 0),
+          new Request.Fetch(0, "", 0));
   private static final List<Request> UNKEYED = List.of(new Tally(0, 0));
 
   private static final int PULL = 0;
   private static final int SHRINK = 1;
   private static final int REST = 2;
-  private static final int CONTEXTS = 3;
+  private static final int FETCH = 3;
+  private static final int CONTEXTS = 4;
 
   private final TimeModel starts;
   private final TimeModel ends;
@@ -46,12 +51,7 @@ final class RequestModel extends BatchModel<Request> {
 
   @Override
   @Nullable String keyOf(Request request) {
-    if (request instanceof Pull pull) {
-      return pull.key();
-    } else if (request instanceof Shrink shrink) {
-      return shrink.key();
-    }
-    return request instanceof Rest rest ? rest.key() : null;
+    return request instanceof Request.OfKey ofKey ? ofKey.key() : null;
   }
 
   @Override
@@ -66,6 +66,8 @@ final class RequestModel extends BatchModel<Request> {
           (int) quotas.code(0, pull.quota()));
     } else if (given instanceof Shrink shrink) {
       return new Shrink(lane, key, levels.code(SHRINK, shrink.level()));
+    } else if (given instanceof Request.Fetch fetch) {
+      return new Request.Fetch(lane, key, start(FETCH, fetch.fromMs()));
     } else if (given instanceof Rest rest) {
       return new Rest(lane, key, start(REST, rest.fromMs()), end(REST, lane, rest.untilMs()));
     }

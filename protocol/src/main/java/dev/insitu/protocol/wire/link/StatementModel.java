@@ -27,7 +27,8 @@ final class StatementModel extends BatchModel<Statement> {
           new Limit(0, "", 0, 0, 0),
           new Release(0, "", 0, 0),
           new Lift(0, "", 0, 0),
-          new Restate(0, "", Terms.SILENT));
+          new Restate(0, "", Terms.SILENT),
+          new Statement.Resend(0, "", 0, 0));
   private static final List<Statement> UNKEYED =
       List.of(new Allowance(0, Steps.NONE), new Survey(0, List.of()));
 
@@ -38,6 +39,8 @@ final class StatementModel extends BatchModel<Statement> {
     RELEASE,
     LIFT,
     SURVEY,
+    RESEND,
+    CHANGE,
     /** The start of a claim, in a beat that began in the grain before. */
     STRADDLING_CLAIM
   }
@@ -107,6 +110,12 @@ final class StatementModel extends BatchModel<Statement> {
       Steps claimed = steps.code(CLAIMED, nowMs, restate.terms().claimed());
       Steps limit = steps.code(LIMITED, nowMs, restate.terms().limit());
       return new Restate(lane, key, new Terms(claimed, limit));
+    } else if (given instanceof Statement.Resend resend) {
+      return new Statement.Resend(
+          lane,
+          key,
+          start(Field.RESEND, resend.fromMs()),
+          start(Field.CHANGE, resend.changedFromMs()));
     } else if (given instanceof Allowance allowance) {
       return new Allowance(lane, steps.code(ALLOWED, nowMs, allowance.level()));
     }

@@ -1,0 +1,25 @@
+package dev.insitu.coordinator.evaluation;
+
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of evaluating some of a key's windows under one rule. An end that is in neither span
+ * is ruled out, or has an alert that stands for it.
+ *
+ * @param waiting the ends that wait for a pull, for the watermark, or for their turn
+ * @param pending the ends that only the return of unheard sites can decide
+ * @param needsBeat whether some end waits for something other than the pull
+ * @param cutShort whether the budget ran out after some alerts, so that another turn may raise more
+ * @param quietUntilMs the first instant from now on that no alert stands for
+ */
+public record Decision(
+    List<Command.Alert> alerts,
+    @Nullable Span waiting,
+    @Nullable Span pending,
+    @Nullable PullPlan pull,
+    boolean needsBeat,
+    boolean cutShort,
+    long quietUntilMs) {}

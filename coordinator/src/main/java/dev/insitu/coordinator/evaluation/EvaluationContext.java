@@ -1,0 +1,142 @@
+package dev.insitu.coordinator.evaluation;
+
+import dev.insitu.coordinator.alertlog.Evidence;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Rule;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What verdicts in one lane can rest on at one moment. It is immutable, and reaches a shard
+ * together with the statements that it accounts for.
+ *
+ * @param positions indexed by seat
+ * @param asOfBeat the watermark: the last beat that every heard site has closed, or {@link
+ *     #NOT_YET}
+ * @param unheard the lane's sites that verdicts leave out
+ * @param recovering the shards that have missed reports of a heard site
+ */
+public record EvaluationContext(
+    long nowMs,
+    int beatMs,
+    Lane lane,
+    Allowances allowances,
+    List<SitePosition> positions,
+    long asOfBeat,
+    Set<SiteId> unheard,
+    long recovering) {
+  /** Some heard site has yet to open the lane, or to say what this shard has missed. */
+  public static final long NOT_YET = Long.MIN_VALUE;
+
+  public static EvaluationContext of(
+      long nowMs,
+      Topology topology,
+      Lane lane,
+      List<SiteId> covered,
+      Allowances allowances,
+      List<SitePosition> positions) {
+    long asOfBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
+    long recovering = Shards.NONE;
+    Set<SiteId> unheard = new LinkedHashSet<>();
+    for (SiteId site : covered) {
+      SitePosition position = positions.get(site.seat());
+      if (position.heard()) {
+        asOfBeat =
+            Math.min(asOfBeat, allowances.of(site) == null ? NOT_YET : position.closedBeat());
+        recovering |= position.recovering();
+      } else {
+        unheard.add(site);
+      }
+    }
+    return new EvaluationContext(
+        nowMs, topology.beatMs(), lane, allowances, positions, asOfBeat, unheard, recovering);
+  }
+
+  public EvaluationContext forShard(int shard) {
+    return Shards.contains(recovering, shard) ? asOf(NOT_YET, unheard) : this;
+  }
+
+  /** The context of an earlier beat, at which these unheard sites were still heard. */
+  public EvaluationContext before(List<SiteId> lost) {
+    Set<SiteId> rest = new LinkedHashSet<>(unheard);
+    lost.forEach(rest::remove);
+    return asOf(
+        lost.stream().mapToLong(site -> positionOf(site).closedBeat()).reduce(asOfBeat, Math::min),
+        rest);
+  }
+
+  public SitePosition positionOf(SiteId site) {
+    return positions.get(site.seat());
+  }
+
+  public boolean hears(SiteId site) {
+    return unheard.isEmpty() || !unheard.contains(site);
+  }
+
+  public boolean hasWatermark() {
+    return asOfBeat != NOT_YET;
+  }
+
+  public long asOfMs() {
+    return hasWatermark() ? asOfBeat * beatMs : Time.DAWN;
+  }
+
+  /**
+   * Windows that ended before this instant are no longer evaluated. It leaves a minute to spare.
+   */
+  public long horizonMs() {
+    return nowMs - Time.JUDGED_MS - Time.EARLIEST_MS;
+  }
+
+  public List<String> unheardNames() {
+    return unheard.stream().map(SiteId::name).toList();
+  }
+
+  /** The events of a window that a verdict counts. */
+  public List<PushedEvent> counted(List<PushedEvent> window) {
+    return window.stream()
+        .filter(event -> event.savedBeat() <= asOfBeat && hears(event.site()))
+        .toList();
+  }
+
+  public Command.Alert alert(
+      boolean revision,
+      Lane.Member member,
+      String key,
+      long endMs,
+      double probability,
+      List<PushedEvent> counted) {
+    List<Command.Exhibit> evidence =
+        Evidence.select(
+            counted.stream()
+                .filter(event -> event.seq() >= 0)
+                .sorted(Comparator.comparingDouble(PushedEvent::weight).reversed())
+                .map(event -> new Command.Exhibit(event.seq(), event.event())));
+    Rule rule = member.rule();
+    return new Command.Alert(
+        revision,
+        rule.name(),
+        member.version(),
+        rule.stream().name(),
+        key,
+        endMs,
+        probability,
+        asOfMs(),
+        nowMs,
+        unheardNames(),
+        evidence);
+  }
+
+  private EvaluationContext asOf(long beat, Set<SiteId> without) {
+    return new EvaluationContext(
+        nowMs, beatMs, lane, allowances, positions, beat, without, recovering);
+  }
+}

@@ -1,0 +1,275 @@
+package dev.insitu.coordinator.evaluation;
+
+import dev.insitu.coordinator.alertlog.AlertedEnds;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through one key's undecided windows under one rule, earliest first. Each is ruled out, stood
+ * for by an alert, alerted now, or left open with a note of what it waits for.
+ */
+public final class KeyEvaluation {
+  /** Once the known events give this much, the unseen ones can't matter within 1e-9. */
+  public static final double CERTAIN = 1 - 1e-10;
+
+  /** The probability of a window with more events than this is too dear to list for each end. */
+  private static final int COSTLY = 256;
+
+  /** One evaluation raises at most so many alerts, which bounds what it adds to the log's queue. */
+  private static final int MOST_ALERTS = 256;
+
+  /**
+   * The inputs. They are immutable.
+   *
+   * @param position the rule's, in the lane
+   * @param proposed the ends of alerts that are on their way to the log
+   * @param lastPull the key's last pull, if it still bears on these windows
+   * @param answeredRounds how many urgent pulls in a row were answered without settling the matter
+   * @param mayRaise if not, the evaluation only finds out whether anything is open
+   */
+  public record Input(
+      KeySnapshot key,
+      int position,
+      Span ends,
+      AlertedEnds alerted,
+      List<Long> proposed,
+      @Nullable PullPlan lastPull,
+      int answeredRounds,
+      boolean mayRaise) {}
+
+  private final Input input;
+  private final Lane.Member member;
+  private final Rule rule;
+  private final EvaluationContext context;
+  private final WorkBudget work;
+  private final Windows all;
+  private final Windows heard;
+  private final PullPlanner planner;
+  private final List<PushedEvent> atUnheard;
+  private final NavigableSet<Long> raised;
+  private final List<Command.Alert> alerts = new ArrayList<>(0);
+
+  private @Nullable Span waiting;
+  private boolean needsBeat;
+  private boolean cutShort;
+
+  private KeyEvaluation(Input input, WorkBudget work) {
+    this.input = input;
+    this.context = input.key().context();
+    this.member = context.lane().members().get(input.position());
+    this.rule = member.rule();
+    this.work = work;
+    this.all = Windows.of(input.key(), input.position(), input.ends(), work);
+    this.heard = all.amongHeard();
+    this.planner = new PullPlanner(input, heard);
+    this.raised = new TreeSet<>(input.proposed());
+    this.atUnheard =
+        context.unheard().isEmpty()
+            ? List.of()
+            : all.known().stream().filter(event -> !context.hears(event.site())).toList();
+  }
+
+  /**
+   * Decides what can be decided.
+   *
+   * @throws WorkBudget.Exceeded if the budget runs out before any alert is found
+   */
+  public static Decision decide(Input input, WorkBudget work) {
+    return new KeyEvaluation(input, work).decide();
+  }
+
+  /** The first windows that may be hits, have no alert, and wait for unheard sites. */
+  public static List<PendingWindow> listPending(Input input, int limit, WorkBudget work) {
+    return new KeyEvaluation(input, work).listPending(limit);
+  }
+
+  private Decision decide() {
+    Span pending = null;
+    try {
+      decideAmongHeard();
+      pending = pending();
+    } catch (WorkBudget.Exceeded overrun) {
+      if (alerts.isEmpty()) {
+        throw overrun;
+      }
+      waiting = input.ends();
+      cutShort = true;
+    }
+    return new Decision(
+        alerts,
+        waiting,
+        pending,
+        planner.plan(),
+        needsBeat || cutShort,
+        cutShort,
+        quietUntil(context.nowMs()));
+  }
+
+  private void decideAmongHeard() {
+    Span ends = input.ends();
+    long fromMs = ends.firstMs();
+    for (Span found; (found = nextOpen(heard, new Span(fromMs, ends.lastMs()), true)) != null; ) {
+      long endMs = found.firstMs();
+      if (!input.mayRaise() || alerts.size() == MOST_ALERTS) {
+        waiting = new Span(endMs, ends.lastMs()).hull(waiting);
+        needsBeat = true;
+        cutShort = !alerts.isEmpty();
+        return;
+      }
+      fromMs = endMs + 1;
+      boolean complete = heard.isComplete(endMs);
+      boolean held = rule.waitsForAllSites() && !context.unheard().isEmpty();
+      // A held hit is still pulled, as only a known window can be listed as pending.
+      if (held && (complete || isCertain(endMs))) {
+        return;
+      }
+      if (!held && all.isKnownHit(endMs) && raise(endMs, complete)) {
+        continue;
+      }
+      waiting = new Span(endMs, ends.lastMs()).hull(waiting);
+      if (complete || isCertain(endMs)) {
+        needsBeat = true;
+      } else {
+        Long alertMs = alertAfter(endMs);
+        fromMs =
+            planner.add(endMs, ends, alertMs == null ? Time.FOREVER : alertMs - rule.quietMs()) + 1;
+      }
+      // A pull also cuts the claims beyond its span, so the far future can wait for the answer.
+      if (rule.quietMs() > 1 || !PullPlanner.isUrgent(fromMs, context)) {
+        return;
+      }
+    }
+  }
+
+  private @Nullable Span pending() {
+    // Most keys have nothing to do with the unheard sites, and are wholly decided by now.
+    boolean decided =
+        waiting == null && all == heard && atUnheard.isEmpty() && !rule.waitsForAllSites();
+    Span found = decided || context.unheard().isEmpty() ? null : nextOpen(all, input.ends(), false);
+    return found == null ? null : new Span(found.firstMs(), input.ends().lastMs());
+  }
+
+  /** Of a hot key only the first window is listed. */
+  private List<PendingWindow> listPending(int limit) {
+    List<PendingWindow> found = new ArrayList<>();
+    Span ends = input.ends();
+    for (Span next;
+        found.size() < limit && (next = nextOpen(all, ends, false)) != null;
+        ends = new Span(next.lastMs() + 1, ends.lastMs())) {
+      long endMs = next.firstMs();
+      List<PushedEvent> window = all.window(endMs);
+      List<String> awaited =
+          PushedEvent.endsWindow(window, endMs) ? awaited(window, endMs) : List.of();
+      if (!awaited.isEmpty()) {
+        found.add(
+            new PendingWindow(
+                rule.name(), input.key().key(), endMs, all.probability(window), awaited));
+        if (window.size() > COSTLY) {
+          break;
+        }
+      }
+    }
+    return found;
+  }
+
+  private List<String> awaited(List<PushedEvent> window, long endMs) {
+    if (rule.waitsForAllSites()) {
+      return context.unheardNames();
+    }
+    List<String> holders =
+        window.stream()
+            .map(PushedEvent::site)
+            .filter(site -> !context.hears(site))
+            .map(SiteId::name)
+            .distinct()
+            .toList();
+    // What the heard sites may yet prove by themselves is waiting for nobody.
+    return holders.isEmpty() && heard.firstOpen(new Span(endMs, endMs)) == null
+        ? context.unheardNames()
+        : holders;
+  }
+
+  /** The first instant from this one on that no alert stands for. */
+  private long quietUntil(long timeMs) {
+    for (Long endMs;
+        (endMs = alertAfter(timeMs - rule.quietMs())) != null
+            && endMs - rule.quietMs() < timeMs; ) {
+      timeMs = endMs + rule.quietMs();
+    }
+    return timeMs;
+  }
+
+  /** Searches the stretches that no alert stands for, and that are not held for an unheard site. */
+  private @Nullable Span nextOpen(Windows windows, Span ends, boolean skipHeld) {
+    List<PushedEvent> missing = skipHeld ? atUnheard : List.of();
+    for (long fromMs = quietUntil(ends.firstMs());
+        fromMs <= ends.lastMs();
+        fromMs = quietUntil(fromMs)) {
+      work.charge(Windows.UNITS_PER_EVENT);
+      int next = PushedEvent.indexOf(missing, fromMs + 1);
+      if (next > 0 && missing.get(next - 1).timeMs() + rule.withinMs() > fromMs) {
+        fromMs = missing.get(next - 1).timeMs() + rule.withinMs();
+        continue;
+      }
+      Long alertMs = alertAfter(fromMs);
+      long lastMs =
+          Math.min(ends.lastMs(), alertMs == null ? Time.FOREVER : alertMs - rule.quietMs());
+      lastMs = next < missing.size() ? Math.min(lastMs, missing.get(next).timeMs() - 1) : lastMs;
+      Span found = windows.firstOpen(new Span(fromMs, lastMs));
+      if (found != null) {
+        return found;
+      }
+      fromMs = lastMs + 1;
+    }
+    return null;
+  }
+
+  private @Nullable Long alertAfter(long timeMs) {
+    Long logged = input.alerted().higher(timeMs);
+    Long proposed = raised.higher(timeMs);
+    return logged == null || (proposed != null && proposed < logged) ? proposed : logged;
+  }
+
+  private boolean raise(long endMs, boolean complete) {
+    List<PushedEvent> window = all.window(endMs);
+    for (List<PushedEvent> tail : Windows.tails(window)) {
+      if (raiseOn(tail, endMs, false)) {
+        return true;
+      }
+    }
+    return raiseOn(window, endMs, complete);
+  }
+
+  private boolean raiseOn(List<PushedEvent> events, long endMs, boolean complete) {
+    List<PushedEvent> counted = context.counted(events);
+    if (!PushedEvent.endsWindow(counted, endMs) || !all.isHit(counted)) {
+      return false;
+    }
+    double probability = all.probability(counted);
+    if (!complete && probability < CERTAIN) {
+      return false;
+    }
+    alerts.add(context.alert(false, member, input.key().key(), endMs, probability, counted));
+    raised.add(endMs);
+    return true;
+  }
+
+  private boolean isCertain(long endMs) {
+    List<PushedEvent> window = all.window(endMs);
+    return PushedEvent.endsWindow(window, endMs)
+        && all.isKnownHit(endMs)
+        && all.probability(window) >= CERTAIN;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.insitu.coordinator.evaluation;
+
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** For the ends that a {@link KeyEvaluation} can't decide, chooses the span and level of a pull. */
+final class PullPlanner {
+
+  /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
+  private static final int MARGIN_LEVELS = 1;
+
+  /**
+   * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
+   */
+  private static final double LEAST_USEFUL = 1.0 / 4096;
+
+  private static final int RUSH_EVENTS = 2_048;
+  private static final double RUSH_WEIGHT = 0.25;
+
+  private final Lane lane;
+  private final Rule rule;
+  private final KeyEvaluation.Input input;
+  private final EvaluationContext context;
+  private final Windows heard;
+
+  private @Nullable PullPlan plan;
+
+  PullPlanner(KeyEvaluation.Input input, Windows heard) {
+    this.input = input;
+    this.context = input.key().context();
+    this.lane = context.lane();
+    this.rule = lane.members().get(input.position()).rule();
+    this.heard = heard;
+  }
+
+  /** A pull can wait if no event that it bears on can be saved before it is surely answered. */
+  static boolean isUrgent(long endMs, EvaluationContext context) {
+    return endMs < context.nowMs() + Time.EARLIEST_MS + 3 * Request.LINGER_MS;
+  }
+
+  /** The pull that decides them all, if there are any. */
+  @Nullable PullPlan plan() {
+    return plan;
+  }
+
+  /**
+   * Adds the cheapest pull that decides the doubt from this end on, and returns the last that it
+   * decides.
+   *
+   * @param nextQuietMs after this end, a later alert stands for the windows
+   */
+  long add(long firstMs, Span ends, long nextQuietMs) {
+    Span near = reachFrom(firstMs, nextQuietMs).within(firstMs, ends.lastMs());
+    Span doubted =
+        new Span(firstMs, Objects.requireNonNullElse(heard.lastOpen(near), near).lastMs());
+    boolean urgent = isUrgent(firstMs, context);
+
+    Span sure = heard.under(Level.NONE).firstOpen(doubted);
+    int level =
+        sure != null
+                || (plan != null && plan.level() == Level.NONE)
+                || (urgent && input.answeredRounds() > 0)
+                || (urgent && isRush(firstMs))
+                || lane.plan() != Plan.ADAPTIVE
+            ? Level.NONE
+            : levelFor(doubted);
+    long fromMs = firstMs - rule.withinMs() + 1;
+    long lastMs = doubted.lastMs();
+    if (lane.plan() == Plan.EVEN) {
+      lastMs += rule.withinMs();
+    } else if (sure != null && sure.firstMs() + rule.quietMs() > lastMs) {
+      lastMs = sure.firstMs();
+    } else if (level > Level.NONE) {
+      // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
+      lastMs += rule.withinMs();
+    }
+    if (!urgent && sure == null && (level == Level.NONE || heard.hasUnlimited())) {
+      // No window ends there yet. It is enough to hear of any event that would end one.
+      plan = PullPlan.both(plan, new PullPlan(doubted, Level.NONE, false));
+    } else {
+      plan = PullPlan.both(plan, new PullPlan(new Span(fromMs, lastMs), level, urgent));
+    }
+    return doubted.lastMs();
+  }
+
+  /**
+   * The ends that one pull should decide: a window's worth, unless the last pull only led to the
+   * next doubt. Late events may have left hundreds, too many for a round trip each.
+   */
+  private Span reachFrom(long firstMs, long nextQuietMs) {
+    long lastMs = firstMs + rule.withinMs();
+    long newestMs = context.nowMs() + Time.EARLIEST_MS;
+    PullPlan last = input.lastPull();
+    if (last != null && last.urgent() && last.events().lastMs() < firstMs && firstMs < newestMs) {
+      return new Span(firstMs, Math.max(lastMs, newestMs));
+    }
+    return new Span(firstMs, Math.min(lastMs, nextQuietMs));
+  }
+
+  /**
+   * Whether so many events are known, and so much of a hit, that the rest should come now. Dealing
+   * lower ceilings would put off thousands of events to the moment at which the alert is due.
+   */
+  private boolean isRush(long endMs) {
+    return heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
+  }
+
+  /** A level that rules out these ends if every site keeps under it, or none. */
+  private int levelFor(Span ends) {
+    int low = Level.atLeast(LEAST_USEFUL * lane.heaviest()) + MARGIN_LEVELS;
+    if (heard.under(low).firstOpen(ends) != null) {
+      return Level.NONE;
+    }
+    for (int high = Level.WHOLE; high - low > 1; ) {
+      int middle = (low + high) / 2;
+      if (heard.under(middle).firstOpen(ends) == null) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low - MARGIN_LEVELS;
+  }
+}

@@ -1,0 +1,265 @@
+package dev.insitu.coordinator.evaluation;
+
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.EventSeries;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The windows of one key under one rule, as far as they are known: the pushed events, and the
+ * ceilings over the unseen ones. It finds the window ends at which a hit is not ruled out.
+ *
+ * <p>More events never lower a probability. So a whole span of ends is ruled out at once if even
+ * the union of its windows is no hit, and the search halves a span only where that fails.
+ */
+final class Windows {
+  /** What it costs of a {@link WorkBudget} to look at an event or a ceiling. */
+  static final long UNITS_PER_EVENT = 50;
+
+  private static final int SHORTEST_TAIL = 32;
+
+  private final Lane.Member member;
+  private final long withinMs;
+  private final List<PushedEvent> known;
+  private final List<Event> events;
+  private final Map<SiteId, Steps> ceilings;
+  private final int cap;
+  private final EvaluationContext context;
+  private final WorkBudget work;
+
+  private Windows(
+      Lane.Member member,
+      List<PushedEvent> known,
+      List<Event> events,
+      Map<SiteId, Steps> ceilings,
+      int cap,
+      EvaluationContext context,
+      WorkBudget work) {
+    this.member = member;
+    this.withinMs = member.rule().withinMs();
+    this.known = known;
+    this.events = events;
+    this.cap = cap;
+    this.ceilings = ceilings;
+    this.context = context;
+    this.work = work;
+  }
+
+  /** The windows that end in a span, under the rule at this position in the lane. */
+  static Windows of(KeySnapshot key, int position, Span ends, WorkBudget work) {
+    EvaluationContext context = key.context();
+    Lane.Member member = context.lane().members().get(position);
+    Span span = ends.events(member.rule().withinMs());
+    List<PushedEvent> inSpan = PushedEvent.between(key.events(), span.firstMs(), span.lastMs());
+    work.charge(UNITS_PER_EVENT * (inSpan.size() + key.ceilings().size()));
+    List<PushedEvent> known = new ArrayList<>(inSpan);
+    known.removeIf(pushed -> (pushed.relevance() >> position & 1) == 0);
+    Map<SiteId, Steps> ceilings = new LinkedHashMap<>(key.ceilings());
+    ceilings
+        .values()
+        .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) == Level.NONE);
+    for (PushedEvent pushed : known) {
+      if (!context.hears(pushed.site())) {
+        // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
+        Steps more =
+            Steps.NONE.raise(
+                Time.floor(pushed.timeMs()),
+                Time.ceil(pushed.timeMs() + member.rule().withinMs()),
+                context.lane().firstClaim());
+        ceilings.merge(pushed.site(), more, Steps::max);
+      }
+    }
+    return new Windows(
+        member,
+        known,
+        EventSeries.of(PushedEvent.events(known)),
+        ceilings,
+        Level.UNLIMITED,
+        context,
+        work);
+  }
+
+  List<PushedEvent> known() {
+    return known;
+  }
+
+  boolean isHit(List<PushedEvent> some) {
+    return member.evaluator().isHit(eventsOf(some), work);
+  }
+
+  double probability(List<PushedEvent> some) {
+    return member.evaluator().probability(eventsOf(some), work);
+  }
+
+  /**
+   * Some of the known events. If they are a whole stretch, evaluators can reuse earlier work on it.
+   */
+  private List<Event> eventsOf(List<PushedEvent> some) {
+    work.charge(UNITS_PER_EVENT * some.size());
+    int end =
+        some.isEmpty() ? 0 : PushedEvent.indexOf(known, some.get(some.size() - 1).timeMs() + 1);
+    boolean stretch = end >= some.size();
+    for (int i = 0; stretch && i < some.size(); i++) {
+      stretch = some.get(i) == known.get(end - some.size() + i);
+    }
+    return stretch ? events.subList(end - some.size(), end) : PushedEvent.events(some);
+  }
+
+  /** The most that the events of the window that ends at this instant weigh, seen or not. */
+  double weight(long endMs) {
+    return window(endMs).stream().mapToDouble(PushedEvent::weight).sum()
+        + ceilings.values().stream()
+            .mapToDouble(ceiling -> Level.weight(ceiling.highest(endMs - withinMs + 1, endMs)))
+            .sum();
+  }
+
+  /** The known events of the window that ends at this instant. */
+  List<PushedEvent> window(long endMs) {
+    return PushedEvent.between(known, endMs - withinMs + 1, endMs);
+  }
+
+  /** Whether the known events alone make a hit of the window that ends at this instant. */
+  boolean isKnownHit(long endMs) {
+    List<Event> window = between(endMs - withinMs + 1, endMs);
+    return tails(window).stream().anyMatch(tail -> member.evaluator().isHit(tail, work))
+        || member.evaluator().isHit(window, work);
+  }
+
+  private List<Event> between(long firstMs, long lastMs) {
+    return events.subList(
+        PushedEvent.indexOf(known, firstMs), PushedEvent.indexOf(known, lastMs + 1));
+  }
+
+  /** The same, as if the unheard sites held no unseen event. */
+  Windows amongHeard() {
+    if (context.unheard().stream().noneMatch(ceilings::containsKey)) {
+      return this;
+    }
+    Map<SiteId, Steps> heard = new LinkedHashMap<>(ceilings);
+    heard.keySet().removeAll(context.unheard());
+    return new Windows(member, known, events, heard, cap, context, work);
+  }
+
+  /** The same, as if every site kept under this level. */
+  Windows under(int level) {
+    return new Windows(
+        member, known, events, level == Level.NONE ? Map.of() : ceilings, level, context, work);
+  }
+
+  /** Whether every event of the window that ends at this instant is known. */
+  boolean isComplete(long endMs) {
+    return !mayHoldUnseen(endMs - withinMs + 1, endMs);
+  }
+
+  boolean mayHoldUnseen(long firstMs, long lastMs) {
+    for (Steps ceiling : ceilings.values()) {
+      if (ceiling.highest(firstMs, lastMs) > Level.NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether some site is free of all limits at some time. */
+  boolean hasUnlimited() {
+    return ceilings.values().stream()
+        .anyMatch(ceiling -> ceiling.highest(Time.DAWN, Time.FOREVER) == Level.UNLIMITED);
+  }
+
+  /** The first stretch of ends, with the same window at each, at which a hit is not ruled out. */
+  @Nullable Span firstOpen(Span ends) {
+    return search(ends, true);
+  }
+
+  @Nullable Span lastOpen(Span ends) {
+    return search(ends, false);
+  }
+
+  private @Nullable Span search(Span ends, boolean forward) {
+    if (ends.isEmpty() || !mayEndIn(ends) || !mayHit(ends)) {
+      return null;
+    }
+    long middleMs = middleChange(ends);
+    if (middleMs == Time.FOREVER) {
+      return ends;
+    }
+    Span early = new Span(ends.firstMs(), middleMs - 1);
+    Span late = new Span(middleMs, ends.lastMs());
+    Span found = search(forward ? early : late, forward);
+    return found != null ? found : search(forward ? late : early, forward);
+  }
+
+  /** Only a relevant event ends a window. */
+  private boolean mayEndIn(Span ends) {
+    return !PushedEvent.between(known, ends.firstMs(), ends.lastMs()).isEmpty()
+        || mayHoldUnseen(ends.firstMs(), ends.lastMs());
+  }
+
+  private boolean mayHit(Span ends) {
+    long firstMs = ends.firstMs() - withinMs + 1;
+    Map<String, Double> unseen = new LinkedHashMap<>(2 * ceilings.size());
+    ceilings.forEach(
+        (site, ceiling) -> {
+          int level = Math.min(cap, ceiling.highest(firstMs, ends.lastMs()));
+          if (level > Level.NONE) {
+            unseen.put(site.name(), Level.weight(level));
+          }
+        });
+    List<Event> union = between(firstMs, ends.lastMs());
+    for (List<Event> tail : tails(union)) {
+      if (member.evaluator().isHit(tail, work)) {
+        return true;
+      }
+    }
+    work.charge(UNITS_PER_EVENT * (16 + ceilings.size()));
+    return member.mayHit(union, unseen, WorkBudget.unlimited());
+  }
+
+  /**
+   * Ever longer ends of a crowded window. Far above its threshold, a short one is a hit already.
+   */
+  static <T> List<List<T>> tails(List<T> window) {
+    List<List<T>> tails = new ArrayList<>(0);
+    for (int size = SHORTEST_TAIL; 4L * size <= window.size(); size *= 4) {
+      tails.add(window.subList(window.size() - size, window.size()));
+    }
+    return tails;
+  }
+
+  /** An end, after the first, at which the window changes: near the middle of all such. */
+  private long middleChange(Span ends) {
+    List<PushedEvent> entering = PushedEvent.between(known, ends.firstMs() + 1, ends.lastMs());
+    List<PushedEvent> leaving =
+        PushedEvent.between(known, ends.firstMs() + 1 - withinMs, ends.lastMs() - withinMs);
+    if (entering.size() + leaving.size() > 0) {
+      return entering.size() >= leaving.size()
+          ? entering.get(entering.size() / 2).timeMs()
+          : leaving.get(leaving.size() / 2).timeMs() + withinMs;
+    }
+    LongList changes = new LongArrayList();
+    for (Steps ceiling : ceilings.values()) {
+      for (int step = 1; step < ceiling.size(); step++) {
+        for (long changeMs : new long[] {ceiling.start(step), ceiling.start(step) + withinMs - 1}) {
+          if (changeMs > ends.firstMs() && changeMs <= ends.lastMs()) {
+            changes.add(changeMs);
+          }
+        }
+      }
+    }
+    changes.sort(null);
+    return changes.isEmpty() ? Time.FOREVER : changes.getLong(changes.size() / 2);
+  }
+}

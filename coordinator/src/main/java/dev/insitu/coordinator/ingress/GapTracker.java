@@ -1,0 +1,157 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees to it that the log tells of every span in which matches grew too old to evaluate.
+ *
+ * <p>While a site is away, any window that changes may need it. The oldest such window is kept in
+ * the log, since the coordinator that sees the site return may not be the one that saw it leave. So
+ * is the beat up to which each site is settled.
+ */
+public final class GapTracker {
+  private static final long MINUTE_MS = 60_000;
+
+  private static final class Debt {
+    long fromMs = Time.FOREVER;
+    Command.@Nullable Gap gap;
+    AlertProposer.@Nullable Ticket ticket;
+  }
+
+  private final Topology topology;
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
+  private final SiteStreams streams;
+
+  /** For each site, the oldest window that may be undecided, until the site has caught up. */
+  private final Map<SiteStream, Debt> debts = new LinkedHashMap<>();
+
+  /** The oldest event in any site's recent reports, for this minute and for the one before. */
+  private long oldestMs = Time.FOREVER;
+
+  private long oldestBeforeMs = Time.FOREVER;
+  private long minute;
+  private long settledMs = Time.DAWN;
+
+  public GapTracker(
+      Topology topology,
+      AlertLogStateMachine alertLog,
+      AlertProposer proposer,
+      SiteStreams streams) {
+    this.topology = topology;
+    this.alertLog = alertLog;
+    this.proposer = proposer;
+    this.streams = streams;
+  }
+
+  /** Notes that windows from this instant on wait for the site. */
+  public void note(SiteId site, long fromMs) {
+    Debt debt = debts.computeIfAbsent(streams.of(site), unused -> new Debt());
+    debt.gap = fromMs < debt.fromMs ? null : debt.gap;
+    debt.fromMs = Math.min(debt.fromMs, fromMs);
+  }
+
+  /** Drops the debts, because another location now keeps them. */
+  public void clear() {
+    debts.clear();
+  }
+
+  /**
+   * Call it about once a second while this coordinator is active. The lead also settles the sites.
+   */
+  public void poll(boolean lead, long nowMs) {
+    if (Math.floorDiv(nowMs, MINUTE_MS) != minute) {
+      minute = Math.floorDiv(nowMs, MINUTE_MS);
+      oldestBeforeMs = oldestMs;
+      oldestMs = Time.FOREVER;
+    }
+    for (SiteStream stream : streams.all()) {
+      // A site may also have come back while this coordinator only stood by.
+      long owedMs = alertLog.owedFromMs(stream.site.name());
+      if (isAway(stream) || owedMs < Time.FOREVER) {
+        note(
+            stream.site,
+            isAway(stream) ? Math.min(owedMs, Math.min(oldestMs, oldestBeforeMs)) : owedMs);
+      }
+    }
+    debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs));
+    if (lead && Math.abs(nowMs - settledMs) >= MINUTE_MS) {
+      settledMs = nowMs;
+      settle(nowMs);
+    }
+  }
+
+  /** Notes the oldest event that the site's latest reports account for. */
+  void note(SiteStream stream, int lateMinutes, long nowMs) {
+    long eventMs = topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS;
+    boolean matters = eventMs < oldestMs || !stream.heard || isTooOld(eventMs, nowMs);
+    if (matters && stream.closedBeat > alertLog.settledBeat(stream.site.name())) {
+      oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.JUDGED_MS));
+      if (!stream.heard || isTooOld(eventMs, nowMs)) {
+        note(stream.site, eventMs);
+      }
+    }
+  }
+
+  /** Whatever is open half a minute after its beat was closed waits for an unheard site. */
+  private void settle(long nowMs) {
+    long beat = topology.beatOf(nowMs - MINUTE_MS / 2);
+    Map<String, Long> laggards = new TreeMap<>();
+    for (SiteStream stream : streams.all()) {
+      long settledBeat = alertLog.settledBeat(stream.site.name());
+      if (isAway(stream)
+          || stream.closedBeat < beat
+          || debts.containsKey(stream)
+          || settledBeat < beat && nowMs - stream.changedMs < MINUTE_MS / 2) {
+        laggards.put(stream.site.name(), settledBeat);
+      }
+    }
+    proposer.propose(new Command.Settled(beat, laggards));
+  }
+
+  /** Returns whether the site is back, and the log has all that it should of its absence. */
+  private boolean pay(SiteStream stream, Debt debt, long nowMs) {
+    String site = stream.site.name();
+    Command due = null;
+    if (isAway(stream)) {
+      boolean longAway = !stream.heard && nowMs - stream.changedMs > MINUTE_MS / 4;
+      due =
+          longAway && debt.fromMs < alertLog.owedFromMs(site)
+              ? new Command.Owed(site, Math.floorDiv(debt.fromMs, MINUTE_MS) * MINUTE_MS)
+              : null;
+    } else if (!isTooOld(debt.fromMs, nowMs)) {
+      return true;
+    } else {
+      debt.gap =
+          Objects.requireNonNullElse(
+              debt.gap,
+              new Command.Gap(site, debt.fromMs, minute * MINUTE_MS - Time.LATEST_MS, nowMs));
+      if (alertLog.hasGap(site, debt.gap.fromMs(), debt.gap.untilMs())) {
+        return true;
+      }
+      due = debt.gap;
+    }
+    if (due != null && (debt.ticket == null || debt.ticket.isDone())) {
+      debt.ticket = proposer.propose(due);
+    }
+    return false;
+  }
+
+  private static boolean isAway(SiteStream stream) {
+    return !stream.heard || !stream.isComplete();
+  }
+
+  private static boolean isTooOld(long timeMs, long nowMs) {
+    return timeMs < nowMs - Time.JUDGED_MS - MINUTE_MS / 2;
+  }
+}

@@ -1,0 +1,282 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.coordinator.liveness.ClusterView;
+import dev.insitu.coordinator.liveness.PauseMonitor;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+
+/**
+ * Speaks to some of the sites for the whole active location, so that a site has one busy link
+ * however many coordinators there are. It is the only one that may give such a site up, or take it
+ * back.
+ */
+public final class SiteGateway {
+  /** Takes this coordinator's own share of what a site sends. */
+  public interface Owner {
+    void receive(SiteId site, Message share);
+
+    /** The next report that it wants, or {@link Message.Subscribe#LATEST}. */
+    long cursorOf(SiteId site);
+  }
+
+  private final String node;
+  private final Topology topology;
+  private final SiteIds sites;
+  private final Network network;
+  private final AlertLogStateMachine alertLog;
+  private final CatalogBootstrap bootstrap;
+  private final Owner owner;
+  private final PauseMonitor clock = new PauseMonitor();
+  private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
+  private final Set<SiteSubscription> urgent = new LinkedHashSet<>();
+  private final Set<String> unreachable = new TreeSet<>();
+
+  private ClusterView view;
+  private List<String> overdue = List.of();
+  private long heardBeat;
+
+  public SiteGateway(
+      String node,
+      Topology topology,
+      SiteIds sites,
+      Network network,
+      AlertLogStateMachine alertLog,
+      CatalogBootstrap bootstrap,
+      ClusterView view,
+      Owner owner) {
+    this.node = node;
+    this.topology = topology;
+    this.sites = sites;
+    this.network = network;
+    this.alertLog = alertLog;
+    this.bootstrap = bootstrap;
+    this.view = view;
+    this.owner = owner;
+  }
+
+  /** The sites that this gateway, or any other, has given up. */
+  public Set<String> unreachable() {
+    return unreachable;
+  }
+
+  public List<String> overdue() {
+    return overdue;
+  }
+
+  public long heardBeat() {
+    return heardBeat;
+  }
+
+  /** For each of its sites, the last beat that the site has closed, or {@link Long#MIN_VALUE}. */
+  public Map<SiteId, Long> closedBeats() {
+    Map<SiteId, Long> beats = new LinkedHashMap<>();
+    subscriptions.forEach((site, subscription) -> beats.put(site, subscription.closedBeat()));
+    return beats;
+  }
+
+  public void follow(ClusterView later) {
+    Assignment before = view.assignment();
+    view = later;
+    if (before != later.assignment()) {
+      resubscribe(before.epoch() != later.assignment().epoch());
+    }
+    if (later.assignment().isServing()) {
+      unreachable.removeIf(site -> !isOwn(site) && !later.unreachable().contains(site));
+      later.unreachable().stream().filter(site -> !isOwn(site)).forEach(unreachable::add);
+    }
+  }
+
+  /** Takes a message from a site's member, which came by way of this or another coordinator. */
+  public void fromSite(SiteId site, String member, String via, Message message, long nowMs) {
+    SiteSubscription subscription = subscriptions.get(site);
+    if (subscription == null) {
+      turnAway(site, member, via, message);
+    } else if (message instanceof Message.Hello) {
+      subscription.onHello(member, via);
+    } else if (message instanceof Message.Reports reports) {
+      long sinceBeatMs = nowMs - topology.timeOf(reports.closedBeat());
+      Message.Reports next =
+          subscription.receive(
+              member, via, reports, sinceBeatMs, topology.beatMs(), clock.awakeMs());
+      if (next != null) {
+        deal(site, member, Shards.ALL, next.statements(), next::share);
+        checkCatalog(subscription, next.catalog());
+      }
+    } else if (message instanceof Message.Catalog catalog) {
+      subscription.onCatalog();
+      bootstrap.receive(site.name(), catalog, nowMs);
+    } else if (message instanceof Message.Restatements restated) {
+      subscription.onRestatements(clock.awakeMs());
+      deal(site, member, restated.part().shards(), restated.statements(), restated::share);
+    }
+  }
+
+  /** Takes what an owner in this location has for a site. */
+  public void toSite(SiteId site, Message message) {
+    SiteSubscription subscription = subscriptions.get(site);
+    if (subscription == null) {
+      return;
+    }
+    if (message instanceof Message.Requests requests) {
+      subscription.add(requests.requests(), clock.awakeMs());
+      if (requests.urgent()) {
+        urgent.add(subscription);
+      }
+    } else if (message instanceof Message.Throttle) {
+      subscription.sendToAll(message);
+    } else {
+      subscription.send(
+          message,
+          message instanceof Message.Recover recover
+              && recover.scope() == Message.Recover.Scope.MISSED,
+          clock.awakeMs());
+    }
+  }
+
+  /** Looks for the sites that are overdue, gives up the silent ones, and takes back the rest. */
+  public void poll(long nowMs) {
+    clock.tick(nowMs);
+    long awakeMs = clock.awakeMs();
+    long slackMs = Math.max(clock.slackMs(), view.slackMs());
+    long beat = topology.beatOf(nowMs) - 1;
+    List<String> late = new ArrayList<>(0);
+    heardBeat = view.assignment().active() ? beat : 0;
+    for (SiteSubscription subscription : subscriptions.values()) {
+      String site = subscription.site.name();
+      if (subscription.isOverdue(slackMs / 2, awakeMs)) {
+        subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
+        if (view.silent().contains(site)) {
+          unreachable.add(site);
+        } else if (!unreachable.contains(site)) {
+          late.add(site);
+        }
+      } else if (!unreachable.isEmpty() && subscription.closedBeat() >= beat - 1) {
+        // Until it has sent its backlog it stays out, or all alerts would wait for that.
+        unreachable.remove(site);
+      }
+      if (subscription.heardBeat() < heardBeat && !unreachable.contains(site)) {
+        heardBeat = subscription.heardBeat();
+      }
+    }
+    overdue = late;
+  }
+
+  public void flush() {
+    urgent.forEach(subscription -> subscription.flush(true, clock.awakeMs()));
+    urgent.clear();
+  }
+
+  private boolean isOwn(String site) {
+    return subscriptions.containsKey(sites.named(site));
+  }
+
+  private void resubscribe(boolean newEpoch) {
+    Assignment assignment = view.assignment();
+    for (int position = 0; position < sites.all().size(); position++) {
+      SiteId site = sites.all().get(position);
+      if (!assignment.gatewayOf(position).equals(node)) {
+        subscriptions.remove(site);
+      } else if (newEpoch || !subscriptions.containsKey(site)) {
+        SiteSubscription fresh =
+            new SiteSubscription(
+                node,
+                site,
+                position,
+                topology.sites().get(position).members(),
+                network,
+                assignment.epoch(),
+                owner.cursorOf(site));
+        subscriptions.put(site, fresh);
+        fresh.tryAllPaths(carriersOf(position), 0, clock.awakeMs());
+      }
+    }
+  }
+
+  /** The site's gateways in the other locations. */
+  private List<String> carriersOf(int position) {
+    return view.assignment().gateways().stream()
+        .map(gateways -> gateways.get(position))
+        .filter(carrier -> !carrier.isEmpty() && !carrier.equals(node))
+        .toList();
+  }
+
+  /** A new leader's hello is passed on, in case its path to the active gateway is cut. */
+  private void turnAway(SiteId site, String member, String via, Message message) {
+    Assignment assignment = view.assignment();
+    String gateway = assignment.gatewayOf(sites.all().indexOf(site));
+    if (message instanceof Message.Hello
+        && via.equals(node)
+        && !gateway.isEmpty()
+        && !topology.teamOf(node).members().contains(gateway)) {
+      network.send(gateway, new Message.Relay(member, gateway, message));
+    } else if (message instanceof Message.Reports) {
+      Message stop = new Message.Subscribe(Message.Subscribe.Action.STOP, assignment.epoch(), 0);
+      network.send(
+          via.equals(node) ? member : via,
+          via.equals(node) ? stop : new Message.Relay(node, member, stop));
+    }
+  }
+
+  private void checkCatalog(SiteSubscription subscription, long version) {
+    if (alertLog.ruleSet().readableSince(version) == Long.MAX_VALUE) {
+      subscription.sendAboutCatalog(new Message.CatalogRequest(), clock.awakeMs());
+    } else if (version != alertLog.catalog().version()) {
+      subscription.sendAboutCatalog(alertLog.catalog(), clock.awakeMs());
+    }
+  }
+
+  /**
+   * Passes each member the statements on its shards, and those that have no key. A message for only
+   * some shards goes only to their owners.
+   */
+  private void deal(
+      SiteId site,
+      String leader,
+      long wanted,
+      List<Statement> statements,
+      BiFunction<Long, List<Statement>, Message> share) {
+    Assignment assignment = view.assignment();
+    if (assignment.owned() == Shards.ALL && assignment.members().size() == 1) {
+      owner.receive(site, share.apply(wanted, statements));
+      return;
+    }
+    Map<String, List<Statement>> shares = new HashMap<>();
+    assignment.members().forEach(member -> shares.put(member, new ArrayList<>()));
+    for (Statement statement : statements) {
+      if (!(statement instanceof Statement.OfKey ofKey)) {
+        shares.values().forEach(list -> list.add(statement));
+      } else {
+        List<Statement> list = shares.get(assignment.owners().get(Shards.of(ofKey.key())));
+        if (list != null) {
+          list.add(statement);
+        }
+      }
+    }
+    for (String member : assignment.members()) {
+      long shards = wanted & assignment.shardsOf(member);
+      Message message = share.apply(shards, Objects.requireNonNull(shares.get(member)));
+      if (member.equals(node)) {
+        owner.receive(site, message);
+      } else if (shards != Shards.NONE || message instanceof Message.Reports) {
+        network.send(member, new Message.Relay(leader, member, message));
+      }
+    }
+  }
+}

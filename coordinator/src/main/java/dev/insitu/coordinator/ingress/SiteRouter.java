@@ -1,0 +1,114 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Finds the way for what sites say and are told: to this coordinator, or on through it. */
+public final class SiteRouter {
+  private final String node;
+  private final Topology topology;
+  private final SiteIds sites;
+  private final Network network;
+  private final Supplier<Assignment> assignment;
+  private final List<String> neighbours;
+  private final Set<String> peers;
+  private final Map<SiteId, Integer> positions = new HashMap<>();
+  private final Map<SiteId, List<Request>> requests = new LinkedHashMap<>();
+  private final Set<SiteId> urgent = new HashSet<>();
+
+  private final SiteGateway gateway;
+  private final SiteGateway.Owner owner;
+
+  public SiteRouter(
+      String node,
+      Topology topology,
+      SiteIds sites,
+      Network network,
+      Supplier<Assignment> assignment,
+      SiteGateway gateway,
+      SiteGateway.Owner owner) {
+    this.node = node;
+    this.topology = topology;
+    this.sites = sites;
+    this.network = network;
+    this.assignment = assignment;
+    this.gateway = gateway;
+    this.owner = owner;
+    this.neighbours = topology.teamOf(node).members();
+    this.peers = Set.copyOf(topology.peersOf(node));
+    sites.all().forEach(site -> positions.put(site, positions.size()));
+  }
+
+  /** Routes a message if it is from or for a site, and returns whether it was. */
+  public boolean route(String from, Message message, long nowMs) {
+    SiteId sender = sites.ofMember(from);
+    if (message instanceof Message.Relay relay) {
+      if (sender == null || relay.from().equals(from)) {
+        relay(from, relay, nowMs);
+      }
+    } else if (sender != null) {
+      gateway.fromSite(sender, from, node, message, nowMs);
+    }
+    return sender != null || message instanceof Message.Relay;
+  }
+
+  /** Sends a message to a site's leader, by way of the site's gateway. */
+  public void send(SiteId site, Message message) {
+    int position = Objects.requireNonNull(positions.get(site));
+    String through = assignment.get().gatewayOf(position);
+    if (through.equals(node)) {
+      gateway.toSite(site, message);
+    } else if (assignment.get().active()) {
+      network.send(
+          through,
+          new Message.Relay(node, topology.sites().get(position).members().get(0), message));
+    }
+  }
+
+  /** Gathers a request for the next {@link #flush}. */
+  public void request(SiteId site, Request request, boolean isUrgent) {
+    requests.computeIfAbsent(site, unused -> new ArrayList<>()).add(request);
+    if (isUrgent) {
+      urgent.add(site);
+    }
+  }
+
+  public void flush() {
+    requests.forEach(
+        (site, gathered) -> send(site, new Message.Requests(urgent.contains(site), gathered)));
+    requests.clear();
+    urgent.clear();
+    gateway.flush();
+  }
+
+  private void relay(String carrier, Message.Relay relay, long nowMs) {
+    SiteId origin = sites.ofMember(relay.from());
+    SiteId target = sites.ofMember(relay.to());
+    boolean near = neighbours.contains(carrier);
+    if (origin != null && relay.to().equals(node)) {
+      if (near) {
+        owner.receive(origin, relay.message());
+      } else if (!carrier.equals(relay.from())) {
+        gateway.fromSite(origin, relay.from(), carrier, relay.message(), nowMs);
+      }
+    } else if (origin == null && target != null && near) {
+      gateway.toSite(target, relay.message());
+    } else if ((origin == null) != (target == null) && peers.contains(relay.to())) {
+      network.send(relay.to(), relay);
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.liveness.PauseMonitor;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Reports;
+import dev.insitu.protocol.Message.Subscribe;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's subscription to one site: how far it has read, by which path, and what the site owes
+ * it. When the site is overdue it subscribes by every path at once, keeps the first that answers,
+ * and goes back to the direct one when that works again. Times are a {@link PauseMonitor}'s.
+ */
+final class SiteSubscription {
+  private static final int REQUESTS_PER_MESSAGE = 8192;
+
+  final SiteId site;
+  final int position;
+
+  private final String node;
+  private final List<String> members;
+  private final Network network;
+  private final long epoch;
+  private final ResponseTimeout reportTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS / 2);
+  private final ResponseTimeout answerTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS);
+
+  private long cursor;
+  private long closedBeat = Long.MIN_VALUE;
+  private long heardBeat;
+
+  /** Empty until some member has answered. */
+  private String leader = "";
+
+  /** The coordinator that carries the site's messages; this one for the direct path. */
+  private String path;
+
+  private boolean confirmed;
+  private long subscribedMs = Time.DAWN;
+  private long reportDueMs = Time.DAWN;
+
+  /** When the oldest urgent request was sent that has no answer yet. */
+  private long askedMs = Time.FOREVER;
+
+  private List<Request> requests = new ArrayList<>();
+  private long gatheringSinceMs;
+  private long catalogSentMs = Time.DAWN;
+
+  SiteSubscription(
+      String node,
+      SiteId site,
+      int position,
+      List<String> members,
+      Network network,
+      long epoch,
+      long cursor) {
+    this.node = node;
+    this.site = site;
+    this.position = position;
+    this.members = members;
+    this.network = network;
+    this.epoch = epoch;
+    this.cursor = cursor;
+    this.path = node;
+  }
+
+  long closedBeat() {
+    return closedBeat;
+  }
+
+  /** A beat at or after which the site was alive. */
+  long heardBeat() {
+    return heardBeat;
+  }
+
+  boolean isOverdue(long slackMs, long nowMs) {
+    return nowMs - slackMs
+        > Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
+  }
+
+  /** Subscribes by these carriers and directly, unless the last try may still be answered. */
+  void tryAllPaths(List<String> carriers, long slackMs, long nowMs) {
+    if (nowMs - subscribedMs >= 2 * Timeouts.ROUND_TRIP_MS + slackMs
+        || confirmed && nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS) {
+      confirmed = false;
+      subscribedMs = nowMs;
+      members.forEach(member -> subscribe(Subscribe.Action.TRY, node, member));
+      carriers.forEach(
+          carrier -> members.forEach(member -> subscribe(Subscribe.Action.TRY, carrier, member)));
+    }
+  }
+
+  /** A leader is new, or has found that the direct path works again. */
+  void onHello(String from, String via) {
+    if (via.equals(node) || !confirmed || !from.equals(leader)) {
+      subscribe(Subscribe.Action.TRY, via, from);
+    }
+  }
+
+  /**
+   * Takes reports from any leader by any path. Returns what the owners must get, which is each
+   * report once and in order, with a greeting whenever requests may have been lost.
+   *
+   * @param sinceBeatMs how long ago, in cluster time, the beat was that the reports have closed
+   */
+  @Nullable Reports receive(
+      String from, String via, Reports reports, long sinceBeatMs, int beatMs, long nowMs) {
+    boolean known = from.equals(leader) && via.equals(path);
+    boolean fits = cursor == Subscribe.LATEST || reports.first() == cursor || skips(reports, known);
+    boolean progress = fits && reports.next() > reports.first();
+    boolean confirms =
+        reports.greeting() && (!confirmed || via.equals(node) && from.equals(leader))
+            || !from.equals(leader)
+                && (progress || reports.greeting() && reports.closedBeat() >= closedBeat);
+    if (confirmed && !confirms) {
+      measure(reports, progress, sinceBeatMs, nowMs);
+    }
+    if (fits) {
+      cursor = reports.next();
+      closedBeat = reports.closedBeat();
+      // A stretch with no report in it shows only that the site lived when it last closed a beat.
+      long untilBeatMs = Math.min(beatMs, beatMs - sinceBeatMs);
+      reportDueMs =
+          Math.max(reportDueMs, nowMs + (progress ? Math.max(0, untilBeatMs) : untilBeatMs));
+      heardBeat =
+          Math.max(heardBeat, closedBeat + (progress ? Math.floorDiv(sinceBeatMs, beatMs) : 0));
+    }
+    if (confirms) {
+      confirm(from, via);
+    } else if (nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS
+        && (known ? !fits && reports.next() > cursor : confirmed && from.equals(leader))) {
+      // Either some reports were lost, or the site still sends by a second path.
+      subscribedMs = nowMs;
+      confirmed = !known;
+      subscribe(known ? Subscribe.Action.TRY : Subscribe.Action.KEEP, path, leader);
+    }
+    if (fits && !requests.isEmpty() && nowMs - gatheringSinceMs >= Request.LINGER_MS) {
+      flush(false, nowMs);
+    }
+    if (fits) {
+      return reports.withGreeting(confirms);
+    }
+    return confirms
+        ? new Reports(
+            Shards.ALL, true, cursor, cursor, closedBeat, 0, reports.catalog(), true, List.of())
+        : null;
+  }
+
+  /** Restatements come only when the feed is up to date, and answer whatever was asked before. */
+  void onRestatements(long nowMs) {
+    askedMs = Time.FOREVER;
+    reportDueMs = Math.max(reportDueMs, nowMs);
+  }
+
+  void onCatalog() {
+    askedMs = Time.FOREVER;
+  }
+
+  /** Sends a message to the leader, or to every member while the leader is not known. */
+  void send(Message message, boolean needsAnswer, long nowMs) {
+    askedMs = needsAnswer ? Math.min(askedMs, nowMs) : askedMs;
+    (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
+  }
+
+  void sendToAll(Message message) {
+    members.forEach(member -> send(path, member, message));
+  }
+
+  /** Sends a message about the catalog, unless the last one may still be answered. */
+  void sendAboutCatalog(Message message, long nowMs) {
+    if (nowMs - catalogSentMs >= Timeouts.ALERT_DEADLINE_MS / 2) {
+      catalogSentMs = nowMs;
+      send(message, true, nowMs);
+    }
+  }
+
+  /** Requests that can wait leave just after a report, or with the next urgent ones. */
+  void add(List<Request> more, long nowMs) {
+    gatheringSinceMs = requests.isEmpty() ? nowMs : gatheringSinceMs;
+    requests.addAll(more);
+  }
+
+  void flush(boolean urgent, long nowMs) {
+    for (int from = 0; from < requests.size(); from += REQUESTS_PER_MESSAGE) {
+      send(
+          new Message.Requests(
+              urgent,
+              requests.subList(from, Math.min(requests.size(), from + REQUESTS_PER_MESSAGE))),
+          urgent,
+          nowMs);
+    }
+    requests = new ArrayList<>();
+  }
+
+  /** Whether the site no longer has the reports that were wanted, or has gone back in time. */
+  private boolean skips(Reports reports, boolean known) {
+    return reports.greeting()
+        && (reports.first() > cursor
+            ? known || !confirmed || reports.closedBeat() > closedBeat + 1
+            : reports.next() < cursor && reports.closedBeat() > closedBeat);
+  }
+
+  private void measure(Reports reports, boolean progress, long sinceBeatMs, long nowMs) {
+    if (progress && reports.closedBeat() > closedBeat) {
+      reportTimeout.note(sinceBeatMs);
+    }
+    if (askedMs != Time.FOREVER && progress && reports.answers()) {
+      answerTimeout.note(nowMs - askedMs);
+      askedMs = Time.FOREVER;
+    } else if (askedMs != Time.FOREVER && progress && reports.statements().size() >= Reports.BULK) {
+      // An answer can't pass the reports before it.
+      askedMs = nowMs;
+    }
+  }
+
+  private void confirm(String from, String via) {
+    leader = from;
+    path = via;
+    confirmed = true;
+    askedMs = Time.FOREVER;
+    catalogSentMs = Time.DAWN;
+    subscribe(Subscribe.Action.KEEP, via, from);
+  }
+
+  private void subscribe(Subscribe.Action action, String via, String member) {
+    send(via, member, new Subscribe(action, epoch, cursor));
+  }
+
+  private void send(String via, String member, Message message) {
+    if (via.equals(node)) {
+      network.send(member, message);
+    } else {
+      network.send(via, new Message.Relay(node, member, message));
+    }
+  }
+}

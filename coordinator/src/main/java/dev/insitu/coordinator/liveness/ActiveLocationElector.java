@@ -1,0 +1,95 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which location evaluates keys. The active one stays active for as long as it can serve.
+ * When a majority of the locations no longer hear it, the standby starts a new epoch, and everyone
+ * follows the highest epoch.
+ */
+final class ActiveLocationElector {
+  private final Topology topology;
+  private final int own;
+
+  private long epoch;
+  private int active = MemberStatus.NONE;
+
+  /** The location that was last active. Ties go to the one after it. */
+  private int last = MemberStatus.NONE;
+
+  ActiveLocationElector(Topology topology, int own) {
+    this.topology = topology;
+    this.own = own;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  int active() {
+    return active;
+  }
+
+  /**
+   * Takes another coordinator's word. That this location is active is believed only from its own
+   * members: if all of them have just restarted, the standby is better placed.
+   */
+  void follow(int from, MemberStatus status) {
+    int named = status.activeLocation();
+    boolean believed = named != own || from == own;
+    if (named != MemberStatus.NONE
+        && named < topology.teams().size()
+        && (status.epoch() > epoch
+            || status.epoch() == epoch
+                && believed
+                && (active == MemberStatus.NONE || named < active))) {
+      epoch = status.epoch();
+      active = believed ? named : MemberStatus.NONE;
+      last = named;
+    }
+  }
+
+  /** Whether the active location is alive and can serve, by these locations' heartbeats. */
+  boolean isServing(List<Location> locations) {
+    return active != MemberStatus.NONE
+        && locations.get(active).canServe(topology)
+        && (active == own || locations.get(active).isActiveIn(epoch));
+  }
+
+  /** Of the other locations, the one with the most recent checkpoints. It is next in line. */
+  @Nullable Location standby(List<Location> locations) {
+    Location best = null;
+    for (int step = 1; step <= locations.size(); step++) {
+      Location next = locations.get((last + step) % locations.size());
+      if (next.position() != active
+          && next.canServe(topology)
+          && (best == null || next.warmShards() > best.warmShards())) {
+        best = next;
+      }
+    }
+    return best;
+  }
+
+  /** Only the first live member of a location calls this, so that they all get the same epoch. */
+  void takeOverIfDue(List<Location> locations, long clusterMs) {
+    if (isServing(locations)) {
+      return;
+    }
+    long votes =
+        locations.stream()
+            .filter(
+                location ->
+                    location.position() == own
+                        || location.isAlive() && !location.members().get(0).hearsActive())
+            .count();
+    Location next = standby(locations);
+    if (2 * votes > locations.size() && next != null && next.position() == own) {
+      epoch = Math.max(epoch + 1, clusterMs);
+      active = own;
+      last = own;
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.Shards;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Who does what. Lists by shard and by site hold an empty name where there is nobody.
+ *
+ * @param active whether this coordinator is a live member of the active location
+ * @param members the active location's live members; the first does the chores that need only one
+ * @param owners by shard
+ * @param shards the same by owner
+ * @param owned the {@link Shards} of this coordinator
+ * @param nearStandbys by shard, in the active location
+ * @param distantStandbys by shard, in the standby location
+ * @param gateways for each location, each site's gateway there, in the order of the topology
+ * @param logVoter the voter of the alert log that this coordinator should follow if it has no vote
+ */
+public record Assignment(
+    long epoch,
+    boolean active,
+    int activeLocation,
+    List<String> members,
+    List<String> owners,
+    Map<String, Long> shards,
+    long owned,
+    List<String> nearStandbys,
+    List<String> distantStandbys,
+    List<List<String>> gateways,
+    String logVoter) {
+
+  /** Whether some location is known to be active. */
+  public boolean isServing() {
+    return !members.isEmpty();
+  }
+
+  /** The gateway in the active location of the site at this position, or empty. */
+  public String gatewayOf(int site) {
+    return isServing() ? gateways.get(activeLocation).get(site) : "";
+  }
+
+  public long shardsOf(String member) {
+    return shards.getOrDefault(member, Shards.NONE);
+  }
+
+  /** The first live member of the active location, or empty. */
+  public String lead() {
+    return isServing() ? members.get(0) : "";
+  }
+}

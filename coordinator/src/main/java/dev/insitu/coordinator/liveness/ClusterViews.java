@@ -1,0 +1,161 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Works out the {@link ClusterView} from the live coordinators' statuses. */
+final class ClusterViews {
+  private final String node;
+  private final Topology topology;
+  private final int own;
+  private final List<ShardAssignor> assignors;
+  private final Map<String, Integer> sitePositions = new HashMap<>();
+
+  /** For each location, its live members and the gateways that follow from them. */
+  private final Map<Integer, Map.Entry<List<String>, List<String>>> gateways = new HashMap<>();
+
+  ClusterViews(String node, Topology topology) {
+    this.node = node;
+    this.topology = topology;
+    this.own = Topology.indexOf(topology.teams(), node);
+    this.assignors =
+        topology.teams().stream().map(group -> new ShardAssignor(group.members())).toList();
+    topology.sites().forEach(site -> sitePositions.put(site.name(), sitePositions.size()));
+  }
+
+  ShardAssignor assignorOf(int location) {
+    return assignors.get(location);
+  }
+
+  /** The site's position in the topology, or -1. */
+  int positionOf(String site) {
+    return sitePositions.getOrDefault(site, -1);
+  }
+
+  /** While no location serves, what was last known of the sites stands. */
+  ClusterView next(
+      @Nullable ClusterView last,
+      List<Location> locations,
+      ActiveLocationElector elector,
+      long owned) {
+    Assignment assignment = assignment(locations, elector, owned);
+    long slackMs =
+        locations.get(own).members().stream().mapToLong(MemberStatus::slackMs).max().orElse(0);
+    if (last != null && last.assignment().equals(assignment)) {
+      assignment = last.assignment();
+    }
+    if (!assignment.isServing()) {
+      return last == null
+          ? new ClusterView(assignment, Set.of(), Set.of(), Set.of(), 0, slackMs)
+          : new ClusterView(
+              assignment, Set.of(), last.unreachable(), last.unheard(), last.heardBeat(), slackMs);
+    }
+    Set<String> unreachable = new TreeSet<>();
+    Set<String> unheard = new TreeSet<>();
+    long heardBeat = Long.MAX_VALUE;
+    for (MemberStatus member : locations.get(elector.active()).members()) {
+      for (String site : member.ingress().unreachable()) {
+        if (positionOf(site) >= 0 && assignment.gatewayOf(positionOf(site)).equals(member.node())) {
+          unreachable.add(site);
+        }
+      }
+      unheard.addAll(member.owned() == Shards.NONE ? List.of() : member.ingress().unheard());
+      heardBeat = Math.min(heardBeat, member.ingress().heardBeat());
+    }
+    unheard.addAll(unreachable);
+    return new ClusterView(assignment, silent(locations), unreachable, unheard, heardBeat, slackMs);
+  }
+
+  private Assignment assignment(
+      List<Location> locations, ActiveLocationElector elector, long owned) {
+    List<String> owners = new ArrayList<>(Collections.nCopies(Shards.COUNT, ""));
+    List<String> near = new ArrayList<>(owners);
+    List<String> distant = new ArrayList<>(owners);
+    List<String> members = List.of();
+    Map<String, Long> shards = new HashMap<>();
+    if (elector.isServing(locations)) {
+      Location active = locations.get(elector.active());
+      Location standby = elector.standby(locations);
+      members = names(active);
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        MemberStatus owner = assignorOf(active.position()).ownerOf(shard, active);
+        owners.set(shard, owner == null ? "" : owner.node());
+        shards.merge(owners.get(shard), Shards.only(shard), (one, other) -> one | other);
+        if (Shards.contains(owned, shard)) {
+          near.set(shard, assignorOf(own).firstChoice(shard, active, node));
+          distant.set(
+              shard,
+              standby == null
+                  ? ""
+                  : assignorOf(standby.position()).firstChoice(shard, standby, ""));
+        }
+      }
+    }
+    return new Assignment(
+        elector.epoch(),
+        members.contains(node),
+        elector.active(),
+        members,
+        owners,
+        shards,
+        owned,
+        near,
+        distant,
+        locations.stream().map(this::gatewaysIn).toList(),
+        logVoter(locations));
+  }
+
+  private List<String> gatewaysIn(Location location) {
+    List<String> live = names(location);
+    return gateways
+        .compute(
+            location.position(),
+            (position, last) ->
+                last != null && last.getKey().equals(live)
+                    ? last
+                    : Map.entry(
+                        live,
+                        IntStream.range(0, topology.sites().size())
+                            .mapToObj(site -> location.gatewayOf(topology, site))
+                            .toList()))
+        .getValue();
+  }
+
+  /** The voter of this location if it is alive, and else the first other that is. */
+  private String logVoter(List<Location> locations) {
+    for (int step = 0; step < locations.size(); step++) {
+      for (MemberStatus member : locations.get((own + step) % locations.size()).members()) {
+        if (topology.voters().contains(member.node())) {
+          return member.node();
+        }
+      }
+    }
+    return topology.leadOf(node);
+  }
+
+  private static Set<String> silent(List<Location> locations) {
+    Map<String, Integer> witnesses = new HashMap<>();
+    for (Location location : locations) {
+      location.members().stream()
+          .flatMap(member -> member.silent().stream())
+          .distinct()
+          .forEach(site -> witnesses.merge(site, 1, Integer::sum));
+    }
+    witnesses.values().removeIf(count -> 2 * count <= locations.size());
+    return witnesses.keySet();
+  }
+
+  private static List<String> names(Location location) {
+    return location.members().stream().map(MemberStatus::node).toList();
+  }
+}

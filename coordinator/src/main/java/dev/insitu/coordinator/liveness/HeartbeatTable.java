@@ -1,0 +1,72 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What each coordinator last said of itself, and when. Times are a {@link PauseMonitor}'s. */
+final class HeartbeatTable {
+  /** The statuses that came in one heartbeat. The first is its sender's. */
+  private record Heard(List<MemberStatus> members, long atMs, long slackMs) {}
+
+  private final Topology topology;
+  private final int location;
+  private final Map<String, Heard> near = new HashMap<>();
+  private final Map<Integer, Heard> distant = new HashMap<>();
+
+  private long nowMs;
+  private long ownSlackMs;
+
+  HeartbeatTable(Topology topology, int location) {
+    this.topology = topology;
+    this.location = location;
+  }
+
+  void setTime(long awakeMs, long slackMs) {
+    nowMs = awakeMs;
+    ownSlackMs = slackMs;
+  }
+
+  /** Notes a heartbeat of a member of this location, or of a whole other location. */
+  void put(int from, List<MemberStatus> members) {
+    long slackMs = 0;
+    for (MemberStatus member : members) {
+      slackMs = Math.max(slackMs, member.slackMs());
+    }
+    Heard heard = new Heard(members, nowMs, slackMs);
+    if (from == location) {
+      near.put(members.get(0).node(), heard);
+    } else {
+      distant.put(from, heard);
+    }
+  }
+
+  /** The live members of this location, this one included, in the order of the topology. */
+  List<MemberStatus> near(MemberStatus own, long timeoutMs) {
+    List<MemberStatus> live = new ArrayList<>();
+    for (String member : topology.teams().get(location).members()) {
+      if (member.equals(own.node())) {
+        live.add(own);
+      } else {
+        live.addAll(within(near.get(member), timeoutMs));
+      }
+    }
+    return live;
+  }
+
+  /** The live members of another location, or none if it has been silent for too long. */
+  List<MemberStatus> distant(int from, long timeoutMs) {
+    return within(distant.get(from), timeoutMs);
+  }
+
+  private List<MemberStatus> within(@Nullable Heard heard, long timeoutMs) {
+    return heard != null
+            && nowMs - heard.atMs() <= timeoutMs + Math.max(ownSlackMs, heard.slackMs())
+        ? heard.members()
+        : List.of();
+  }
+}

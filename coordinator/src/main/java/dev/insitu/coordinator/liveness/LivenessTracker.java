@@ -1,0 +1,271 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Sends and reads heartbeats, and keeps the {@link ClusterView}. Members of a location send to each
+ * other. The first that is alive speaks for them all to one member of each other location, and
+ * passes on what it hears from there, so the wide area carries the same for any number of them.
+ *
+ * <p>One thread calls {@link #receive} and {@link #poll}. Any thread may call the rest.
+ */
+public final class LivenessTracker {
+  private final String node;
+  private final Topology topology;
+  private final Network network;
+  private final int location;
+  private final List<String> neighbours;
+  private final SiteIds sites;
+  private final PauseMonitor clock = new PauseMonitor();
+  private final HeartbeatTable table;
+  private final ActiveLocationElector elector;
+  private final SiteProber prober;
+  private final ClusterViews views;
+
+  private volatile MemberStatus.Ingress ingress = MemberStatus.Ingress.BLANK;
+  private volatile ClusterView view;
+
+  private volatile boolean fit;
+
+  private MemberStatus own;
+  private boolean healthy;
+  private long clusterMs;
+
+  /**
+   * The live statuses from which the view was worked out: for each location, and the active one's.
+   */
+  private List<List<MemberStatus>> known = List.of();
+
+  private List<MemberStatus> toldNear = List.of();
+  private List<MemberStatus> toldDistant = List.of();
+  private long toldNearMs;
+  private long toldDistantMs;
+  private int blindSends;
+
+  public LivenessTracker(String node, Topology topology, Network network) {
+    this.node = node;
+    this.topology = topology;
+    this.network = network;
+    this.location = Topology.indexOf(topology.teams(), node);
+    this.neighbours =
+        topology.teamOf(node).members().stream().filter(other -> !other.equals(node)).toList();
+    this.sites = new SiteIds(topology);
+    this.table = new HeartbeatTable(topology, location);
+    this.elector = new ActiveLocationElector(topology, location);
+    this.prober = new SiteProber(topology, network);
+    this.views = new ClusterViews(node, topology);
+    this.own = MemberStatus.blank(node);
+    this.view = views.next(null, locations(heard()), elector, Shards.NONE);
+  }
+
+  /** Whether a message is for this class's thread. */
+  public static boolean handles(Message message) {
+    return message instanceof Message.Heartbeat || message instanceof Message.ProbeAck;
+  }
+
+  public ClusterView view() {
+    return view;
+  }
+
+  /** Whether this coordinator has caught up with the alert log, and has listened to the others. */
+  public boolean isFit() {
+    return fit;
+  }
+
+  public void report(MemberStatus.Ingress latest) {
+    ingress = latest;
+  }
+
+  public void receive(String from, Message message) {
+    SiteId site = sites.ofMember(from);
+    if (site != null && message instanceof Message.ProbeAck ack) {
+      prober.receive(site.name(), ack, clock.awakeMs());
+    } else if (site == null
+        && message instanceof Message.Heartbeat heartbeat
+        && !heartbeat.members().isEmpty()) {
+      receive(from, heartbeat);
+    }
+  }
+
+  private void receive(String from, Message.Heartbeat heartbeat) {
+    int origin = Topology.indexOf(topology.teams(), heartbeat.members().get(0).node());
+    if (origin < 0) {
+      return;
+    }
+    table.put(origin, heartbeat.members());
+    heartbeat.members().forEach(status -> elector.follow(origin, status));
+    if (origin != location && !neighbours.contains(from)) {
+      neighbours.forEach(neighbour -> network.send(neighbour, heartbeat));
+    }
+    update();
+  }
+
+  /**
+   * Lets time pass. Call it every few milliseconds.
+   *
+   * @param isHealthy whether this coordinator has caught up with the alert log, and its threads
+   *     work
+   */
+  public void poll(boolean isHealthy, long monotonicMs, long nowMs) {
+    healthy = isHealthy;
+    clusterMs = nowMs;
+    clock.tick(monotonicMs);
+    table.setTime(clock.awakeMs(), clock.slackMs());
+    update();
+  }
+
+  private void update() {
+    long awakeMs = clock.awakeMs();
+    // A member that has just started listens first, so that it knows what the others know.
+    fit = healthy && awakeMs > Timeouts.SESSION_TIMEOUT_MS;
+    own = status(own.owned(), own.ownedSinceMs(), own.silent());
+    List<List<MemberStatus>> heard = heard();
+    if (!heard.equals(known)) {
+      decide(heard);
+      known = heard();
+    }
+    suspectOverdue(awakeMs);
+    List<String> silent = prober.poll(view.unreachable(), view.slackMs(), awakeMs);
+    if (!silent.equals(own.silent())) {
+      own = status(own.owned(), own.ownedSinceMs(), silent);
+      decide(heard());
+    }
+    sendHeartbeats(awakeMs);
+  }
+
+  private void decide(List<List<MemberStatus>> heard) {
+    List<Location> locations = locations(heard);
+    Location here = locations.get(location);
+    if (here.isAlive() && here.members().get(0).node().equals(node)) {
+      elector.takeOverIfDue(locations, clusterMs);
+    }
+    boolean active = elector.active() == location && elector.isServing(locations);
+    long owned = active ? views.assignorOf(location).shardsOf(node, here) : Shards.NONE;
+    long sinceMs = own.ownedSinceMs();
+    if ((owned & ~own.owned()) != 0) {
+      sinceMs =
+          here.members().stream()
+              .mapToLong(member -> member.ownedSinceMs() + 1)
+              .reduce(clusterMs, Math::max);
+    }
+    own = status(owned, sinceMs, own.silent());
+    view = views.next(view, locations(heard()), elector, owned);
+  }
+
+  private MemberStatus status(long owned, long ownedSinceMs, List<String> silent) {
+    return new MemberStatus(
+        node,
+        elector.epoch(),
+        elector.active(),
+        hearsActive(),
+        fit,
+        clock.slackMs(),
+        owned,
+        ownedSinceMs,
+        silent,
+        ingress);
+  }
+
+  /** This turns false before the session times out, so that the votes are in by then. */
+  private boolean hearsActive() {
+    int active = elector.active();
+    return view.assignment().isServing()
+        && active != MemberStatus.NONE
+        && (active == location || !table.distant(active, suspicionMs()).isEmpty());
+  }
+
+  private static long suspicionMs() {
+    return Timeouts.SESSION_TIMEOUT_MS - 3 * Timeouts.HEARTBEAT_INTERVAL_MS / 2;
+  }
+
+  private List<List<MemberStatus>> heard() {
+    List<List<MemberStatus>> heard = new ArrayList<>();
+    for (int other = 0; other < topology.teams().size(); other++) {
+      long timeoutMs =
+          other == elector.active()
+              ? Timeouts.SESSION_TIMEOUT_MS
+              : Timeouts.IDLE_FACTOR * suspicionMs();
+      heard.add(
+          other == location
+              ? table.near(own, Timeouts.SESSION_TIMEOUT_MS)
+              : table.distant(other, timeoutMs));
+    }
+    return heard;
+  }
+
+  private List<Location> locations(List<List<MemberStatus>> heard) {
+    return IntStream.range(0, heard.size())
+        .mapToObj(position -> Location.of(topology, position, heard.get(position)))
+        .toList();
+  }
+
+  /** Each location's gateway of an overdue site probes it. */
+  private void suspectOverdue(long awakeMs) {
+    Assignment assignment = view.assignment();
+    for (MemberStatus member :
+        assignment.isServing() ? known.get(assignment.activeLocation()) : List.<MemberStatus>of()) {
+      for (String site : member.ingress().overdue()) {
+        int position = views.positionOf(site);
+        if (position >= 0 && assignment.gateways().get(location).get(position).equals(node)) {
+          prober.suspect(position, awakeMs);
+        }
+      }
+    }
+  }
+
+  private void sendHeartbeats(long awakeMs) {
+    List<MemberStatus> status = List.of(own);
+    if (!neighbours.isEmpty()
+        && (isNews(toldNear, status) || awakeMs - toldNearMs >= Timeouts.HEARTBEAT_INTERVAL_MS)) {
+      toldNear = status;
+      toldNearMs = awakeMs;
+      neighbours.forEach(neighbour -> network.send(neighbour, new Message.Heartbeat(status)));
+    }
+    // The next member speaks up early, or other locations would take this whole one for dead.
+    if (!table.near(own, suspicionMs()).get(0).node().equals(node)) {
+      toldDistant = List.of();
+      return;
+    }
+    List<MemberStatus> members = new ArrayList<>(table.near(own, Timeouts.SESSION_TIMEOUT_MS));
+    members.remove(own);
+    members.add(0, own);
+    boolean idle = own.hearsActive() && elector.active() != location;
+    if (isNews(toldDistant, members)
+        || awakeMs - toldDistantMs
+            >= Timeouts.HEARTBEAT_INTERVAL_MS * (idle ? Timeouts.IDLE_FACTOR : 1)) {
+      toldDistant = members;
+      toldDistantMs = awakeMs;
+      blindSends++;
+      for (int other = 0; other < topology.teams().size(); other++) {
+        if (other != location) {
+          network.send(speakerOf(other), new Message.Heartbeat(members));
+        }
+      }
+    }
+  }
+
+  /** The member that last spoke for a location. If none has lately, each is tried in turn. */
+  private String speakerOf(int other) {
+    List<String> members = topology.teams().get(other).members();
+    List<MemberStatus> heard = known.get(other);
+    return heard.isEmpty() ? members.get(blindSends % members.size()) : heard.get(0).node();
+  }
+
+  /** Whether anything has changed that can't wait for the next heartbeat. */
+  private static boolean isNews(List<MemberStatus> told, List<MemberStatus> now) {
+    boolean same = told.size() == now.size();
+    for (int i = 0; same && i < now.size(); i++) {
+      same = told.get(i).hasSameNews(now.get(i));
+    }
+    return !same;
+  }
+}

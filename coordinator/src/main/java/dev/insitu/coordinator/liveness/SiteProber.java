@@ -1,0 +1,110 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This location's witness for the sites whose reports are overdue. A gateway can't tell a silent
+ * site from a fault near itself, so it gives a site up only if a majority of the locations have
+ * asked the site's members and got no answer. Times are a {@link PauseMonitor}'s.
+ */
+final class SiteProber {
+  private static final class Probing {
+    final List<String> members;
+    long sinceMs;
+    long sentMs = Time.DAWN;
+
+    /** The best answer so far, and when it came. */
+    Message.ProbeAck.@Nullable State state;
+
+    long answeredMs;
+
+    Probing(List<String> members, long sinceMs) {
+      this.members = members;
+      this.sinceMs = sinceMs;
+    }
+  }
+
+  private final Topology topology;
+  private final Network network;
+  private final Map<String, Probing> sites = new TreeMap<>();
+
+  SiteProber(Topology topology, Network network) {
+    this.topology = topology;
+    this.network = network;
+  }
+
+  /** Starts to probe the site at this position, until it is found working or is given up. */
+  void suspect(int site, long nowMs) {
+    Topology.Group group = topology.sites().get(site);
+    sites.computeIfAbsent(group.name(), unused -> new Probing(group.members(), nowMs));
+  }
+
+  void receive(String site, Message.ProbeAck ack, long nowMs) {
+    Probing probing = sites.get(site);
+    if (probing != null
+        && (probing.state == null
+            || ack.state().compareTo(probing.state) >= 0
+            || isStale(probing, nowMs))) {
+      probing.state = ack.state();
+      probing.answeredMs = nowMs;
+    }
+  }
+
+  /** Sends the probes that are due, and returns the sites that have had their time to answer. */
+  List<String> poll(Set<String> givenUp, long slackMs, long nowMs) {
+    if (sites.isEmpty()) {
+      return List.of();
+    }
+    // A site that is working is left alone for a round trip, and then probed anew if it is still
+    // overdue.
+    sites
+        .entrySet()
+        .removeIf(
+            site ->
+                givenUp.contains(site.getKey())
+                    || isWorking(site.getValue())
+                        && nowMs - site.getValue().answeredMs > Timeouts.ROUND_TRIP_MS);
+    List<String> silent = new ArrayList<>();
+    sites.forEach(
+        (site, probing) -> {
+          if (isWorking(probing)) {
+            return;
+          }
+          if (nowMs - probing.sentMs >= Timeouts.ROUND_TRIP_MS) {
+            probing.sentMs = nowMs;
+            probing.members.forEach(member -> network.send(member, new Message.Probe()));
+          }
+          if (nowMs - probing.sinceMs > timeoutMs(probing, nowMs) + slackMs) {
+            silent.add(site);
+          }
+        });
+    return silent;
+  }
+
+  /** A site that is electing a leader gets the time for that, and a busy leader gets more. */
+  private static long timeoutMs(Probing probing, long nowMs) {
+    if (probing.state == null || isStale(probing, nowMs)) {
+      return Timeouts.ROUND_TRIP_MS + Timeouts.HEARTBEAT_INTERVAL_MS / 2;
+    }
+    return probing.state == Message.ProbeAck.State.BUSY
+        ? Timeouts.ALERT_DEADLINE_MS
+        : 3 * Timeouts.ROUND_TRIP_MS;
+  }
+
+  private static boolean isStale(Probing probing, long nowMs) {
+    return nowMs - probing.answeredMs > Timeouts.SESSION_TIMEOUT_MS;
+  }
+
+  private static boolean isWorking(Probing probing) {
+    return probing.state == Message.ProbeAck.State.WORKING;
+  }
+}

@@ -1,0 +1,227 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One lane in one shard: what is known of each key, which keys are open, and which are due. */
+final class LaneState {
+  /** Hears of changes, for the standbys. */
+  interface Listener {
+    void onChange(int lane, String key);
+
+    void onContributor(int lane, String key, SiteId site);
+  }
+
+  private final KeyStateStore store;
+  private final RecoveredEvents recovered;
+  private final Collection<? extends Listener> listeners;
+  private final Map<String, OpenKey> open = new LinkedHashMap<>();
+
+  /** In the order of their deadlines, which is the order in which they became due. */
+  private final Set<OpenKey> due = new LinkedHashSet<>();
+
+  private EvaluationContext context;
+
+  /** How late pushed events have lately been. It fades as fast as time passes. */
+  private long latenessMs;
+
+  private long latenessAtMs;
+
+  LaneState(
+      EvaluationContext context,
+      KeyStateStore store,
+      RecoveredEvents recovered,
+      Collection<? extends Listener> listeners) {
+    this.context = context;
+    this.store = store;
+    this.recovered = recovered;
+    this.listeners = listeners;
+  }
+
+  int id() {
+    return lane().id();
+  }
+
+  Lane lane() {
+    return context.lane();
+  }
+
+  EvaluationContext context() {
+    return context;
+  }
+
+  void update(EvaluationContext later) {
+    context = later;
+  }
+
+  int size() {
+    return store.size();
+  }
+
+  Collection<OpenKey> openKeys() {
+    return open.values();
+  }
+
+  @Nullable OpenKey openKey(String key) {
+    return open.get(key);
+  }
+
+  KeyState peek(String key) {
+    return store.peek(lane(), key);
+  }
+
+  byte[] copyOf(String key) {
+    return store.copyOf(key);
+  }
+
+  List<String> keysOf(int part, KeyStateStore.Selection selection) {
+    return store.keysOf(part, selection);
+  }
+
+  void addHeldBytes(long[] bySeat) {
+    store.addHeldBytes(bySeat);
+  }
+
+  void apply(SiteId site, Statement.OfKey statement, ShardBatch.Kind kind) {
+    OpenKey key = open(statement.key());
+    boolean contributor = key.state.apply(lane(), site, statement);
+    for (Listener listener : listeners) {
+      listener.onChange(id(), statement.key());
+      if (contributor) {
+        listener.onContributor(id(), statement.key(), site);
+      }
+    }
+    if (statement instanceof Statement.Resend resend) {
+      reopen(key, Span.from(resend.changedFromMs()));
+      if (key.fetch != null) {
+        key.fetch.answeredBy(site);
+      }
+    } else if (kind == ShardBatch.Kind.RESTATED) {
+      if (statement instanceof Statement.Push push) {
+        // An old event that was just fetched must not be evicted before it is used.
+        noteLateness((context.nowMs() - push.timeMs()) / 2 - lane().withinMs());
+      }
+    } else if (kind == ShardBatch.Kind.ANSWERS
+        && key.waiting != null
+        && statement instanceof Statement.Push push) {
+      key.recheckSinceMs = key.recheck == null ? context.nowMs() : key.recheckSinceMs;
+      key.recheck = endsHolding(push.timeMs()).hull(key.recheck);
+      wake(key);
+    } else if (statement instanceof Statement.Push push) {
+      reopen(key, endsHolding(push.timeMs()));
+      noteLateness(push.savedBeat() * context.beatMs() - push.timeMs());
+    } else if (statement instanceof Statement.Lift lift) {
+      reopen(key, new Span(lift.fromMs(), lift.untilMs() + lane().withinMs()));
+    } else {
+      reopen(key, Span.from(statement.raisesFromMs()));
+      if (key.pull != null && statement.raisesFromMs() == Time.FOREVER) {
+        key.pull.requests.answeredBy(site);
+      }
+    }
+  }
+
+  /** Has the key's windows with these ends evaluated. */
+  void reopen(String key, Span ends) {
+    reopen(open(key), ends);
+  }
+
+  Span endsHolding(long timeMs) {
+    return new Span(timeMs, timeMs + lane().withinMs() - 1);
+  }
+
+  /** What is known of the key's windows with these ends. */
+  KeySnapshot snapshot(KeyState state, Span ends) {
+    Span span = ends.events(lane().withinMs());
+    return KeySnapshot.of(state, span, recovered.of(context, state, span), context);
+  }
+
+  /** Whether the key's weight alone rules these windows out. */
+  boolean isPlainlyClear(KeyState state, Span ends) {
+    return state.isPlainlyClear(lane(), ends)
+        && recovered.of(context, state, ends.events(lane().withinMs())).isEmpty();
+  }
+
+  /** Keeps the events that hold these windows pending for whoever evaluates the key next. */
+  void recordPending(KeyState state, Span ends) {
+    recovered.record(context, state, ends.events(lane().withinMs()));
+  }
+
+  int dueKeys() {
+    return due.size();
+  }
+
+  long delayMs() {
+    return due.isEmpty() ? 0 : context.nowMs() - due.iterator().next().dueSinceMs;
+  }
+
+  void wake(OpenKey key) {
+    if (open.get(key.state.key) == key && due.add(key)) {
+      key.dueSinceMs = context.nowMs();
+    }
+  }
+
+  /** The key that has waited longest. */
+  OpenKey takeDue() {
+    OpenKey next = due.iterator().next();
+    due.remove(next);
+    return next;
+  }
+
+  void close(OpenKey decided) {
+    open.remove(decided.state.key);
+    due.remove(decided);
+    store.close(decided.state, evictBeforeMs());
+    listeners.forEach(listener -> listener.onChange(id(), decided.state.key));
+  }
+
+  /** Drops what no window that is still evaluated can hold. */
+  void expire(String key) {
+    if (!open.containsKey(key)) {
+      store.expire(
+          lane(), key, context.nowMs() - Time.KEPT_MS - lane().withinMs(), evictBeforeMs());
+      listeners.forEach(listener -> listener.onChange(id(), key));
+    }
+  }
+
+  /**
+   * A pulled event is up to a window old, and its own window goes back another. Older events are
+   * kept as far as late ones have lately needed them, and while any site can't be asked again.
+   */
+  private long evictBeforeMs() {
+    return context.unheard().isEmpty()
+        ? context.nowMs() - 2 * (lane().withinMs() + latenessMs() + Time.EARLIEST_MS)
+        : Time.DAWN;
+  }
+
+  private void noteLateness(long lateMs) {
+    latenessMs = Math.max(latenessMs(), lateMs);
+    latenessAtMs = context.nowMs();
+  }
+
+  private long latenessMs() {
+    return Math.max(0, latenessMs - Math.abs(context.nowMs() - latenessAtMs));
+  }
+
+  private OpenKey open(String key) {
+    return open.computeIfAbsent(key, unused -> new OpenKey(store.open(lane(), key)));
+  }
+
+  private void reopen(OpenKey key, Span ends) {
+    key.fresh = ends.firstMs() == Time.FOREVER ? key.fresh : ends.hull(key.fresh);
+    wake(key);
+  }
+}

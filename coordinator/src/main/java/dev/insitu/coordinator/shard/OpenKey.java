@@ -1,0 +1,118 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A key with windows that are not decided yet, and what is being done about them. */
+final class OpenKey {
+  /**
+   * An alert on its way into the log. Until its ticket is done, it stands like one that is there.
+   */
+  record Proposed(String rule, long endMs, AlertProposer.Ticket ticket) {}
+
+  /** The evaluation of some ends under one rule, which has overrun its budget. */
+  static final class Background {
+    final Span ends;
+    final long sinceMs;
+    final BackgroundWork work = new BackgroundWork();
+
+    /** The ends that new statements have borne on since it began. */
+    @Nullable Span deferred;
+
+    Background(Span ends, long sinceMs) {
+      this.ends = ends;
+      this.sinceMs = sinceMs;
+    }
+  }
+
+  final KeyState state;
+  final List<Proposed> proposed = new ArrayList<>(0);
+
+  /** By the name of the rule. */
+  final Map<String, Background> background = new LinkedHashMap<>(0);
+
+  /** The ends of the windows that new statements bear on. */
+  @Nullable Span fresh;
+
+  /** The ends that were left waiting for a fetch, a pull, the watermark or the log. */
+  @Nullable Span waiting;
+
+  /** The ends that were left waiting for unheard sites. */
+  @Nullable Span pending;
+
+  /**
+   * The ends that pulled events bear on. They were ruled out, but the sites now have room for more
+   * under their ceilings. Looking at them can take further rounds, so they wait for the others.
+   */
+  @Nullable Span recheck;
+
+  long recheckSinceMs;
+
+  /** When it last joined the queue of due keys. */
+  long dueSinceMs;
+
+  /** When it last waited for nothing that was up to this coordinator. */
+  long unblockedMs;
+
+  /** Whether some end waits for something other than the round of requests. */
+  boolean needsBeat;
+
+  /** Whether it was last evaluated without a watermark, when nothing can be ruled out for good. */
+  boolean needsWatermark;
+
+  /** The last round of pulls, and the fetch that is under way. */
+  @Nullable PullRound pull;
+
+  @Nullable RequestRound fetch;
+
+  OpenKey(KeyState state) {
+    this.state = state;
+  }
+
+  /** The first end that is not decided, or {@link Time#FOREVER}. */
+  long openFromMs() {
+    Span open = Span.hull(Span.hull(fresh, recheck), Span.hull(waiting, pending));
+    for (Background costly : background.values()) {
+      open = costly.ends.hull(costly.deferred).hull(open);
+    }
+    return open == null ? Time.FOREVER : open.firstMs();
+  }
+
+  /** Whether an alert may be about to be raised, which rechecking must not hold up. */
+  boolean defersRecheck(EvaluationContext context) {
+    return waiting != null
+        && proposed.isEmpty()
+        && (needsBeat || fetch != null || pull != null && pull.plan.urgent())
+        && Math.abs(context.nowMs() - recheckSinceMs) < Timeouts.ALERT_DEADLINE_MS / 2;
+  }
+
+  /** Whether a request is out that its sites may still be expected to answer. */
+  boolean isAsking(EvaluationContext context) {
+    return fetch != null
+        ? fetch.isUnderWay(context)
+        : pull != null && pull.requests.isUnderWay(context);
+  }
+
+  /** Whether all that is new lies in an urgent pull that some sites have yet to answer. */
+  boolean awaitsAnswers(EvaluationContext context) {
+    if (pull == null
+        || !pull.plan.urgent()
+        || waiting == null
+        || needsBeat
+        || !pull.requests.isUnderWay(context)) {
+      return false;
+    }
+    Span pulled = pull.plan.events();
+    return fresh == null
+        || fresh.firstMs() >= Time.floor(pulled.firstMs()) && fresh.firstMs() <= pulled.lastMs();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One round of pulls for one key, to the heard sites whose ceilings are above the plan's level. */
+final class PullRound {
+  /** If more than this weight is unseen, a part of it is likely to settle the matter. */
+  private static final double PLENTY = 4;
+
+  /** The weight that a partial pull aims for, were every event as heavy as can be. */
+  private static final double PARTIAL = 2.5;
+
+  private static final int LEAST_QUOTA = 16;
+  private static final int PARTIAL_ROUNDS = 2;
+
+  final PullPlan plan;
+  final RequestRound requests;
+
+  /** How many rounds were answered before this one without settling the matter. */
+  private final int round;
+
+  /** Sends the pulls. The last round counts only if it was urgent. */
+  PullRound(
+      KeyState state,
+      PullPlan plan,
+      @Nullable PullRound last,
+      EvaluationContext context,
+      Consumer<ShardOutput> output) {
+    boolean follows = last != null && last.plan.urgent();
+    this.plan = plan;
+    this.round = follows ? answeredRounds(last) : 0;
+    int tries = last != null && follows ? last.requests.tries() : 0;
+    this.requests =
+        new RequestRound(pulls(state, context), plan.urgent(), tries, context.nowMs(), output);
+  }
+
+  static int answeredRounds(@Nullable PullRound last) {
+    return last == null ? 0 : last.round + (last.requests.isAnswered() ? 1 : 0);
+  }
+
+  /** Whether waiting for this round's answers is as good as making another pull now. */
+  boolean serves(PullPlan other, EvaluationContext context) {
+    long firstMs = other.events().firstMs();
+    return requests.isUnderWay(context)
+        && (!other.urgent() || plan.urgent() && plan.events().contains(new Span(firstMs, firstMs)));
+  }
+
+  private Map<SiteId, Request.Pull> pulls(KeyState state, EvaluationContext context) {
+    Span events = plan.events();
+    Map<SiteId, Double> weights = new LinkedHashMap<>();
+    KeySnapshot.ceilings(state, events, context)
+        .forEach(
+            (site, ceiling) -> {
+              int level = ceiling.highest(events.firstMs(), events.lastMs());
+              if (context.hears(site) && level > plan.level()) {
+                weights.put(site, Math.min(Level.weight(level), 16 * PLENTY));
+              }
+            });
+    double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
+    double enough = PARTIAL * (1 + 3 * round) / context.lane().heaviest();
+    boolean partial =
+        plan.level() == Level.NONE
+            && total > PLENTY
+            && round < PARTIAL_ROUNDS
+            && enough > 16 * LEAST_QUOTA;
+    Map<SiteId, Request.Pull> pulls = new LinkedHashMap<>();
+    weights.forEach(
+        (site, weight) -> {
+          int quota =
+              partial
+                  ? (int) Math.min(Integer.MAX_VALUE, LEAST_QUOTA + enough * weight / total)
+                  : 0;
+          pulls.put(
+              site,
+              new Request.Pull(
+                  context.lane().id(),
+                  state.key,
+                  Time.floor(events.firstMs()),
+                  Time.ceil(events.lastMs() + 1),
+                  plan.level(),
+                  quota));
+        });
+    return pulls;
+  }
+}

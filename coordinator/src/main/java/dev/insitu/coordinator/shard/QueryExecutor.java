@@ -1,0 +1,139 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.PendingWindow;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Answers clients' questions about one shard's keys, in small steps and only when no key is due.
+ */
+final class QueryExecutor {
+  private static final class KeyQuestion {
+
+    final WindowFetch window;
+    final long askedMs;
+    final CompletableFuture<KeyStatus> answer;
+    boolean begun;
+
+    KeyQuestion(WindowFetch window, long askedMs, CompletableFuture<KeyStatus> answer) {
+
+      this.window = window;
+      this.askedMs = askedMs;
+      this.answer = answer;
+    }
+  }
+
+  private record PageQuestion(
+      PendingWindowScan scan, CompletableFuture<List<PendingWindow>> answer) {}
+
+  private final Collection<LaneState> lanes;
+  private final Collection<LaneEvaluator> evaluators;
+  private final ShardEnvironment environment;
+  private final Executor shard;
+  private final Set<KeyQuestion> keys = new LinkedHashSet<>();
+  private final Set<KeyQuestion> due = new LinkedHashSet<>();
+  private final ArrayDeque<PageQuestion> pages = new ArrayDeque<>();
+
+  QueryExecutor(
+      Collection<LaneState> lanes,
+      Collection<LaneEvaluator> evaluators,
+      ShardEnvironment environment,
+      Executor shard) {
+    this.lanes = lanes;
+    this.evaluators = evaluators;
+    this.environment = environment;
+    this.shard = shard;
+  }
+
+  /** A question is dropped when its asker completes the answer itself, having given up. */
+  void ask(String rule, String key, long askedMs, CompletableFuture<KeyStatus> answer) {
+    WindowFetch window = WindowFetch.of(lanes, rule, key, askedMs, environment, shard);
+    if (window != null) {
+      KeyQuestion question = new KeyQuestion(window, askedMs, answer);
+      keys.add(question);
+      due.add(question);
+    }
+  }
+
+  void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
+    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators), answer));
+  }
+
+  boolean isIdle() {
+    return keys.isEmpty() && pages.isEmpty();
+  }
+
+  void wakeAll() {
+    due.addAll(keys);
+    pages.removeIf(question -> question.answer().isDone());
+  }
+
+  void cancelAll() {
+    keys.forEach(question -> question.window.cancel());
+  }
+
+  /** A page waits until every key that waits for an unheard site is known as such. */
+  boolean hasDue() {
+    return !due.isEmpty()
+        || !pages.isEmpty() && lanes.stream().allMatch(lane -> lane.context().hasWatermark());
+  }
+
+  void advanceNext() {
+    if (due.isEmpty()) {
+      PageQuestion question = pages.remove();
+      question.scan().advance().ifPresent(question.answer()::complete);
+      if (!question.answer().isDone()) {
+        pages.add(question);
+      }
+      return;
+    }
+    KeyQuestion question = due.iterator().next();
+    due.remove(question);
+    if (!question.answer.isDone()) {
+      advance(question);
+    }
+    if (question.answer.isDone()) {
+      question.window.cancel();
+      keys.remove(question);
+    }
+  }
+
+  /** The first look starts the pull. Another is of no use until the sites have closed that time. */
+  private void advance(KeyQuestion question) {
+    EvaluationContext context = question.window.lane.context();
+    if (question.begun && context.asOfMs() < question.askedMs) {
+      return;
+    }
+    question.begun = true;
+    WindowFetch.Finding finding = question.window.advance(context, any -> true);
+    if (finding != null && finding.context().asOfMs() >= question.askedMs) {
+      question.answer.complete(status(question.window, finding));
+    } else if (question.window.isEvaluating()
+        && context.nowMs() - question.askedMs > Timeouts.ALERT_DEADLINE_MS / 2) {
+      question.answer.complete(
+          new KeyStatus(KeyStatus.Verdict.PENDING, 0, context.unheardNames(), true));
+    }
+  }
+
+  private static KeyStatus status(WindowFetch window, WindowFetch.Finding finding) {
+    boolean allHeard = finding.context().unheard().isEmpty();
+    boolean match =
+        window.reachesThreshold(finding)
+            && !finding.missesKnownEvent()
+            && (allHeard || !window.member.rule().waitsForAllSites());
+    return new KeyStatus(
+        match
+            ? KeyStatus.Verdict.MATCH
+            : allHeard ? KeyStatus.Verdict.CLEAR : KeyStatus.Verdict.PENDING,
+        finding.probability(),
+        finding.context().unheardNames());
+  }
+}

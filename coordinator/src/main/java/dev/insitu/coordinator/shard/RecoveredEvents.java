@@ -1,0 +1,138 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of unheard sites that a shard knows only from the alert log. An owner that takes over
+ * during a cut can't ask the site for what the last owner was sent, yet must hold the same windows
+ * back. So an alert's evidence counts as known, and an owner writes a lost site's recent events,
+ * and those that keep a window pending, to the log.
+ */
+final class RecoveredEvents {
+  private record Subject(String rule, int version, String key) {}
+
+  /** The evidence at unheard sites in a key's alerts before an offset of the log. */
+  private static final class Shown {
+    final Set<Event> events = new LinkedHashSet<>();
+    long untilOffset;
+  }
+
+  private final ShardEnvironment environment;
+  private final AlertLogStateMachine alertLog;
+  private final Map<Command.Known, AlertProposer.Ticket> unlogged = new LinkedHashMap<>();
+  private final Map<Subject, Shown> shown = new HashMap<>();
+
+  RecoveredEvents(ShardEnvironment environment) {
+    this.environment = environment;
+    this.alertLog = environment.alertLog();
+  }
+
+  /** Call it when the unheard sites change. */
+  void forgetEvidence() {
+    shown.clear();
+  }
+
+  /** The events of the key in a span that the log places at unheard sites, and the state lacks. */
+  List<PushedEvent> of(EvaluationContext context, KeyState state, Span span) {
+    if (context.unheard().isEmpty()) {
+      return List.of();
+    }
+    Lane lane = context.lane();
+    List<Event> told = new ArrayList<>();
+    alertLog.knownEvents().of(lane.id(), state.key).forEach(known -> told.add(known.event()));
+    lane.members().forEach(member -> told.addAll(shown(context, member, state.key)));
+    List<PushedEvent> lacking = new ArrayList<>();
+    Set<List<?>> places = new HashSet<>();
+    for (Event event : told) {
+      SiteId site = unheardSiteOf(event, context);
+      // Events are told apart by site and instant alone. To miss a twin only understates a window.
+      if (site != null
+          && span.contains(new Span(event.time(), event.time()))
+          && places.add(List.of(site, event.time()))
+          && PushedEvent.between(state.events(), event.time(), event.time()).stream()
+              .noneMatch(pushed -> pushed.site().equals(site))) {
+        lacking.add(PushedEvent.of(lane, event, site, PushedEvent.NEVER, Statement.Push.NO_SEQ));
+      }
+    }
+    return lacking;
+  }
+
+  /** Sees that the log has the key's events at unheard sites in a span. */
+  void record(EvaluationContext context, KeyState state, Span span) {
+    for (PushedEvent pushed : PushedEvent.between(state.events(), span.firstMs(), span.lastMs())) {
+      if (!context.hears(pushed.site())) {
+        Command.Known known = new Command.Known(context.lane().id(), state.key, pushed.event());
+        if (!alertLog.knownEvents().has(known)) {
+          unlogged.computeIfAbsent(known, environment.proposer()::propose);
+        }
+      }
+    }
+  }
+
+  int unlogged() {
+    return unlogged.size();
+  }
+
+  /** Proposes again what did not reach the log, as long as its site is unheard. */
+  void retry(Set<String> unheard) {
+    unlogged
+        .keySet()
+        .removeIf(
+            known -> !unheard.contains(known.event().site()) || alertLog.knownEvents().has(known));
+    unlogged.replaceAll(
+        (known, ticket) -> ticket.isDone() ? environment.proposer().propose(known) : ticket);
+  }
+
+  private @Nullable SiteId unheardSiteOf(Event event, EvaluationContext context) {
+    SiteId site = environment.sites().named(event.site());
+    return site == null || context.hears(site) ? null : site;
+  }
+
+  private Set<Event> shown(EvaluationContext context, Lane.Member member, String key) {
+    Rule rule = member.rule();
+    if (alertLog.alertedEnds(rule.name(), key).isEmpty()) {
+      return Set.of();
+    }
+    Shown own =
+        shown.computeIfAbsent(
+            new Subject(rule.name(), member.version(), key), unused -> new Shown());
+    AlertFilter recent =
+        new AlertFilter(
+            rule.name(), key, context.nowMs() - Time.KEPT_MS - rule.withinMs(), Time.FOREVER);
+    for (long end = alertLog.records().nextOffset(); own.untilOffset < end; ) {
+      AlertPage page = alertLog.records().read(recent, own.untilOffset, Integer.MAX_VALUE);
+      page.items().stream()
+          .map(item -> (Command.Alert) item.record())
+          .filter(alert -> alert.version() == member.version())
+          .flatMap(alert -> alert.evidence().stream())
+          .map(Command.Exhibit::event)
+          .filter(event -> unheardSiteOf(event, context) != null)
+          .forEach(own.events::add);
+      own.untilOffset = page.next();
+    }
+    return own.events;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Requests about one key to some sites, until each has answered or is unheard. */
+final class RequestRound {
+  private final Set<SiteId> unanswered = new HashSet<>();
+  private final long askedMs;
+  private final long timeoutMs;
+
+  /**
+   * Sends the requests. Each try that went unanswered before doubles the time that this one gets.
+   */
+  RequestRound(
+      Map<SiteId, ? extends Request> requests,
+      boolean urgent,
+      int earlierTries,
+      long nowMs,
+      Consumer<ShardOutput> output) {
+    this.askedMs = nowMs;
+    this.timeoutMs =
+        2 * (urgent ? Timeouts.ROUND_TRIP_MS << Math.min(earlierTries, 3) : Request.LINGER_MS);
+    unanswered.addAll(requests.keySet());
+    requests.forEach(
+        (site, request) -> output.accept(new ShardOutput.ToSite(site, request, urgent)));
+  }
+
+  /**
+   * Fetches what heard sites have said of a key from this instant on and is not known here. Returns
+   * the round that is under way, or null if nothing is missing.
+   */
+  static @Nullable RequestRound fetch(
+      @Nullable RequestRound last,
+      KeyState state,
+      long fromMs,
+      EvaluationContext context,
+      Consumer<ShardOutput> output) {
+    Map<SiteId, Request> fetches = new LinkedHashMap<>(0);
+    for (KeyState.Party party : state.parties()) {
+      if (party.isMissing(fromMs) && context.hears(party.site)) {
+        fetches.put(
+            party.site, new Request.Fetch(context.lane().id(), state.key, Time.floor(fromMs)));
+      }
+    }
+    if (fetches.isEmpty()) {
+      return null;
+    } else if (last == null) {
+      return new RequestRound(fetches, true, 0, context.nowMs(), output);
+    }
+    last.unanswered.retainAll(fetches.keySet());
+    return last.isUnderWay(context)
+        ? last
+        : new RequestRound(fetches, true, last.tries(), context.nowMs(), output);
+  }
+
+  void answeredBy(SiteId site) {
+    unanswered.remove(site);
+  }
+
+  boolean isAnswered() {
+    return unanswered.isEmpty();
+  }
+
+  /** How many tries in a row, this one included, have gone unanswered. */
+  int tries() {
+    return isAnswered() ? 0 : Long.numberOfTrailingZeros(timeoutMs / Timeouts.ROUND_TRIP_MS);
+  }
+
+  /** Whether a site has yet to answer, and may still be expected to. */
+  boolean isUnderWay(EvaluationContext context) {
+    unanswered.removeIf(site -> !context.hears(site));
+    return !unanswered.isEmpty()
+        && Math.abs(context.nowMs() - askedMs) <= timeoutMs
+        && unanswered.stream()
+            .noneMatch(site -> context.positionOf(site).reconnectedMs() > askedMs);
+  }
+}

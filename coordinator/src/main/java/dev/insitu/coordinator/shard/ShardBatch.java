@@ -1,0 +1,34 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Statement;
+import java.util.List;
+
+/**
+ * Statements on one shard's keys, and the state of the lanes just after them.
+ *
+ * @param contexts one for each lane of the catalog, in the order of their ids
+ * @param moved whether the watermark or the beat has moved, or a site has reconnected
+ * @param unrevised if so, the latest record of each of the shard's alerts that leaves a site out
+ */
+public record ShardBatch(
+    List<Statements> statements,
+    List<EvaluationContext> contexts,
+    boolean moved,
+    List<Command.Alert> unrevised) {
+  /** Why a site has made some statements. */
+  public enum Kind {
+    /** It has closed a beat, and they may tell of new events. */
+    NEWS,
+    /** They only answer requests: every event in them was already under the site's ceiling. */
+    ANSWERS,
+    /** They are said again, and a {@link Statement.Resend} tells what of them is news. */
+    RESTATED,
+    /** There are none. The site has restated every key, so the directory is not needed for it. */
+    ALL_RESTATED
+  }
+
+  public record Statements(SiteId site, Kind kind, List<Statement.OfKey> list) {}
+}

@@ -1,0 +1,14 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.state.SiteIds;
+import java.util.function.Consumer;
+
+/** What all shards of a coordinator share. Every part of it is safe for concurrent use. */
+public record ShardEnvironment(
+    SiteIds sites,
+    AlertLogStateMachine alertLog,
+    AlertProposer proposer,
+    Workers workers,
+    Consumer<ShardOutput> output) {}

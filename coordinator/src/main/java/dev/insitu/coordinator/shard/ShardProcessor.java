@@ -1,0 +1,318 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.shard.ShardReplica.LaneKey;
+import dev.insitu.coordinator.state.KeyDirectory;
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.PackedKeys;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard that this coordinator owns. Each turn does a bounded amount of work: first the due keys,
+ * with the lanes taking turns, and only then revisions, clients' questions and scans.
+ */
+final class ShardProcessor {
+  private static final long TURN_UNITS = 2 * BackgroundWork.INLINE_UNITS;
+
+  /** A turn takes so many steps of revisions and of questions, and scans so many keys. */
+  private static final int STEPS_PER_TURN = 8;
+
+  private static final int SCANNED_PER_TURN = 256;
+
+  /** A lost site's events are written to the log while fewer than so many are on their way. */
+  private static final int MOST_UNLOGGED = 64;
+
+  /** Every key sheds what has expired once in so many checkpoints. */
+  private static final int EXPIRY_ROUNDS = 600;
+
+  private final int id;
+  private final ShardEnvironment environment;
+  private final Executor mailbox;
+  private final KeyDirectory directory;
+  private final Map<Integer, LaneState> lanes = new TreeMap<>();
+  private final Map<Integer, LaneEvaluator> evaluators = new TreeMap<>();
+  private final Map<String, Long> workByRule = new HashMap<>();
+  private final List<CheckpointWriter> writers = new ArrayList<>();
+  private final RecoveredEvents recovered;
+  private final Revisions revisions;
+  private final QueryExecutor queries;
+
+  private Set<String> unheard = Set.of();
+  private long nowMs;
+
+  /** Windows from this instant on must be evaluated again for every notable key. */
+  private long rescanFromMs = Time.FOREVER;
+
+  private @Nullable KeyScan rescan;
+  private @Nullable KeyScan lostSiteScan;
+  private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
+  private long expiryKeys;
+  private double expiryCredit;
+
+  ShardProcessor(
+      int id,
+      ShardEnvironment environment,
+      ShardReplica replica,
+      ShardBatch first,
+      Executor mailbox) {
+    this.id = id;
+    this.environment = environment;
+    this.mailbox = mailbox;
+    this.directory = replica.directory;
+    this.recovered = new RecoveredEvents(environment);
+    this.revisions = new Revisions(lanes.values(), environment, mailbox);
+    this.queries = new QueryExecutor(lanes.values(), evaluators.values(), environment, mailbox);
+    directory.retain(environment.sites());
+    first
+        .contexts()
+        .forEach(
+            context ->
+                addLane(
+                    context, replica.copies.getOrDefault(context.lane().id(), new PackedKeys())));
+    replica.openFromMs.forEach(
+        (key, fromMs) -> reopen(key.lane(), key.key(), lane -> Span.from(fromMs)));
+    apply(first);
+    rescan(replica.rescanFromMs);
+  }
+
+  QueryExecutor queries() {
+    return queries;
+  }
+
+  void apply(ShardBatch batch) {
+    updateLanes(batch.contexts());
+    for (ShardBatch.Statements statements : batch.statements()) {
+      if (statements.kind() == ShardBatch.Kind.ALL_RESTATED) {
+        directory.drop(statements.site());
+      }
+      for (Statement.OfKey statement : statements.list()) {
+        LaneState lane = lanes.get(statement.lane());
+        if (lane != null && lane.lane().covers(statements.site().name())) {
+          lane.apply(statements.site(), statement, statements.kind());
+        }
+      }
+    }
+    if (batch.moved()) {
+      evaluators.values().forEach(LaneEvaluator::wakeWaiting);
+      revisions.update(batch.unrevised());
+      recovered.retry(unheard);
+    }
+    queries.wakeAll();
+  }
+
+  void rescan(long fromMs) {
+    if (fromMs == Time.FOREVER) {
+      return;
+    }
+    if (fromMs < rescanFromMs && !directory.isEmpty()) {
+      environment.output().accept(new ShardOutput.NeedsAllKeys(id, fromMs));
+    }
+    rescanFromMs = Math.min(rescanFromMs, fromMs);
+    rescan = new KeyScan(KeyStateStore.Selection.NOTABLE);
+  }
+
+  void close() {
+    evaluators.values().forEach(LaneEvaluator::cancelBackground);
+    revisions.update(List.of());
+    queries.cancelAll();
+  }
+
+  /** Takes one turn, and returns whether there is more to do at once. */
+  boolean work() {
+    long units = 0;
+    for (boolean due = true; due; ) {
+      due = false;
+      for (LaneEvaluator lane : evaluators.values()) {
+        units += lane.state.dueKeys() > 0 ? lane.evaluateNext() : 0;
+        due |= lane.state.dueKeys() > 0;
+      }
+      if (due && units >= TURN_UNITS) {
+        return true;
+      }
+    }
+    for (int step = 0; step < STEPS_PER_TURN && revisions.hasDue(); step++) {
+      revisions.advanceNext();
+    }
+    for (int step = 0; step < STEPS_PER_TURN && queries.hasDue(); step++) {
+      queries.advanceNext();
+    }
+    return scan() | revisions.hasDue() | queries.hasDue();
+  }
+
+  Shard.Interest interest() {
+    boolean waits = !queries.isIdle() || recovered.unlogged() > 0 || lostSiteScan != null;
+    for (LaneEvaluator lane : evaluators.values()) {
+      if (lane.hasProposals()) {
+        return Shard.Interest.POLLS;
+      }
+      waits |= !lane.state.openKeys().isEmpty();
+    }
+    return waits ? Shard.Interest.BEATS : Shard.Interest.STATEMENTS;
+  }
+
+  void checkpoint(List<Shard.Standby> standbys, List<Shard.Standby> ready) {
+    expireSome();
+    writers.removeIf(writer -> !standbys.contains(writer.standby));
+    for (Shard.Standby standby : standbys) {
+      if (writers.stream().noneMatch(writer -> writer.standby.equals(standby))) {
+        writers.add(new CheckpointWriter(id, standby, directory));
+      }
+    }
+    Map<LaneKey, Long> open = new LinkedHashMap<>();
+    for (LaneState lane : lanes.values()) {
+      for (OpenKey key : lane.openKeys()) {
+        if (key.openFromMs() < Time.FOREVER) {
+          open.put(new LaneKey(lane.id(), key.state.key), Time.floor(key.openFromMs()));
+        }
+      }
+    }
+    rescanFromMs = rescan == null && directory.isEmpty() ? Time.FOREVER : rescanFromMs;
+    for (CheckpointWriter writer : writers) {
+      if (ready.contains(writer.standby)) {
+        environment
+            .output()
+            .accept(
+                new ShardOutput.Checkpointed(
+                    id, writer.standby, writer.next(lanes, open, rescanFromMs)));
+      }
+    }
+  }
+
+  ShardStats stats() {
+    long keys = 0;
+    long openKeys = 0;
+    long delayMs = 0;
+    long[] heldBytes = new long[environment.sites().seats()];
+    Map<Integer, Long> pulls = new HashMap<>();
+    List<ShardStats.CostlyKey> costlyKeys = new ArrayList<>();
+    for (LaneEvaluator lane : evaluators.values()) {
+      keys += lane.state.size();
+      openKeys += lane.state.openKeys().size();
+      delayMs = Math.max(delayMs, lane.state.delayMs());
+      lane.state.addHeldBytes(heldBytes);
+      pulls.put(lane.state.id(), lane.pulls());
+      for (OpenKey key : lane.state.openKeys()) {
+        key.background.forEach(
+            (rule, costly) -> {
+              workByRule.merge(rule, costly.work.takeSpent(), Long::sum);
+              costlyKeys.add(
+                  new ShardStats.CostlyKey(
+                      rule, key.state.key, key.state.events().size(), costly.sinceMs));
+            });
+      }
+    }
+    return new ShardStats(
+        keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs);
+  }
+
+  private void updateLanes(List<EvaluationContext> contexts) {
+    Set<String> nowUnheard = new HashSet<>();
+    for (EvaluationContext context : contexts) {
+      LaneEvaluator known = evaluators.get(context.lane().id());
+      (known != null ? known : addLane(context, new PackedKeys())).update(context.forShard(id));
+      context.unheard().forEach(site -> nowUnheard.add(site.name()));
+      nowMs = context.nowMs();
+    }
+    if (evaluators.size() > contexts.size()) {
+      List<Integer> ids = contexts.stream().map(context -> context.lane().id()).toList();
+      evaluators.values().stream()
+          .filter(lane -> !ids.contains(lane.state.id()))
+          .forEach(LaneEvaluator::cancelBackground);
+      evaluators.keySet().retainAll(ids);
+      lanes.keySet().retainAll(ids);
+      evaluators.values().forEach(lane -> lane.retainEarlier(evaluators.values()));
+    }
+    if (!nowUnheard.equals(unheard)) {
+      onUnheardChanged(nowUnheard);
+    }
+  }
+
+  private LaneEvaluator addLane(EvaluationContext context, PackedKeys keys) {
+    LaneState state =
+        new LaneState(
+            context.forShard(id),
+            new KeyStateStore(environment.sites(), keys, directory),
+            recovered,
+            writers);
+    List<LaneEvaluator> earlier =
+        evaluators.values().stream()
+            .filter(lane -> lane.state.lane().spec().untilMs() == context.lane().spec().fromMs())
+            .toList();
+    LaneEvaluator evaluator = new LaneEvaluator(state, environment, mailbox, workByRule, earlier);
+    lanes.put(state.id(), state);
+    evaluators.put(state.id(), evaluator);
+    return evaluator;
+  }
+
+  private void onUnheardChanged(Set<String> nowUnheard) {
+    boolean lost = !unheard.containsAll(nowUnheard);
+    unheard = nowUnheard;
+    recovered.forgetEvidence();
+    lostSiteScan =
+        lost
+            ? new KeyScan(KeyStateStore.Selection.WITH_EVENTS)
+            : unheard.isEmpty() ? null : lostSiteScan;
+    for (Command.Known known :
+        lost ? environment.alertLog().knownEvents().all() : List.<Command.Known>of()) {
+      if (Shards.of(known.key()) == id && unheard.contains(known.event().site())) {
+        reopen(known.lane(), known.key(), lane -> lane.endsHolding(known.event().time()));
+      }
+    }
+  }
+
+  private void reopen(int laneId, String key, Function<LaneState, Span> ends) {
+    LaneState lane = lanes.get(laneId);
+    if (lane != null) {
+      lane.reopen(key, ends.apply(lane));
+    }
+  }
+
+  /** Goes on with the scans, and returns whether one could go further at once. */
+  private boolean scan() {
+    if (rescan != null) {
+      if (rescan.advance(
+          lanes, SCANNED_PER_TURN, (lane, key) -> lane.reopen(key, Span.from(rescanFromMs)))) {
+        rescan = null;
+      }
+      return true;
+    }
+    if (lostSiteScan == null || recovered.unlogged() >= MOST_UNLOGGED) {
+      return false;
+    }
+    if (lostSiteScan.advance(
+        lanes,
+        SCANNED_PER_TURN,
+        (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
+      lostSiteScan = null;
+    }
+    return lostSiteScan != null;
+  }
+
+  private void expireSome() {
+    // A scan pays for each key twice, to pass over it and to visit it, and keeps its pace as keys
+    // go.
+    expiryKeys = Math.max(expiryKeys, lanes.values().stream().mapToLong(LaneState::size).sum());
+    expiryCredit += 2.0 * expiryKeys / EXPIRY_ROUNDS;
+    long visits = (long) expiryCredit;
+    expiryCredit -= visits;
+    if (visits > 0 && expiry.advance(lanes, visits, LaneState::expire)) {
+      expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
+      expiryKeys = 0;
+    }
+  }
+}

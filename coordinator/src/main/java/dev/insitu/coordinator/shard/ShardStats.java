@@ -1,0 +1,38 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.rules.WorkBudget;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One shard's sizes and delays, for monitoring and backpressure.
+ *
+ * @param heldBytes about how much heap each site's statements take, indexed by seat
+ * @param pulls how many pulls each lane has made since the shard was taken over
+ * @param workByRule the units of a {@link WorkBudget} that each rule has spent since then
+ * @param delayMs how long the key that has waited longest for its turn has waited
+ */
+public record ShardStats(
+    long keys,
+    long openKeys,
+    long[] heldBytes,
+    Map<Integer, Long> pulls,
+    Map<String, Long> workByRule,
+    List<CostlyKey> costlyKeys,
+    long delayMs) {
+  public static final ShardStats NONE =
+      new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0);
+
+  public long totalHeldBytes() {
+    return Arrays.stream(heldBytes).sum();
+  }
+
+  public long heldBytesOf(SiteId site) {
+    return site.seat() < heldBytes.length ? heldBytes[site.seat()] : 0;
+  }
+
+  /** A key that is being evaluated in the background. */
+  public record CostlyKey(String rule, String key, int events, long sinceMs) {}
+}

@@ -1,0 +1,210 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Steps;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers one window in full from the heard sites, for a revision or for a client that asked. */
+final class WindowFetch {
+  /** The events that count under some context, and their probability. */
+  record Finding(
+      EvaluationContext context,
+      List<PushedEvent> counted,
+      double probability,
+      boolean missesKnownEvent,
+      boolean awaitsBeat) {}
+
+  final LaneState lane;
+  final Lane.Member member;
+
+  private final ShardEnvironment environment;
+  private final Executor shard;
+  private final int position;
+  private final String key;
+  private final Span span;
+
+  private @Nullable RequestRound fetch;
+  private @Nullable PullRound pull;
+  private @Nullable BackgroundWork background;
+  private @Nullable Finding foundInBackground;
+  private boolean foundComplete;
+
+  private WindowFetch(
+      LaneState lane,
+      int position,
+      String key,
+      long endMs,
+      ShardEnvironment environment,
+      Executor shard) {
+    this.lane = lane;
+    this.member = lane.lane().members().get(position);
+    this.position = position;
+    this.key = key;
+    this.span = new Span(endMs, endMs).events(member.rule().withinMs());
+    this.environment = environment;
+    this.shard = shard;
+  }
+
+  /** For the window that ends at this instant, in the lane that answers for it, if there is one. */
+  static @Nullable WindowFetch of(
+      Collection<LaneState> lanes,
+      String rule,
+      String key,
+      long endMs,
+      ShardEnvironment environment,
+      Executor shard) {
+    for (LaneState state : lanes) {
+      List<Lane.Member> members = state.lane().members();
+      for (int position = 0; position < members.size(); position++) {
+        Lane.Member member = members.get(position);
+        if (member.rule().name().equals(rule)
+            && endMs >= state.lane().spec().fromMs()
+            && endMs < member.untilMs()) {
+          return new WindowFetch(state, position, key, endMs, environment, shard);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Whether this site holds, or may hold, an event of the window. */
+  boolean involves(SiteId site) {
+    return ceilings().containsKey(site)
+        || window().stream().anyMatch(event -> event.site().equals(site));
+  }
+
+  /** Whether the site has sent every event of the window that it had saved by its last report. */
+  boolean hasAllOf(SiteId site) {
+    return !Shards.contains(lane.context().positionOf(site).recovering(), Shards.of(key))
+        && !ceilings().containsKey(site);
+  }
+
+  /**
+   * Whether the events that count make a hit. They may not, while a site that took part is away.
+   */
+  boolean isHit(Finding finding) {
+    return PushedEvent.endsWindow(finding.counted(), span.lastMs()) && reachesThreshold(finding);
+  }
+
+  boolean reachesThreshold(Finding finding) {
+    return finding.probability() >= member.rule().threshold() - Rule.TOLERANCE;
+  }
+
+  boolean isEvaluating() {
+    return background != null;
+  }
+
+  void cancel() {
+    if (background != null) {
+      background.cancel();
+    }
+  }
+
+  /** Fetches what heard sites have already said of the window, and returns whether all is here. */
+  boolean prefetch() {
+    fetch =
+        RequestRound.fetch(
+            fetch, lane.peek(key), span.firstMs(), lane.context(), environment.output());
+    return fetch == null;
+  }
+
+  /**
+   * The finding, or null while events are still being gathered or evaluated. A part of the window
+   * is enough if it makes the hit certain and has an event that is sought.
+   */
+  @Nullable Finding advance(EvaluationContext context, Predicate<PushedEvent> sought) {
+    if (background != null || !prefetch()) {
+      return null;
+    }
+    Set<SiteId> unseen = ceilings().keySet();
+    boolean complete = unseen.stream().noneMatch(lane.context()::hears);
+    Finding finding = foundInBackground;
+    foundInBackground = null;
+    if (finding != null) {
+      complete = foundComplete;
+    } else if (!complete && pull != null && pull.requests.isUnderWay(lane.context())) {
+      return null;
+    } else if (complete || pull != null) {
+      finding = evaluate(window(), context, complete);
+    }
+    if (finding != null
+        && (complete
+            || finding.probability() >= KeyEvaluation.CERTAIN
+                && finding.counted().stream().anyMatch(sought))) {
+      return finding;
+    }
+    if (background == null) {
+      if (pull != null) {
+        // Answers are not tracked here, so each further pull counts as the next round.
+        unseen.forEach(pull.requests::answeredBy);
+      }
+      pull =
+          new PullRound(
+              lane.peek(key),
+              new PullPlan(span, Level.NONE, true),
+              pull,
+              lane.context(),
+              environment.output());
+    }
+    return null;
+  }
+
+  private @Nullable Finding evaluate(
+      List<PushedEvent> window, EvaluationContext context, boolean complete) {
+    Function<WorkBudget, Finding> work =
+        budget -> {
+          List<PushedEvent> counted = context.counted(window);
+          return new Finding(
+              context,
+              counted,
+              member.evaluator().probability(PushedEvent.events(counted), budget),
+              window.stream().anyMatch(event -> !context.hears(event.site())),
+              window.stream().anyMatch(event -> event.savedBeat() > context.asOfBeat()));
+        };
+    try {
+      return work.apply(WorkBudget.of(BackgroundWork.INLINE_UNITS));
+    } catch (WorkBudget.Exceeded overrun) {
+      foundComplete = complete;
+      background = new BackgroundWork();
+      background.start(
+          member.rule().name(),
+          work,
+          found -> {
+            background = null;
+            foundInBackground = found;
+          },
+          environment.workers(),
+          shard);
+      return null;
+    }
+  }
+
+  private Map<SiteId, Steps> ceilings() {
+    return KeySnapshot.ceilings(lane.peek(key), span, lane.context());
+  }
+
+  private List<PushedEvent> window() {
+    KeySnapshot snapshot = lane.snapshot(lane.peek(key), new Span(span.lastMs(), span.lastMs()));
+    return PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs()).stream()
+        .filter(event -> (event.relevance() >> position & 1) != 0)
+        .toList();
+  }
+}

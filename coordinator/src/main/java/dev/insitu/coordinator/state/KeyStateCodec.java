@@ -1,0 +1,165 @@
+package dev.insitu.coordinator.state;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.Plain;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs a {@link KeyState} into bytes: the key, its flags, its parties and its events. A phone with
+ * one claim takes about 20 bytes, and a pushed event about 25 more.
+ */
+final class KeyStateCodec {
+  static final int NOTABLE = 1;
+  static final int HAS_EVENTS = 2;
+
+  /** Nothing in it can expire: it has only standing claims. */
+  static final int PERMANENT = 4;
+
+  // The forms of a party.
+  private static final int PLAIN_CLAIM = 0;
+  private static final int CONTRIBUTOR = 1;
+  private static final int BYSTANDER = 2;
+
+  private KeyStateCodec() {}
+
+  /** The start of the key's packed state, by which it is found. */
+  static byte[] prefix(String key) {
+    return begin(key).toByteArray();
+  }
+
+  static int prefixLength(byte[] packed) {
+    ByteReader in = new ByteReader(packed);
+    return in.readVarInt() + in.position();
+  }
+
+  static String keyOf(byte[] packed) {
+    return new ByteReader(new ByteReader(packed).readBytes()).readKey();
+  }
+
+  /** Whether it is only a prefix, which stands for a key of which nothing is known. */
+  static boolean isBlank(byte[] packed) {
+    return prefixLength(packed) == packed.length;
+  }
+
+  static int flagsOf(byte[] packed) {
+    return packed[prefixLength(packed)];
+  }
+
+  /** The seat of the first site that spoke of the key. */
+  static int firstSeatOf(byte[] packed) {
+    ByteReader in = new ByteReader(packed, prefixLength(packed) + 1);
+    in.readVarInt();
+    return in.readVarInt();
+  }
+
+  static int flagsOf(KeyState state) {
+    boolean permanent = state.events.isEmpty() && !state.notable;
+    for (KeyState.Party party : state.parties) {
+      permanent = permanent && plainClaim(party) != null;
+    }
+    return (state.notable ? NOTABLE : 0)
+        | (state.events.isEmpty() ? 0 : HAS_EVENTS)
+        | (permanent ? PERMANENT : 0);
+  }
+
+  static byte[] pack(KeyState state) {
+    ByteWriter out = begin(state.key);
+    if (state.parties.isEmpty()) {
+      return out.toByteArray();
+    }
+    out.writeByte(flagsOf(state));
+    out.writeList(state.parties, party -> writeParty(out, party));
+    out.writeVarLong(state.events().size());
+    long timeMs = 0;
+    long beat = 0;
+    for (PushedEvent pushed : state.events) {
+      out.writeVarLong(pushed.site().seat());
+      out.writeSignedLong(pushed.timeMs() - timeMs);
+      out.writeSignedLong(pushed.savedBeat() - beat);
+      out.writeSignedLong(pushed.seq());
+      List<Value> values = pushed.event().values();
+      out.writeVarLong(values.size());
+      for (Value value : values) {
+        out.writeValue(value);
+      }
+      timeMs = pushed.timeMs();
+      beat = pushed.savedBeat();
+    }
+    return out.toByteArray();
+  }
+
+  /** What a site that this coordinator does not know has said is left out. */
+  static KeyState unpack(String key, byte[] packed, Lane lane, SiteIds sites) {
+    KeyState state = new KeyState(key);
+    ByteReader in = new ByteReader(packed, prefixLength(packed));
+    state.notable = (in.readByte() & NOTABLE) != 0;
+    for (int left = in.readCount(); left > 0; left--) {
+      SiteId site = sites.atSeat(in.readVarInt());
+      KeyState.Party party =
+          site == null ? new KeyState.Party(new SiteId(0, "")) : state.partyOf(site);
+      readParty(in, party);
+    }
+    long timeMs = 0;
+    long beat = 0;
+    for (int left = in.readCount(); left > 0; left--) {
+      SiteId site = sites.atSeat(in.readVarInt());
+      timeMs += in.readSignedLong();
+      beat += in.readSignedLong();
+      long seq = in.readSignedLong();
+      List<Value> values = in.readList(in::readValue);
+      if (site != null) {
+        state.events.add(
+            PushedEvent.of(lane, new Event(timeMs, site.name(), values), site, beat, seq));
+      }
+    }
+    return state;
+  }
+
+  private static ByteWriter begin(String key) {
+    ByteWriter text = new ByteWriter(key.length() + 2);
+    text.writeKey(key);
+    ByteWriter out = new ByteWriter();
+    out.writeBytes(text.toByteArray());
+    return out;
+  }
+
+  private static void writeParty(ByteWriter out, KeyState.Party party) {
+    out.writeVarLong(party.site.seat());
+    Statement.Claim claim = plainClaim(party);
+    if (claim != null) {
+      out.writeByte(PLAIN_CLAIM);
+      out.writeSignedLong(claim.fromMs());
+      out.writeByte(claim.level());
+    } else {
+      out.writeByte(party.contributes ? CONTRIBUTOR : BYSTANDER);
+      out.writeSignedLong(party.knownFromMs == Time.DAWN ? 0 : party.knownFromMs | 1);
+      Plain.writeTerms(out, party.terms);
+    }
+  }
+
+  private static void readParty(ByteReader in, KeyState.Party party) {
+    int form = in.readByte();
+    party.contributes = form != BYSTANDER;
+    if (form == PLAIN_CLAIM) {
+      party.terms =
+          Terms.SILENT.after(new Statement.Claim(0, "", in.readSignedLong(), in.readByte()));
+    } else {
+      // The instant is a multiple of the grain, so its lowest bit is free to tell 0 from the dawn.
+      long known = in.readSignedLong();
+      party.knownFromMs = known == 0 ? Time.DAWN : known & ~1;
+      party.terms = Plain.readTerms(in);
+    }
+  }
+
+  private static Statement.@Nullable Claim plainClaim(KeyState.Party party) {
+    return party.knownFromMs == Time.DAWN ? party.terms.asClaim(0, "") : null;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.insitu.coordinator.state;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.rules.Event;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An event that a site has pushed.
+ *
+ * @param seq its number at the site if it is an exhibit, and otherwise negative
+ * @param relevance one bit for each rule of the lane that it is relevant to
+ */
+public record PushedEvent(
+    Event event, SiteId site, long savedBeat, long seq, int relevance, double weight) {
+
+  /** The beat of an event that is known only from the alert log, and so counts in no verdict. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  public static PushedEvent of(Lane lane, Event event, SiteId site, long savedBeat, long seq) {
+    int relevance = lane.relevance(event);
+    return new PushedEvent(event, site, savedBeat, seq, relevance, lane.weight(event, relevance));
+  }
+
+  public long timeMs() {
+    return event.time();
+  }
+
+  public static List<Event> events(List<PushedEvent> pushed) {
+    List<Event> events = new ArrayList<>(pushed.size());
+    pushed.forEach(one -> events.add(one.event));
+    return events;
+  }
+
+  /** The position of the first event at or after this instant, in a list in time order. */
+  public static int indexOf(List<PushedEvent> events, long timeMs) {
+    int low = 0;
+    int high = events.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (events.get(middle).timeMs() < timeMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Whether the last of these events is at this instant. */
+  public static boolean endsWindow(List<PushedEvent> window, long endMs) {
+    return !window.isEmpty() && window.get(window.size() - 1).timeMs() == endMs;
+  }
+
+  /** The events from one instant to another, both included. */
+  public static List<PushedEvent> between(List<PushedEvent> events, long firstMs, long lastMs) {
+    return firstMs > lastMs
+        ? List.of()
+        : events.subList(indexOf(events, firstMs), indexOf(events, lastMs + 1));
+  }
+}

@@ -1,0 +1,52 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Event;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what the site's log holds into what a link carries. */
+final class Notes {
+  private static final int MOST_LATE_MINUTES = 1 << 24;
+
+  private Notes() {}
+
+  static List<Statement> toStatements(SiteState state, List<Note> notes) {
+    List<Statement> statements = new ArrayList<>(notes.size());
+    for (Note note : notes) {
+      Statement statement = toStatement(state, note);
+      if (statement != null) {
+        statements.add(statement);
+      }
+    }
+    return statements;
+  }
+
+  /** Null for an event that has expired meanwhile, and so is in no window that is evaluated. */
+  static @Nullable Statement toStatement(SiteState state, Note note) {
+    if (!(note instanceof Note.Pushed pushed)) {
+      return ((Note.Said) note).statement();
+    }
+    LaneCache cache = state.lane(pushed.lane());
+    SavedEvent saved = state.store().get(pushed.seq());
+    if (cache == null || saved == null) {
+      return null;
+    }
+    Event event = saved.event();
+    return new Statement.Push(
+        pushed.lane(),
+        cache.lane().keyOf(event),
+        event.time(),
+        state.topology().beatOf(saved.savedAtMs()),
+        pushed.exhibit() ? saved.seq() : Statement.Push.NO_SEQ,
+        cache.lane().strip(event, pushed.exhibit()));
+  }
+
+  static int lateMinutes(SiteState state, long closedBeat, long oldestMs) {
+    return (int)
+        Math.min(
+            MOST_LATE_MINUTES,
+            Math.max(0, state.topology().timeOf(closedBeat) - oldestMs) / 60_000);
+  }
+}

@@ -1,0 +1,242 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Recover;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says again what the site has said of some keys, to coordinators that have taken shards over or
+ * have missed reports. This is why a standby needs no copy of the reports. It only reads the site's
+ * state, so nothing of it goes into the log.
+ *
+ * <p>Fetches come first, then the recoveries that verdicts wait for, in turn. The other recoveries
+ * get a few notes in each beat.
+ */
+final class Restater {
+  /** About a quarter of a 1 Mbit/s line. */
+  private static final int ALL_NOTES_PER_BEAT = 4 * Feed.NOTES_PER_MESSAGE;
+
+  /** About as much as the site says on an ordinary day. */
+  private static final int RECENT_NOTES_PER_BEAT = 16;
+
+  private record LaneKey(int lane, String key) {}
+
+  private static final class Recovery {
+    final Recover request;
+
+    /** Each key that is left, with the first window end that the asker must look at again. */
+    @Nullable Iterator<Map.Entry<LaneKey, Long>> keys;
+
+    long allowancesChangedFromMs = Time.FOREVER;
+    int parts;
+    long beat;
+    int notesInBeat;
+
+    Recovery(Recover request) {
+      this.request = request;
+    }
+
+    boolean isDue(long nowBeat) {
+      return request.scope() == Recover.Scope.MISSED
+          || nowBeat != beat
+          || notesInBeat < notesPerBeat();
+    }
+
+    int notesPerBeat() {
+      return request.scope() == Recover.Scope.RECENT ? RECENT_NOTES_PER_BEAT : ALL_NOTES_PER_BEAT;
+    }
+  }
+
+  private final SiteState state;
+  private final Map<LaneKey, Long> fetches = new LinkedHashMap<>();
+  private final ArrayDeque<Recovery> recoveries = new ArrayDeque<>();
+
+  /** The latest request for each scope and set of shards. */
+  private final List<Recover> taken = new ArrayList<>();
+
+  Restater(SiteState state) {
+    this.state = state;
+  }
+
+  void add(Request.Fetch fetch) {
+    fetches.merge(new LaneKey(fetch.lane(), fetch.key()), fetch.fromMs(), Math::min);
+  }
+
+  void add(Recover request) {
+    if (!taken.contains(request)) {
+      taken.removeIf(
+          old -> old.scope() == request.scope() && (old.shards() & request.shards()) != 0);
+      recoveries.removeIf(old -> !taken.contains(old.request));
+      taken.add(request);
+      recoveries.add(new Recovery(request));
+    }
+  }
+
+  /**
+   * The subscriber may have lost the parts that were sent, so a repeated request is served again.
+   */
+  void forgetFinished() {
+    taken.removeIf(request -> recoveries.stream().noneMatch(open -> open.request == request));
+  }
+
+  boolean isDue(long beat) {
+    return !fetches.isEmpty() || !recoveries.isEmpty() && nextRecovery(beat) != null;
+  }
+
+  Message.Restatements next(long beat) {
+    List<Note> notes = new ArrayList<>();
+    Recover.Part part = Recover.Part.NONE;
+    if (fetches.isEmpty()) {
+      part = advance(Objects.requireNonNull(nextRecovery(beat)), beat, notes);
+    }
+    for (var each = fetches.entrySet().iterator();
+        each.hasNext() && notes.size() < Feed.NOTES_PER_MESSAGE;
+        each.remove()) {
+      Map.Entry<LaneKey, Long> fetch = each.next();
+      restate(fetch.getKey(), fetch.getValue(), Time.FOREVER, notes);
+    }
+    return new Message.Restatements(
+        state.backlog().next(), state.catalogVersion(), part, Notes.toStatements(state, notes));
+  }
+
+  private @Nullable Recovery nextRecovery(long beat) {
+    return recoveries.stream()
+        .filter(recovery -> recovery.isDue(beat))
+        .min(Comparator.comparing(recovery -> recovery.request.scope()))
+        .orElse(null);
+  }
+
+  private Recover.Part advance(Recovery recovery, long beat, List<Note> notes) {
+    Recover request = recovery.request;
+    if (recovery.keys == null) {
+      recovery.keys = keysOf(recovery).entrySet().iterator();
+    }
+    int most = Math.min(Feed.NOTES_PER_MESSAGE, recovery.notesPerBeat());
+    while (recovery.keys.hasNext() && notes.size() < most) {
+      Map.Entry<LaneKey, Long> next = recovery.keys.next();
+      LaneCache cache = state.lane(next.getKey().lane());
+      if (cache != null) {
+        long changedFromMs = Time.floor(next.getValue());
+        long fromMs = Math.min(changedFromMs, state.closedMs()) - cache.lane().withinMs();
+        restate(next.getKey(), Math.max(Time.DAWN, Time.floor(fromMs)), changedFromMs, notes);
+      }
+    }
+    recovery.notesInBeat = notes.size() + (beat == recovery.beat ? recovery.notesInBeat : 0);
+    recovery.beat = beat;
+    boolean last = !recovery.keys.hasNext();
+    recoveries.remove(recovery);
+    if (!last) {
+      recoveries.add(recovery);
+    }
+    if (request.scope() == Recover.Scope.RECENT) {
+      return Recover.Part.NONE;
+    }
+    if (last) {
+      state.allowances().forEach(allowance -> notes.add(new Note.Said(allowance)));
+    }
+    long reportedMs = state.topology().timeOf(state.reportedBeat());
+    long oldestMs =
+        last
+            ? state
+                .store()
+                .oldestSavedIn(state.topology().timeOf(request.settledBeat()), reportedMs)
+            : Time.FOREVER;
+    return new Recover.Part(
+        request.id(),
+        request.shards(),
+        recovery.parts++,
+        last,
+        Notes.lateMinutes(state, state.reportedBeat(), oldestMs),
+        recovery.allowancesChangedFromMs);
+  }
+
+  private Map<LaneKey, Long> keysOf(Recovery recovery) {
+    Recover request = recovery.request;
+    if (request.scope() == Recover.Scope.MISSED && state.backlog().reachesBeat(request.from())) {
+      return missedKeys(recovery);
+    }
+    long changedFromMs =
+        switch (request.scope()) {
+          case MISSED -> Time.DAWN;
+          case ALL -> request.from();
+          case RECENT -> Time.FOREVER;
+        };
+    if (request.scope() == Recover.Scope.MISSED && request.from() != Recover.EVERYTHING) {
+      recovery.allowancesChangedFromMs = Time.DAWN;
+    }
+    Map<LaneKey, Long> keys = new LinkedHashMap<>();
+    for (LaneCache cache : state.lanes()) {
+      long pushedFromMs =
+          request.scope() == Recover.Scope.RECENT
+              ? state.closedMs() - cache.lane().withinMs()
+              : Time.DAWN;
+      for (Trail trail : cache.trails()) {
+        boolean hasTerms =
+            request.scope() != Recover.Scope.RECENT && !trail.terms().equals(Terms.SILENT);
+        if (Shards.contains(request.shards(), Shards.of(trail.key))
+            && (hasTerms || trail.hasPushed(pushedFromMs, Time.FOREVER))) {
+          keys.put(new LaneKey(cache.lane().id(), trail.key), changedFromMs);
+        }
+      }
+    }
+    return keys;
+  }
+
+  private Map<LaneKey, Long> missedKeys(Recovery recovery) {
+    Map<LaneKey, Long> keys = new LinkedHashMap<>();
+    Backlog backlog = state.backlog();
+    for (long number = backlog.next() - 1;
+        backlog.get(number).closedBeat() >= recovery.request.from();
+        number--) {
+      for (Statement statement : Notes.toStatements(state, backlog.get(number).notes())) {
+        if (statement instanceof Statement.OfKey ofKey
+            && Shards.contains(recovery.request.shards(), Shards.of(ofKey.key()))) {
+          keys.merge(new LaneKey(ofKey.lane(), ofKey.key()), ofKey.raisesFromMs(), Math::min);
+        } else if (statement instanceof Statement.Allowance) {
+          recovery.allowancesChangedFromMs =
+              Time.floor(state.topology().timeOf(recovery.request.from()));
+        }
+      }
+    }
+    return keys;
+  }
+
+  /** Adds all that the site has said of a key, but for the events before an instant. */
+  private void restate(LaneKey subject, long fromMs, long changedFromMs, List<Note> notes) {
+    int lane = subject.lane();
+    LaneCache cache = state.lane(lane);
+    Trail trail = cache == null ? null : cache.find(subject.key());
+    boolean whole = trail == null || !trail.hasPushed(Time.DAWN, fromMs);
+    notes.add(
+        new Note.Said(
+            new Statement.Resend(lane, subject.key(), whole ? Time.DAWN : fromMs, changedFromMs)));
+    if (trail == null) {
+      return;
+    }
+    for (int i = trail.indexOf(fromMs); i < trail.size(); i++) {
+      if (trail.isPushed(i)) {
+        long seq = trail.seq(i, state.store().nextSeq());
+        notes.add(new Note.Pushed(lane, seq, Exhibits.isChosen(seq, trail.weight(i))));
+      }
+    }
+    if (!trail.terms().equals(Terms.SILENT)) {
+      Statement claim = trail.terms().asClaim(lane, trail.key);
+      notes.add(
+          new Note.Said(
+              claim != null ? claim : new Statement.Restate(lane, trail.key, trail.terms())));
+    }
+  }
+}
