@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
+import dev.insitu.site.admission.Charge;
 import java.util.List;
 import java.util.Map;
 
@@ -12,8 +13,11 @@ sealed interface Entry {
    *
    * @param epoch the step of the last checkpoint that the proposer had applied when it looked for
    *     earlier tries of these batches
+   * @param proposer its position among the site's members
+   * @param charges the load that it has admitted since its last entry
    */
-  record Save(long stampMs, long epoch, List<Offer> offers) implements Entry {}
+  record Save(long stampMs, long epoch, List<Offer> offers, int proposer, List<Charge> charges)
+      implements Entry {}
 
   sealed interface Offer {}
 

@@ -3,6 +3,8 @@ package dev.insitu.site;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.protocol.wire.Plain;
+import dev.insitu.site.admission.Charge;
+import dev.insitu.site.admission.Load;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -23,6 +25,8 @@ final class EntryCodec {
       begin(out, SAVE, save.epoch());
       out.writeSignedLong(save.stampMs());
       out.writeList(save.offers(), item -> writeOffer(out, item));
+      out.writeVarLong(save.proposer());
+      out.writeList(save.charges(), item -> writeCharge(out, item));
     } else if (entry instanceof Entry.Close close) {
       begin(out, CLOSE, close.step());
       out.writeSignedLong(close.beat());
@@ -62,7 +66,13 @@ final class EntryCodec {
     int type = (int) in.readVarLong();
     long step = in.readSignedLong();
     return switch (type) {
-      case SAVE -> new Entry.Save(in.readSignedLong(), step, in.readList(() -> readOffer(in)));
+      case SAVE ->
+          new Entry.Save(
+              in.readSignedLong(),
+              step,
+              in.readList(() -> readOffer(in)),
+              (int) in.readVarLong(),
+              in.readList(() -> readCharge(in)));
       case CLOSE -> new Entry.Close(step, in.readSignedLong());
       case REPORT ->
           new Entry.Report(
@@ -115,6 +125,16 @@ final class EntryCodec {
     return in.readBoolean()
         ? new Entry.Fresh(in.readBytes())
         : new Entry.Answered(Saves.readReceipt(in));
+  }
+
+  private static void writeCharge(ByteWriter out, Charge charge) {
+    out.writeSignedLong(charge.source());
+    out.writeVarLong(charge.load().filterUnits());
+    out.writeVarLong(charge.load().pushes());
+  }
+
+  private static Charge readCharge(ByteReader in) {
+    return new Charge((int) in.readSignedLong(), new Load(in.readVarLong(), in.readVarLong()));
   }
 
   private static void writeNote(ByteWriter out, Note note) {

@@ -10,6 +10,8 @@ import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.site.admission.AdmissionControl;
+import dev.insitu.site.admission.LoadEstimate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +40,9 @@ public final class Site {
   private final Function<byte[], CompletableFuture<?>> log;
   private final Network network;
   private final Feeds feeds;
+  private final int seat;
+  private final AdmissionControl admission;
+  private final LoadEstimator loads = new LoadEstimator();
   private final TrimPoints trimPoints = new TrimPoints();
 
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
@@ -52,7 +57,6 @@ public final class Site {
 
   private boolean caughtUp;
   private boolean leading;
-  private long throttledMs = Time.FOREVER;
   private long nowMs = Time.DAWN;
 
   /** The log is given as a way to append to it that fails unless this member leads. */
@@ -76,6 +80,8 @@ public final class Site {
     this.network = network;
     this.feeds = new Feeds(node, topology, network);
     this.log = log;
+    this.seat = topology.sites().get(position).members().indexOf(node);
+    this.admission = new AdmissionControl(topology);
   }
 
   // Clients.
@@ -88,9 +94,13 @@ public final class Site {
     return state != null && (caughtUp || state.lanes().isEmpty());
   }
 
-  /** Whether new batches must be refused, because a coordinator has no room for more of ours. */
-  public boolean isThrottled() {
-    return Math.abs(nowMs - throttledMs) < Message.Throttle.LEASE_MS;
+  /** What saving this batch would cost. A client's batch is saved only if that is admitted. */
+  public LoadEstimate estimate(Batch batch, int encodedBytes) {
+    return state == null ? LoadEstimate.NOTHING : loads.estimate(state, batch, encodedBytes);
+  }
+
+  public AdmissionControl admission() {
+    return admission;
   }
 
   /** A log entry for batches from {@link Saves#encode}. Its result holds their receipts. */
@@ -102,7 +112,9 @@ public final class Site {
               .flatMap(this::receiptFor);
       offers.add(earlier.isPresent() ? new Entry.Answered(earlier.get()) : new Entry.Fresh(batch));
     }
-    return EntryCodec.encode(new Entry.Save(nowMs, state == null ? -1 : state.epoch(), offers));
+    return EntryCodec.encode(
+        new Entry.Save(
+            nowMs, state == null ? -1 : state.epoch(), offers, seat, admission.takeCharges()));
   }
 
   /**
@@ -197,6 +209,9 @@ public final class Site {
   }
 
   private byte[] save(Entry.Save save) {
+    if (save.proposer() != seat) {
+      admission.learn(save.charges(), save.stampMs());
+    }
     ByteWriter receipts = new ByteWriter();
     for (Entry.Offer offer : save.offers()) {
       Saves.writeReceipt(
@@ -237,8 +252,9 @@ public final class Site {
       return;
     }
     Message content = message instanceof Message.Relay relay ? relay.message() : message;
-    throttledMs = content instanceof Message.Throttle ? nowMs : throttledMs;
-    if (content instanceof Message.Probe) {
+    if (content instanceof Message.Backpressure pressure) {
+      admission.onBackpressure(pressure.leastRate());
+    } else if (content instanceof Message.Probe) {
       network.send(from, probeAck(nowMs));
     }
     if (!leading || state == null) {
@@ -287,6 +303,7 @@ public final class Site {
   /** Lets cluster time pass. Call it at least once just after each beat. */
   public void poll(long nowMs) {
     this.nowMs = nowMs;
+    admission.poll(nowMs, state == null ? nowMs : topology.timeOf(state.reportedBeat()));
     catchUp();
     if (inFlight != null && inFlight.isCompletedExceptionally()) {
       inFlight = null;

@@ -133,7 +133,9 @@ class FloodTest {
 
   /** How many of the site's members refuse batches. */
   private long throttled(String site) {
-    return world.sites.get(site).stream().filter(member -> member.site().isThrottled()).count();
+    return world.sites.get(site).stream()
+        .filter(member -> member.site().admission().pushLimit() < 100)
+        .count();
   }
 
   private long mostHeldBytes() {

@@ -77,16 +77,22 @@ final class EventRoutes {
     long shiftMs = shiftMs(request, nowMs);
     BitSet summed = site.summedColumns(stream.name());
     Intake intake = new Intake(site.site(), stream, summed, nowMs, shiftMs);
+    String source = request.header("Source").orElse(request.connection());
     Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())
-        .thenComposeAsync(body -> decodeAndSave(format, body, intake, identity), decoder);
+        .thenComposeAsync(body -> decodeAndSave(format, body, intake, identity, source), decoder);
   }
 
   private CompletableFuture<Reply> decodeAndSave(
-      BatchFormat format, byte[] body, Intake intake, Optional<Batch.Identity> identity) {
+      BatchFormat format,
+      byte[] body,
+      Intake intake,
+      Optional<Batch.Identity> identity,
+      String source) {
     try {
       var events = format.decode(body, intake);
-      return site.save(new Batch(intake.stream(), identity.orElse(null), intake.shiftMs(), events))
+      return site.save(
+              new Batch(intake.stream(), identity.orElse(null), intake.shiftMs(), events), source)
           .thenApply(this::answer);
     } catch (BadBatch bad) {
       Problem problem =

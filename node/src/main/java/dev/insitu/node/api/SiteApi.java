@@ -22,8 +22,11 @@ public interface SiteApi extends NodeApi {
   /** The columns of this stream that some rule adds up. */
   BitSet summedColumns(String stream);
 
-  /** Completes once the batch is durable. If it fails, the batch may or may not be saved. */
-  CompletableFuture<Receipt> save(Batch batch);
+  /**
+   * Completes once the batch is durable. If it fails with 429 it is not saved, and otherwise it may
+   * be. Its load is charged to the source.
+   */
+  CompletableFuture<Receipt> save(Batch batch, String source);
 
   /** The answer that a batch with this idempotency key got, at any member. */
   CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);

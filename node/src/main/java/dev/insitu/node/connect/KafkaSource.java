@@ -2,6 +2,7 @@ package dev.insitu.node.connect;
 
 import dev.insitu.node.api.SiteApi;
 import dev.insitu.node.config.KafkaSettings;
+import dev.insitu.node.http.Problem;
 import dev.insitu.node.ingest.Intake;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;
@@ -108,7 +109,7 @@ public final class KafkaSource implements Connector {
                         "the cluster has no stream %s yet for the topic %s"
                             .formatted(source.stream(), source.topic())));
     Intake intake = new Intake(site.site(), stream, site.summedColumns(stream.name()), nowMs, 0);
-    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    List<Batch> batches = new ArrayList<>();
     int count = 0;
     for (TopicPartition partition : records.partitions()) {
       PartitionBatch batch = PartitionBatch.of(records.records(partition), intake);
@@ -119,18 +120,40 @@ public final class KafkaSource implements Connector {
       batch.sendDeadLetters(clients.producer(), source.deadLetters());
       long bookmark = Objects.requireNonNull(bookmarks.get(partition));
       var move = new Batch.Bookmark(partition.toString(), bookmark, batch.nextOffset());
-      receipts.add(site.save(new Batch(stream, null, move, 0, batch.events())));
+      batches.add(new Batch(stream, null, move, 0, batch.events()));
       bookmarks.put(partition, batch.nextOffset());
       count += batch.records();
     }
-    for (CompletableFuture<Receipt> receipt : receipts) {
-      if (!(receipt.get() instanceof Receipt.Saved)) {
-        return false;
-      }
+    if (!saveAll(batches, assignment)) {
+      return false;
     }
     if (count > 0) {
       assignment.carried(count);
     }
     return true;
+  }
+
+  /** Offers the batches that the site is too busy for again, while the topic keeps the rest. */
+  private boolean saveAll(List<Batch> batches, Assignment assignment)
+      throws ExecutionException, InterruptedException {
+    while (!batches.isEmpty() && assignment.lasts()) {
+      var receipts = batches.stream().map(batch -> site.save(batch, name())).toList();
+      List<Batch> refused = new ArrayList<>();
+      for (int i = 0; i < batches.size(); i++) {
+        try {
+          if (!(receipts.get(i).get() instanceof Receipt.Saved)) {
+            return false;
+          }
+        } catch (ExecutionException failure) {
+          if (!(failure.getCause() instanceof Problem problem) || problem.status() != 429) {
+            throw failure;
+          }
+          refused.add(batches.get(i));
+        }
+      }
+      batches = refused;
+      Thread.sleep(refused.isEmpty() ? 0 : POLL.toMillis());
+    }
+    return batches.isEmpty();
   }
 }

@@ -27,6 +27,7 @@ final class Exchange {
   private static final int TINY_PART_BYTES = 64;
 
   private final HttpRequest head;
+  private final String connection;
   private final ServerState server;
   private final ArrivalClock.Arrival arrival;
   private final Client client;
@@ -39,7 +40,8 @@ final class Exchange {
   private BufferBudget.@Nullable Lease lease;
   private int tinyPartsDropped;
 
-  Exchange(HttpRequest head, String address, ServerState server) {
+  Exchange(HttpRequest head, String address, String connection, ServerState server) {
+    this.connection = connection;
     this.head = head;
     this.server = server;
     this.arrival = server.clock.read();
@@ -124,6 +126,7 @@ final class Exchange {
             head.headers(),
             bytes,
             arrival,
+            connection,
             server.readsInProgress + server.reads.queued(),
             thread);
     return CompletableFuture.completedFuture(request).thenCompose(match.route().handler()::handle);

@@ -94,7 +94,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void begin(HttpRequest head) {
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HTTP_1_1);
     wantsOnlyHead = head.method().equals(HttpMethod.HEAD);
-    incoming = new Exchange(head, client.address(), server);
+    incoming =
+        new Exchange(
+            head, client.address(), String.valueOf(context.channel().remoteAddress()), server);
     client = incoming.client();
     server.connections.onRequest(context.channel(), client.token());
     awaitClient();

@@ -63,6 +63,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final Stethoscope stethoscope;
   private final Site site;
   private final SaveQueue saves;
+  private final IngestGate gate;
   private boolean leading;
 
   // What the HTTP thread needs to know of the core, as of its last poll.
@@ -88,9 +89,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
     metrics.coreGauge("insitu_site_held_events", "Events that have not expired", site::heldEvents);
     metrics.coreGauge("insitu_site_held_bytes", "Their estimated memory", site::heldBytes);
-    metrics.coreGauge("insitu_site_full", "1 while the heap is full", () -> isFull() ? 1 : 0);
-    metrics.coreGauge(
-        "insitu_site_throttled", "1 while a coordinator is full", () -> site.isThrottled() ? 1 : 0);
+    gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
   }
@@ -169,6 +168,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       chassis.rulesFileCheck().compareWith(catalog);
       startedWithEvents |= !begun && site.savedEvents() > 0;
       begun = site.isReady();
+      gate.poll();
     }
     saves.poll();
   }
@@ -205,9 +205,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public Optional<String> warning() {
-    return isFull() || site.isThrottled()
-        ? Optional.of("it refuses events, as its own memory or a coordinator's is full")
-        : Optional.empty();
+    return gate.warning();
   }
 
   @Override
@@ -227,28 +225,19 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public CompletableFuture<Receipt> save(Batch batch) {
+  public CompletableFuture<Receipt> save(Batch batch, String source) {
     byte[] encoded = Saves.encode(batch);
     if (encoded.length > MAX_BATCH_BYTES) {
       throw Problem.tooLarge("the batch is too large to save at once: send it in parts");
     }
     CompletableFuture<Receipt> receipt =
-        chassis.core().ask(() -> enqueue(batch, encoded)).thenCompose(Function.identity());
+        chassis.core().ask(() -> enqueue(batch, encoded, source)).thenCompose(Function.identity());
     return chassis.forClient(receipt, SaveQueue.UNCONFIRMED);
   }
 
-  private boolean isFull() {
-    return site.heldBytes() > CACHE_BUDGET_BYTES;
-  }
-
-  private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded) {
-    boolean repeat = batch.identity() != null && site.receiptFor(batch.identity()).isPresent();
-    if (isFull() && !repeat) {
-      throw Problem.overloaded("this member's memory is full until some events expire");
-    }
-    if (site.isThrottled() && !repeat) {
-      throw Problem.overloaded(
-          "a coordinator's memory is full, and this site has more than its share of it");
+  private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded, String source) {
+    if (batch.identity() == null || site.receiptFor(batch.identity()).isEmpty()) {
+      gate.admit(batch, encoded.length, source);
     }
     return saves.save(encoded, batch.identity() != null);
   }

@@ -77,7 +77,7 @@ final class Understudy implements SiteApi, Network {
   }
 
   @Override
-  public CompletableFuture<Receipt> save(Batch batch) {
+  public CompletableFuture<Receipt> save(Batch batch, String source) {
     passTime();
     byte[] entry = site.entryFor(List.of(Saves.encode(batch)), nowMs);
     return completedFuture(Saves.receipts(site.apply(index++, entry)).get(0));

@@ -39,7 +39,7 @@ final class FakeSite extends FakeNode implements SiteApi {
   }
 
   @Override
-  public CompletableFuture<Receipt> save(Batch batch) {
+  public CompletableFuture<Receipt> save(Batch batch, String source) {
     Receipt receipt =
         Optional.ofNullable(batch.identity()).flatMap(this::find).orElseGet(() -> add(batch));
     return disk.thenApply(synced -> receipt);

@@ -1,0 +1,93 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Plan;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Cost;
+import dev.insitu.site.admission.Load;
+import dev.insitu.site.admission.LoadEstimate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Estimates a batch's {@link Load} from a random sample of its events, before it is saved. */
+final class LoadEstimator {
+  private static final int LARGEST_SAMPLE = 32;
+  private static final int EVENTS_PER_SAMPLE = 8;
+
+  /** What storing and indexing an event costs, besides the rules' tests. */
+  private static final int EVENT_UNITS = 300;
+
+  /** A longer event counts as several pushes. */
+  private static final double BYTES_PER_PUSH = 32;
+
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final Map<String, Cost> costsByText = new HashMap<>();
+
+  LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
+    List<Event> events = batch.events();
+    List<LaneCache> lanes =
+        state.lanes().stream().filter(cache -> reads(cache.lane(), batch)).toList();
+    if (costsByText.size()
+        > 2 * state.lanes().stream().mapToInt(cache -> cache.lane().members().size()).sum()) {
+      costsByText.clear();
+    }
+    int wanted =
+        Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
+    Map<String, Long> unitsByRule = new TreeMap<>();
+    long units = 0;
+    int sampled = 0;
+    int pushed = 0;
+    for (; sampled < wanted && units < WorkBudget.UNITS_PER_MILLISECOND; sampled++) {
+      Event event = events.get(random.nextInt(events.size()));
+      units += EVENT_UNITS;
+      for (LaneCache cache : lanes) {
+        units += addUnits(cache.lane(), event, unitsByRule);
+      }
+      pushed += lanes.stream().anyMatch(cache -> isLikelyPushed(cache, event)) ? 1 : 0;
+    }
+    double scale = (double) events.size() / Math.max(1, sampled);
+    double pushesEach =
+        Math.max(1, encodedBytes / BYTES_PER_PUSH / Math.max(EVENTS_PER_SAMPLE, events.size()));
+    unitsByRule.replaceAll((rule, part) -> Math.round(scale * part));
+    return new LoadEstimate(
+        new Load(Math.round(scale * units), Math.round(scale * pushed * pushesEach)), unitsByRule);
+  }
+
+  /** A batch that was decoded just before its stream gained a column lacks that column. */
+  private static boolean reads(Lane lane, Batch batch) {
+    return lane.stream().name().equals(batch.stream().name())
+        && lane.stream().columns().size() <= batch.stream().columns().size();
+  }
+
+  private long addUnits(Lane lane, Event event, Map<String, Long> unitsByRule) {
+    long units = 0;
+    for (var member : lane.members()) {
+      if (event.time() < member.untilMs()) {
+        Rule rule = member.rule();
+        long part = costsByText.computeIfAbsent(rule.text(), text -> Cost.of(rule)).units(event);
+        unitsByRule.merge(rule.name(), part, Long::sum);
+        units += part;
+      }
+    }
+    return units;
+  }
+
+  /** Whether the event is too heavy for a claim, or its key is watched. */
+  private static boolean isLikelyPushed(LaneCache cache, Event event) {
+    Lane lane = cache.lane();
+    int relevance = lane.relevance(event);
+    if (relevance == 0) {
+      return false;
+    }
+    Trail trail = cache.find(lane.keyOf(event));
+    return lane.plan() == Plan.CENTRAL
+        || lane.weight(event, relevance) > 1.0 / 8
+        || (trail != null && trail.terms().limit().at(event.time()) == Level.NONE);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.insitu.site.admission;
+
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One member's decision on whether a source's batch may be saved now. The time in which an alert is
+ * due begins at the acknowledgement, so a batch that would make the filter, the link or the
+ * coordinators late must wait before it, and not after.
+ */
+public final class AdmissionControl {
+  private static final double UNITS_PER_SECOND = 1000.0 * WorkBudget.UNITS_PER_MILLISECOND;
+
+  /** The filter shares its thread with saving and reporting. */
+  private static final double USUAL_FILTER_RATE = 0.6 * UNITS_PER_SECOND;
+
+  /** The filter is also late during an election. That must not slow ordinary senders. */
+  private static final double LEAST_FILTER_RATE = USUAL_FILTER_RATE / 12;
+
+  /** The pushes a second that all sites together may start at, and the bounds for one site. */
+  private static final double USUAL_CLUSTER_PUSHES = 24_000;
+
+  private static final double FEWEST_SITE_PUSHES = 3_000;
+  private static final double MOST_SITE_PUSHES = 16_000;
+
+  /** What a site may still push each second while memory is full. */
+  public static final int TRICKLE = 25;
+
+  /** A batch is saved whole, so one with more load than this could not be on time even alone. */
+  private static final Load LARGEST = new Load((long) (1.5 * UNITS_PER_SECOND), 40_000);
+
+  public enum Verdict {
+    ADMITTED,
+    FILTER_IS_BUSY,
+    COORDINATORS_ARE_BUSY
+  }
+
+  private final int beatMs;
+  private final FairQueue filter = new FairQueue(USUAL_FILTER_RATE);
+  private final FairQueue pushes;
+  private final List<Charge> unshared = new ArrayList<>();
+  private long polledMs;
+  private long inBeatMs;
+
+  public AdmissionControl(Topology topology) {
+    beatMs = topology.beatMs();
+    double share = USUAL_CLUSTER_PUSHES / topology.sites().size();
+    pushes = new FairQueue(Math.max(FEWEST_SITE_PUSHES, Math.min(MOST_SITE_PUSHES, share)));
+  }
+
+  /** Into how many batches this load must be split, if any of them is ever to be admitted. */
+  public static int partsNeeded(Load load) {
+    double parts =
+        Math.max(
+            (double) load.filterUnits() / LARGEST.filterUnits(),
+            (double) load.pushes() / LARGEST.pushes());
+    return Math.max(1, (int) Math.ceil(parts));
+  }
+
+  /** Charges the load to the source, if it can be admitted. */
+  public Verdict admit(String source, Load load) {
+    Charge charge = new Charge(source.hashCode(), load);
+    if (!filter.admits(charge.source(), load.filterUnits())) {
+      return Verdict.FILTER_IS_BUSY;
+    }
+    if (load.pushes() > 0 && !pushes.admits(charge.source(), load.pushes())) {
+      return Verdict.COORDINATORS_ARE_BUSY;
+    }
+    add(charge);
+    unshared.add(charge);
+    return Verdict.ADMITTED;
+  }
+
+  /** What this member has admitted since the last call, for the others to {@link #learn}. */
+  public List<Charge> takeCharges() {
+    List<Charge> charges = List.copyOf(unshared);
+    unshared.clear();
+    return charges;
+  }
+
+  /** Counts what another member admitted at this instant, unless the log is only being replayed. */
+  public void learn(List<Charge> charges, long admittedMs) {
+    if (Math.abs(polledMs - admittedMs) < 2L * beatMs) {
+      charges.forEach(this::add);
+    }
+  }
+
+  private void add(Charge charge) {
+    filter.add(charge.source(), charge.load().filterUnits());
+    pushes.add(charge.source(), charge.load().pushes());
+  }
+
+  /**
+   * A coordinator is behind or full. It asks for fewer pushes a second, but not under this many.
+   */
+  public void onBackpressure(int leastRate) {
+    pushes.slowDown(leastRate);
+  }
+
+  /** The site's own memory is nearly full. What is left of it is kept for light sources. */
+  public void onMemoryPressure() {
+    filter.slowDown(LEAST_FILTER_RATE / 100);
+    pushes.slowDown(TRICKLE);
+  }
+
+  /**
+   * Lets cluster time pass.
+   *
+   * @param reportedMs the instant up to which the filter has dealt with all saved events
+   */
+  public void poll(long nowMs, long reportedMs) {
+    long elapsedMs = Math.max(0, Math.min(nowMs - polledMs, 2L * beatMs));
+    polledMs = nowMs;
+    filter.drain(elapsedMs / 1000.0);
+    pushes.drain(elapsedMs / 1000.0);
+    inBeatMs += elapsedMs;
+    if (inBeatMs >= beatMs) {
+      filter.endBeat(inBeatMs / 1000.0);
+      pushes.endBeat(inBeatMs / 1000.0);
+      inBeatMs = 0;
+    }
+    if (nowMs - reportedMs > beatMs + beatMs / 2) {
+      filter.slowDown(LEAST_FILTER_RATE);
+    }
+  }
+
+  /** The share of one core that the filter's work is limited to now. */
+  public double filterLimit() {
+    return filter.rate() / UNITS_PER_SECOND;
+  }
+
+  /** The pushes a second that the site is limited to now. */
+  public double pushLimit() {
+    return pushes.rate();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.insitu.site.admission;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * A model of one resource's queue. It holds no work, only each source's backlog, and drains all
+ * backlogs at equal speed. A source is admitted while little would be served ahead of its batch in
+ * such a queue, so a light source passes however much a heavy one has waiting.
+ *
+ * <p>The real capacity is not known. The model's rate starts at one that small machines can bear,
+ * rises while it is used and all is well, and is cut when the real queue is reported to be long.
+ */
+final class FairQueue {
+  private static final double GROWTH_PER_BEAT = 1.15;
+  private static final double CUT = 0.6;
+
+  /** It takes about this many beats until a change of the rate shows in the real queue. */
+  private static final int FEEDBACK_BEATS = 2;
+
+  /** However low the rate is, bursts of this share of the usual limit pass. */
+  private static final double SMALLEST_LIMIT = 1.0 / 8;
+
+  /** A source's backlog ends when every busy source has been served this much. */
+  private record Backlog(int source, double end) {}
+
+  private final double usualRate;
+  private final Map<Integer, Backlog> bySource = new HashMap<>();
+  private final NavigableSet<Backlog> shortestFirst =
+      new TreeSet<>(Comparator.comparingDouble(Backlog::end).thenComparingInt(Backlog::source));
+
+  private double rate;
+  private double served;
+  private double drainedInBeat;
+  private double usedRate;
+  private int beatsSinceCut = FEEDBACK_BEATS;
+  private int calmBeats = FEEDBACK_BEATS;
+
+  /** The rate is in units of load a second. */
+  FairQueue(double usualRate) {
+    this.usualRate = usualRate;
+    this.rate = usualRate;
+  }
+
+  double rate() {
+    return rate;
+  }
+
+  /**
+   * Whether at most a second's work is ahead of this load. The source's own backlog counts twice,
+   * so one source alone fills only half of the queue, and leaves room for another's large batch.
+   */
+  boolean admits(int source, double load) {
+    double limit = Math.max(rate, SMALLEST_LIMIT * usualRate);
+    double own = backlogOf(source);
+    double ahead = own;
+    int longer = shortestFirst.size();
+    for (Backlog other : shortestFirst) {
+      double backlog = other.end() - served;
+      if (backlog >= own + load || ahead > limit) {
+        break;
+      }
+      ahead += backlog;
+      longer--;
+    }
+    return ahead + longer * (own + load) <= limit;
+  }
+
+  void add(int source, double load) {
+    if (load > 0) {
+      Backlog longer = new Backlog(source, served + backlogOf(source) + load);
+      Backlog earlier = bySource.put(source, longer);
+      if (earlier != null) {
+        shortestFirst.remove(earlier);
+      }
+      shortestFirst.add(longer);
+    }
+  }
+
+  void drain(double seconds) {
+    double left = rate * seconds;
+    while (left > 0 && !shortestFirst.isEmpty()) {
+      Backlog shortest = shortestFirst.first();
+      double untilItEnds = (shortest.end() - served) * shortestFirst.size();
+      double step = Math.min(left, untilItEnds);
+      served += step / shortestFirst.size();
+      drainedInBeat += step;
+      left -= step;
+      if (step == untilItEnds) {
+        shortestFirst.remove(shortest);
+        bySource.remove(shortest.source());
+      }
+    }
+    served = shortestFirst.isEmpty() ? 0 : served;
+  }
+
+  /** The real queue is too long. Lowers the rate below what is being used, down to a floor. */
+  void slowDown(double leastRate) {
+    calmBeats = 0;
+    if (beatsSinceCut >= FEEDBACK_BEATS) {
+      beatsSinceCut = 0;
+      rate = Math.min(rate, Math.max(leastRate, CUT * Math.min(rate, usedRate)));
+    }
+  }
+
+  /** A rate that isn't used falls back, since nothing shows any longer that it can be borne. */
+  void endBeat(double beatSeconds) {
+    usedRate = (usedRate + drainedInBeat / beatSeconds) / 2;
+    drainedInBeat = 0;
+    beatsSinceCut = Math.min(beatsSinceCut + 1, FEEDBACK_BEATS);
+    if (calmBeats <= FEEDBACK_BEATS) {
+      calmBeats++;
+    } else if (usedRate > rate / 2) {
+      rate *= GROWTH_PER_BEAT;
+    } else if (rate < usualRate) {
+      rate = Math.min(usualRate, 2 * rate);
+    } else {
+      rate = Math.max(usualRate, rate / GROWTH_PER_BEAT);
+    }
+  }
+
+  private double backlogOf(int source) {
+    Backlog backlog = bySource.get(source);
+    return backlog == null ? 0 : backlog.end() - served;
+  }
+}

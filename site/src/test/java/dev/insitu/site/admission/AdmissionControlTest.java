@@ -1,0 +1,140 @@
+package dev.insitu.site.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Senders offer batches a hundred times a second, to a site that starts at 8,000 pushes a second.
+ */
+class AdmissionControlTest {
+  private static final Topology TOPOLOGY =
+      new Topology(
+          Stream.of("s0", "s1", "s2")
+              .map(site -> new Topology.Group(site, List.of(site + "-a")))
+              .toList(),
+          List.of(new Topology.Group("t0", List.of("c0"))),
+          Topology.DEFAULT_BEAT_MS);
+  private static final Load ONE_CALL = new Load(1_000, 1);
+  private static final Load FLOOD = new Load(3_000_000, 3_000);
+
+  private final AdmissionControl member = new AdmissionControl(TOPOLOGY);
+  private final Map<String, Long> pushed = new HashMap<>();
+  private final Map<String, Integer> refused = new HashMap<>();
+  private long nowMs;
+  private long filterLagMs;
+
+  @Test
+  void ordinaryLoadIsNeverRefused() {
+    run(20, tick -> offer("switch", new Load(4_000 * 1_000, 60)));
+    assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void aFloodWaitsAndALightSourceDoesNot() {
+    run(
+        1,
+        tick -> {
+          offer("flood", FLOOD);
+          offer("light", ONE_CALL);
+        });
+    assertThat(pushed.get("flood")).isBetween(8_000L, 16_000L);
+    assertThat(refused).containsOnlyKeys("flood");
+  }
+
+  @Test
+  void aFloodGainsLittleByChangingItsName() {
+    run(
+        1,
+        tick -> {
+          pushed.merge("all", offer("flood" + tick, FLOOD) ? FLOOD.pushes() : 0, Long::sum);
+          offer("light", ONE_CALL);
+        });
+    assertThat(pushed.get("all")).isLessThan(20_000);
+    assertThat(refused).doesNotContainKey("light");
+  }
+
+  @Test
+  void aFloodGainsNothingByTurningToAnotherMember() {
+    AdmissionControl other = new AdmissionControl(TOPOLOGY);
+    while (other.admit("flood", FLOOD) == AdmissionControl.Verdict.ADMITTED) {
+      member.learn(other.takeCharges(), nowMs);
+    }
+    assertThat(offer("flood", FLOOD)).isFalse();
+  }
+
+  @Test
+  void twoFloodsShareEquallyWhateverTheirBatches() {
+    run(
+        30,
+        tick -> {
+          member.onBackpressure(8_000);
+          offer("small", new Load(0, 200));
+          offer("large", new Load(0, 10_000));
+        });
+    assertThat((double) pushed.get("small") / pushed.get("large")).isBetween(0.7, 1.4);
+  }
+
+  @Test
+  void theRateFindsTheCapacityAndReturnsWhenTheFloodEnds() {
+    long[] waiting = {0, 0};
+    for (int capacity : new int[] {30_000, 2_000}) {
+      run(30, tick -> serve(capacity, waiting));
+      pushed.clear();
+      waiting[1] = 0;
+      run(30, tick -> serve(capacity, waiting));
+      assertThat(pushed.get("flood") / 30.0).isBetween(0.6 * capacity, 1.05 * capacity);
+      assertThat(waiting[1]).isLessThan(capacity);
+    }
+    run(10, tick -> {});
+    assertThat(member.pushLimit()).isEqualTo(8_000);
+  }
+
+  @Test
+  void aLateFilterSlowsOnlyTheCostlySource() {
+    filterLagMs = 2_000;
+    run(
+        10,
+        tick -> {
+          offer("costly", new Load(100_000_000, 0));
+          offer("ordinary", new Load(100 * 1_000, 1));
+        });
+    assertThat(refused).containsOnlyKeys("costly");
+    assertThat(refused.get("costly")).isGreaterThan(970);
+  }
+
+  /** A coordinator that complains above 200 ms of work. It notes what waits, and the most ever. */
+  private void serve(int capacity, long[] waiting) {
+    waiting[0] =
+        Math.max(0, waiting[0] - capacity / 100) + (offer("flood", new Load(0, 200)) ? 200 : 0);
+    waiting[0] += offer("flood", new Load(0, 200)) ? 200 : 0;
+    waiting[1] = Math.max(waiting[1], waiting[0]);
+    if (waiting[0] > capacity / 5) {
+      member.onBackpressure(100);
+    }
+  }
+
+  private boolean offer(String source, Load load) {
+    boolean admitted = member.admit(source, load) == AdmissionControl.Verdict.ADMITTED;
+    if (admitted) {
+      pushed.merge(source, load.pushes(), Long::sum);
+    } else {
+      refused.merge(source, 1, Integer::sum);
+    }
+    return admitted;
+  }
+
+  private void run(int seconds, IntConsumer senders) {
+    for (int tick = 0; tick < 100 * seconds; tick++) {
+      nowMs += 10;
+      member.poll(nowMs, nowMs - filterLagMs);
+      senders.accept(tick);
+    }
+  }
+}
