@@ -6,7 +6,7 @@ import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.ingress.CatalogBootstrap;
 import dev.insitu.coordinator.ingress.FilterPlanner;
 import dev.insitu.coordinator.ingress.GapTracker;
-import dev.insitu.coordinator.ingress.MemoryBackpressure;
+import dev.insitu.coordinator.ingress.OverloadDetector;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteGateway;
@@ -83,7 +83,7 @@ public final class Coordinator {
   private final CatalogBootstrap bootstrap;
   private final SiteGateway gateway;
   private final SiteRouter router;
-  private final MemoryBackpressure backpressure;
+  private final OverloadDetector overload;
   private final CheckpointSender checkpointSender;
   private final CheckpointReceiver checkpointReceiver;
   private final QueryClient queryClient;
@@ -120,12 +120,12 @@ public final class Coordinator {
             streams);
     gaps = new GapTracker(topology, alertLog, proposer, streams);
     planner = new FilterPlanner(sites, alertLog, proposer);
-    receiver = new ReportReceiver(topology, alertLog, streams, dispatcher, gaps, planner);
+    overload = new OverloadDetector(budgetBytes, topology, sites);
+    receiver = new ReportReceiver(topology, alertLog, streams, dispatcher, gaps, planner, overload);
     bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
     gateway = new SiteGateway(node, topology, sites, network, alertLog, bootstrap, view, receiver);
     router =
         new SiteRouter(node, topology, sites, network, () -> view.assignment(), gateway, receiver);
-    backpressure = new MemoryBackpressure(budgetBytes, sites);
     checkpointSender = new CheckpointSender(network, dispatcher::shard);
     checkpointReceiver =
         new CheckpointReceiver(topology.teamOf(node).members(), network, dispatcher::shard);
@@ -348,7 +348,9 @@ public final class Coordinator {
     boolean lead = assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
     gaps.poll(lead && alertLog.isFounded(), nowMs);
     planner.poll(lead, dispatcher, router, nowMs);
-    backpressure.poll(dispatcher.stats(), router);
+    boolean alertsWait =
+        alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
+    overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
   }
 
   private void take(ShardOutput output) {

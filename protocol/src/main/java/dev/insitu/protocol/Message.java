@@ -173,11 +173,13 @@ public sealed interface Message {
    */
   record CatalogRequest() implements Message {}
 
-  /** To every member: a coordinator is short of memory, so save nothing new for a while. */
-  record Throttle() implements Message {
-    /** It lapses unless it is renewed, because a site that is cut off must go on saving. */
-    public static final long LEASE_MS = 10_000;
-  }
+  /**
+   * To every member of a site: a coordinator is behind or short of memory, so admit fewer events
+   * that will be pushed. It is repeated while that lasts, and its effect fades by itself.
+   *
+   * @param leastRate the site need not go below so many a second
+   */
+  record Backpressure(int leastRate) implements Message {}
 
   // Among coordinators.
 

@@ -31,6 +31,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final ShardDispatcher dispatcher;
   private final GapTracker gaps;
   private final FilterPlanner planner;
+  private final OverloadDetector overload;
   private final SiteStreams streams;
 
   /** The streams with early messages or a recovery, so that an idle poll looks at no others. */
@@ -45,13 +46,15 @@ public final class ReportReceiver implements SiteGateway.Owner {
       SiteStreams streams,
       ShardDispatcher dispatcher,
       GapTracker gaps,
-      FilterPlanner planner) {
+      FilterPlanner planner,
+      OverloadDetector overload) {
     this.topology = topology;
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
     this.gaps = gaps;
     this.planner = planner;
+    this.overload = overload;
   }
 
   public void setTime(long clusterMs) {
@@ -228,6 +231,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
                 && reports.closedBeat() == stream.closedBeat
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
+    if (stream.heard) {
+      overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
+    }
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();
     dispatcher.onReports();

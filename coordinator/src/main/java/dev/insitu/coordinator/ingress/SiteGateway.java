@@ -139,7 +139,7 @@ public final class SiteGateway {
       if (requests.urgent()) {
         urgent.add(subscription);
       }
-    } else if (message instanceof Message.Throttle) {
+    } else if (message instanceof Message.Backpressure) {
       subscription.sendToAll(message);
     } else {
       subscription.send(

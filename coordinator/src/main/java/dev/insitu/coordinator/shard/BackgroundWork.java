@@ -1,6 +1,8 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Cost;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -21,16 +23,15 @@ final class BackgroundWork {
   /** At this level the budget is some hours, and there it has no limit. */
   private static final int LAST_LEVEL = 8;
 
+  /** A new cell of 8 bytes is paid for when it is made, and again when it is filled. */
+  private static final int BYTES_PER_UNIT = 4;
+
   private final AtomicLong spent = new AtomicLong();
   private volatile boolean cancelled;
 
   /** The outcome is handed over on the shard's thread, unless the work is cancelled first. */
   <T> void start(
-      String rule,
-      Function<WorkBudget, T> work,
-      Consumer<T> then,
-      Workers workers,
-      Executor shard) {
+      Rule rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers, Executor shard) {
     start(
         1,
         rule,
@@ -55,19 +56,23 @@ final class BackgroundWork {
   }
 
   private <T> void start(
-      int level, String rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers) {
+      int level, Rule rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers) {
+    long units = level == LAST_LEVEL ? Long.MAX_VALUE : INLINE_UNITS << GROWTH_BITS * level;
+    long mostBytes = BYTES_PER_UNIT * Math.min(units, Cost.windowBytes(rule) / BYTES_PER_UNIT);
     workers.executeCostly(
         level,
-        rule,
+        rule.name(),
         new Workers.CostlyTask() {
           private @Nullable T outcome;
 
           @Override
+          public long mostBytes() {
+            return mostBytes;
+          }
+
+          @Override
           public long run() {
-            WorkBudget budget =
-                new WorkBudget(
-                    level == LAST_LEVEL ? Long.MAX_VALUE : INLINE_UNITS << GROWTH_BITS * level,
-                    () -> cancelled);
+            WorkBudget budget = new WorkBudget(units, () -> cancelled);
             try {
               outcome = cancelled ? null : work.apply(budget);
             } catch (WorkBudget.Exceeded overrun) {

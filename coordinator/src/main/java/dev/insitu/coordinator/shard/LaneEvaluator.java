@@ -200,7 +200,7 @@ final class LaneEvaluator {
     OpenKey.Background costly = new OpenKey.Background(input.ends(), state.context().nowMs());
     key.background.put(rule, costly);
     costly.work.start(
-        rule,
+        state.lane().members().get(input.position()).rule(),
         work -> KeyEvaluation.decide(input, work),
         decision -> finish(key, rule, input, decision),
         environment.workers(),

@@ -185,7 +185,7 @@ final class WindowFetch {
       foundComplete = complete;
       background = new BackgroundWork();
       background.start(
-          member.rule().name(),
+          member.rule(),
           work,
           found -> {
             background = null;

@@ -6,6 +6,9 @@ import dev.insitu.rules.WorkBudget;
 public interface Workers {
   /** Work that has overrun the budget of a shard's turn. */
   interface CostlyTask {
+    /** The most memory that its tables take while it runs. */
+    long mostBytes();
+
     /** Does the work, and returns how many units of a {@link WorkBudget} that took. */
     long run();
 

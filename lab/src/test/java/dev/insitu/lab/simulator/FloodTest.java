@@ -14,6 +14,8 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
 import dev.insitu.site.Saves;
+import dev.insitu.site.admission.AdmissionControl;
+import dev.insitu.site.admission.Load;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +48,7 @@ class FloodTest {
   private final List<Event> saved = new ArrayList<>();
   private int strangers;
   private int throttles;
+  private int refusals;
 
   @BeforeEach
   void start() {
@@ -53,7 +56,7 @@ class FloodTest {
     world.reader =
         (coordinator, offset, record) -> alerts.put(offset, describe((Command.Alert) record));
     world.fabric.tap(
-        (atMs, from, to, message) -> throttles += message instanceof Message.Throttle ? 1 : 0);
+        (atMs, from, to, message) -> throttles += message instanceof Message.Backpressure ? 1 : 0);
     world.start();
     world.timeline.runUntil(0);
   }
@@ -63,16 +66,15 @@ class FloodTest {
     flood(60);
     assertThat(throttles).isZero();
 
-    flood(500);
-    assertThat(throttled("flooded")).isEqualTo(3);
-    assertThat(mostHeldBytes()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 11 / 10);
+    flood(600);
+    assertThat(refusals).isGreaterThan(200);
+    assertThat(mostHeldBytes()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 7 / 4);
 
-    pass(Time.LATEST_MS);
-    assertThat(throttled("flooded")).isEqualTo(3);
-    pass(20 * 60_000);
-    assertThat(throttled("flooded")).isZero();
-    pass(20 * 60_000);
+    pass(Time.LATEST_MS + 40 * 60_000);
     assertThat(mostHeldBytes()).isLessThan(BUDGET_BYTES / 100);
+    refusals = 0;
+    flood(60);
+    assertThat(refusals).isZero();
 
     saved.sort(Comparator.comparingLong(Event::time));
     assertThat(alerts.values())
@@ -83,59 +85,72 @@ class FloodTest {
   }
 
   @Test
+  void aLightSourceAtTheFloodedSiteGoesOnSaving() {
+    for (int second = 0; second < 400; second++) {
+      flood(1);
+      assertThat(save("flooded", "light", IntStream.of(-second - 1))).isTrue();
+    }
+    assertThat(refusals).isGreaterThan(100);
+  }
+
+  @Test
   void aSiteThatIsCutOffSavesAgain() {
-    flood(300);
-    assertThat(throttled("flooded")).isEqualTo(3);
+    flood(400);
+    assertThat(refusals).isPositive();
 
     world.topology.teams().forEach(team -> world.fabric.cut(team.name(), "flooded"));
-    pass(Message.Throttle.LEASE_MS + 1_000);
-    assertThat(throttled("flooded")).isZero();
+    flood(4);
+    refusals = 0;
+    flood(60);
+    assertThat(refusals).isZero();
   }
 
   @Test
   void theStandbyKeepsTheSiteThrottledWhenItTakesOver() {
-    flood(300);
+    flood(400);
     world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
         .limit(1)
         .forEach(Machine::kill);
-    int before = strangers;
+    refusals = 0;
 
     flood(60);
-    assertThat(strangers).isEqualTo(before);
+    assertThat(refusals).isGreaterThan(50);
   }
 
   /** Now and then, one of the first strangers does call again, at the quiet site. */
   private void flood(int seconds) {
     for (int second = 0; second < seconds; second++) {
-      if (throttled("flooded") < 3) {
-        save("flooded", IntStream.range(strangers, strangers + FLOOD_PER_SECOND));
+      if (save("flooded", "flood", IntStream.range(strangers, strangers + FLOOD_PER_SECOND))) {
         strangers += FLOOD_PER_SECOND;
+      } else {
+        refusals++;
       }
-      if (second % 5 == 0) {
-        save("quiet", IntStream.of((int) (world.timeline.nowMs() / 1_000)));
+      int clock = (int) (world.timeline.nowMs() / 1_000);
+      if (clock % 5 == 0) {
+        assertThat(save("quiet", "switch", IntStream.of(clock))).isTrue();
       }
       pass(1_000);
-      assertThat(throttled("quiet") + throttled("idle")).isZero();
     }
   }
 
-  private void save(String site, IntStream callers) {
-    SiteMachine member = world.sites.get(site).get(0);
+  /** Returns whether the batch was admitted. Each goes to another member. */
+  private boolean save(String site, String source, IntStream callers) {
+    SiteMachine member = world.sites.get(site).get(saved.size() % 3);
     List<Event> calls =
         callers
             .mapToObj(caller -> List.<Value>of(new Value.Text("+" + caller), new Value.Chance(0.9)))
             .map(values -> new Event(member.nowMs(), site, values))
             .toList();
+    Batch batch = new Batch(world.script.streams().get(0), null, 0, calls);
+    byte[] encoded = Saves.encode(batch);
+    Load load = member.site().estimate(batch, encoded.length).load();
+    if (member.site().admission().admit(source, load) != AdmissionControl.Verdict.ADMITTED) {
+      return false;
+    }
     saved.addAll(calls);
-    member.save(Saves.encode(new Batch(world.script.streams().get(0), null, 0, calls)));
-  }
-
-  /** How many of the site's members refuse batches. */
-  private long throttled(String site) {
-    return world.sites.get(site).stream()
-        .filter(member -> member.site().admission().pushLimit() < 100)
-        .count();
+    member.save(encoded);
+    return true;
   }
 
   private long mostHeldBytes() {

@@ -152,7 +152,7 @@ public final class KafkaSource implements Connector {
         }
       }
       batches = refused;
-      Thread.sleep(refused.isEmpty() ? 0 : POLL.toMillis());
+      Thread.sleep(refused.isEmpty() ? 0 : POLL_MS);
     }
     return batches.isEmpty();
   }

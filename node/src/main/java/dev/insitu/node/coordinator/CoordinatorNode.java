@@ -83,7 +83,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CoordinatorNode(Chassis chassis) {
     this.chassis = chassis;
     logService = new AlertLogService(chassis);
-    workers = new WorkerPool(Runtime.getRuntime().availableProcessors(), chassis.core()::fail);
+    workers =
+        new WorkerPool(
+            Runtime.getRuntime().availableProcessors(),
+            Runtime.getRuntime().maxMemory() / 4,
+            chassis.core()::fail);
     livenessThread = chassis.newThread("liveness");
     coordinator = newCoordinator();
     ruleChanges = new RuleChanges(chassis, this::alertLog);

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The threads of a coordinator's shards: one for each core, and some more for each level of costly
  * work. The operating system shares the cores among the levels, so a short task never waits for a
- * long one to end.
+ * long one to end. Tasks with large tables also wait until there is memory for them.
  */
 final class WorkerPool implements Workers, AutoCloseable {
+  private static final int BYTES_PER_PERMIT = 1 << 20;
+
+  /** Tasks under this share of the memory are not counted: the number of threads bounds them. */
+  private static final int SMALL_SHARE = 32;
+
   private final int cores;
+  private final int allPermits;
+  private final Semaphore memory;
   private final Consumer<Throwable> onBug;
   private final ExecutorService turns;
   private final ExecutorService background =
@@ -41,7 +49,11 @@ final class WorkerPool implements Workers, AutoCloseable {
 
     synchronized void add(String rule, CostlyTask task) {
       queues.computeIfAbsent(rule, unused -> new ArrayDeque<>()).add(task);
-      if (threads < mostThreads) {
+      wake();
+    }
+
+    synchronized void wake() {
+      if (threads < mostThreads && !queues.isEmpty()) {
         threads++;
         submit(background, this::work);
       }
@@ -50,27 +62,36 @@ final class WorkerPool implements Workers, AutoCloseable {
     private void work() {
       for (CostlyTask task; (task = next()) != null; ) {
         task.run();
+        if (permitsFor(task) > 0) {
+          memory.release(permitsFor(task));
+          levels.values().forEach(Level::wake);
+        }
         task.finish();
       }
     }
 
     private synchronized @Nullable CostlyTask next() {
-      if (queues.isEmpty()) {
-        threads--;
-        return null;
+      for (String rule : queues.keySet()) {
+        ArrayDeque<CostlyTask> queue = Objects.requireNonNull(queues.get(rule));
+        if (memory.tryAcquire(permitsFor(queue.element()))) {
+          CostlyTask task = queue.remove();
+          queues.remove(rule);
+          if (!queue.isEmpty()) {
+            queues.put(rule, queue);
+          }
+          return task;
+        }
       }
-      String rule = queues.keySet().iterator().next();
-      ArrayDeque<CostlyTask> queue = Objects.requireNonNull(queues.remove(rule));
-      CostlyTask task = queue.remove();
-      if (!queue.isEmpty()) {
-        queues.put(rule, queue);
-      }
-      return task;
+      threads--;
+      return null;
     }
   }
 
-  WorkerPool(int cores, Consumer<Throwable> onBug) {
+  /** The tables of all costly tasks together stay within {@code tableBytes}, or one runs alone. */
+  WorkerPool(int cores, long tableBytes, Consumer<Throwable> onBug) {
     this.cores = cores;
+    this.allPermits = (int) (tableBytes / BYTES_PER_PERMIT);
+    this.memory = new Semaphore(allPermits);
     this.onBug = onBug;
     this.turns = Executors.newFixedThreadPool(cores, new DefaultThreadFactory("shard", true));
   }
@@ -95,6 +116,12 @@ final class WorkerPool implements Workers, AutoCloseable {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** The largest task leaves a quarter, so that it doesn't hold up all that are shorter. */
+  private int permitsFor(CostlyTask task) {
+    long permits = Math.min(task.mostBytes() / BYTES_PER_PERMIT, allPermits * 3L / 4);
+    return permits < allPermits / SMALL_SHARE ? 0 : (int) permits;
   }
 
   private void submit(ExecutorService threads, Runnable task) {

@@ -90,7 +90,7 @@ final class Samples {
           flag()
               ? new Message.Hello()
               : flag()
-                  ? new Message.Throttle()
+                  ? new Message.Backpressure(250)
                   : flag()
                       ? new Message.Probe()
                       : new Message.ProbeAck(oneOf(Message.ProbeAck.State.values()));

@@ -19,6 +19,9 @@ public final class Cost {
   /** The most work that weighing the worst event may take: a millisecond. */
   public static final long MOST_UNITS_AN_EVENT = WorkBudget.UNITS_PER_MILLISECOND;
 
+  /** A dozen checkpoints, for each of a few grids and window sizes. */
+  private static final int MOST_COPIES = 64;
+
   /** What a site spends on an event for each rule and filter, besides testing it. */
   private static final int OVERHEAD_UNITS = 20;
 
@@ -48,8 +51,7 @@ public final class Cost {
               .map(predicate -> new Odds(stream, List.of(), predicate))
               .forEach(odds -> tests.addAll(List.of(odds, odds)));
     }
-    states =
-        binding.stream().mapToDouble(demand -> demand.atLeast() + 1.0).reduce(1, (a, b) -> a * b);
+    states = states(binding);
     rows = binding.isEmpty() ? 1 : states / (binding.get(0).atLeast() + 1.0);
   }
 
@@ -71,9 +73,18 @@ public final class Cost {
    * The most memory that the tables for the windows of one {@link EventSeries} take. It doesn't
    * include some tens of bytes for each event and total.
    */
-  public long windowBytes() {
-    long checkpoints = (long) Math.min(CheckpointCache.MOST_CELLS, 256 * states);
-    return Double.BYTES * (checkpoints + (rows > 1 ? (long) states : 0));
+  public static long windowBytes(Rule rule) {
+    List<Demand> binding =
+        rule.body() instanceof Rule.Having having ? Demands.binding(having.demands()) : List.of();
+    long states = (long) states(binding);
+    long checkpoints = Math.min(CheckpointCache.MOST_CELLS, MOST_COPIES * states);
+    return Double.BYTES * (checkpoints + (binding.size() > 1 ? states : 0));
+  }
+
+  private static double states(List<Demand> binding) {
+    return binding.stream()
+        .mapToDouble(demand -> demand.atLeast() + 1.0)
+        .reduce(1, (a, b) -> a * b);
   }
 
   /** The most work that a site has with one event, which is when all columns have all outcomes. */

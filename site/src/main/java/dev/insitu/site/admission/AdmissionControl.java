@@ -25,8 +25,8 @@ public final class AdmissionControl {
   private static final double FEWEST_SITE_PUSHES = 3_000;
   private static final double MOST_SITE_PUSHES = 16_000;
 
-  /** What a site may still push each second while memory is full. */
-  public static final int TRICKLE = 25;
+  /** What a site may still push each second while its own memory is nearly full. */
+  private static final int TRICKLE = 25;
 
   /** A batch is saved whole, so one with more load than this could not be on time even alone. */
   private static final Load LARGEST = new Load((long) (1.5 * UNITS_PER_SECOND), 40_000);

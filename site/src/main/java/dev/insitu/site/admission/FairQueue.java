@@ -21,6 +21,9 @@ final class FairQueue {
   /** It takes about this many beats until a change of the rate shows in the real queue. */
   private static final int FEEDBACK_BEATS = 2;
 
+  /** After so many beats without a complaint, a rate that was cut is restored quickly. */
+  private static final int RECOVERY_BEATS = 12;
+
   /** However low the rate is, bursts of this share of the usual limit pass. */
   private static final double SMALLEST_LIMIT = 1.0 / 8;
 
@@ -37,7 +40,7 @@ final class FairQueue {
   private double drainedInBeat;
   private double usedRate;
   private int beatsSinceCut = FEEDBACK_BEATS;
-  private int calmBeats = FEEDBACK_BEATS;
+  private int calmBeats = RECOVERY_BEATS;
 
   /** The rate is in units of load a second. */
   FairQueue(double usualRate) {
@@ -111,14 +114,15 @@ final class FairQueue {
     usedRate = (usedRate + drainedInBeat / beatSeconds) / 2;
     drainedInBeat = 0;
     beatsSinceCut = Math.min(beatsSinceCut + 1, FEEDBACK_BEATS);
-    if (calmBeats <= FEEDBACK_BEATS) {
-      calmBeats++;
-    } else if (usedRate > rate / 2) {
-      rate *= GROWTH_PER_BEAT;
-    } else if (rate < usualRate) {
-      rate = Math.min(usualRate, 2 * rate);
+    calmBeats = Math.min(calmBeats + 1, RECOVERY_BEATS);
+    if (calmBeats <= FEEDBACK_BEATS + 1) {
+      return;
+    }
+    boolean used = usedRate > rate / 2;
+    if (rate < usualRate && (!used || calmBeats == RECOVERY_BEATS)) {
+      rate = Math.min(usualRate, Math.max(2 * rate, SMALLEST_LIMIT * SMALLEST_LIMIT * usualRate));
     } else {
-      rate = Math.max(usualRate, rate / GROWTH_PER_BEAT);
+      rate = used ? rate * GROWTH_PER_BEAT : Math.max(usualRate, rate / GROWTH_PER_BEAT);
     }
   }
 

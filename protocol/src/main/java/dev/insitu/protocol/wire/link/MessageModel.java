@@ -9,6 +9,7 @@ import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
+import dev.insitu.protocol.wire.coding.NumberModel;
 import dev.insitu.protocol.wire.coding.VariantModel;
 import java.util.List;
 
@@ -50,7 +51,7 @@ final class MessageModel {
           new Message.Entries(0, List.of()),
           new Message.Append(0, MirrorModel.BLANK_ENTRY),
           new Message.Outcome(0, false, 0),
-          new Message.Throttle());
+          new Message.Backpressure(0));
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -65,6 +66,7 @@ final class MessageModel {
   private final Lazy<QueryModel> queries;
   private final Lazy<OverviewModel> overviews;
   private final Lazy<MirrorModel> mirroring;
+  private final Lazy<NumberModel> rates;
 
   MessageModel(Coder coder, RecordMeter meter, int beatMs) {
     this.kinds = new VariantModel<>(coder, BLANKS, RELAYED + 1);
@@ -77,6 +79,7 @@ final class MessageModel {
     this.queries = new Lazy<>(() -> new QueryModel(coder, meter));
     this.overviews = new Lazy<>(() -> new OverviewModel(coder));
     this.mirroring = new Lazy<>(() -> new MirrorModel(coder));
+    this.rates = new Lazy<>(() -> new NumberModel(coder, 1));
   }
 
   Message code(Message given) {
@@ -121,10 +124,11 @@ final class MessageModel {
       return overviews.get().code(shown);
     } else if (given instanceof Message.OfLog ofLog) {
       return mirroring.get().code(ofLog);
+    } else if (given instanceof Message.Backpressure pressure) {
+      return new Message.Backpressure((int) rates.get().code(0, pressure.leastRate()));
     } else if (given instanceof Message.Hello
         || given instanceof Message.Probe
-        || given instanceof Message.CatalogRequest
-        || given instanceof Message.Throttle) {
+        || given instanceof Message.CatalogRequest) {
       return given;
     }
     return queries.get().code(given);

@@ -1,0 +1,108 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Topology;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Tells sites to slow their heaviest sources down when a site's reports arrive late, when keys or
+ * alerts wait for their turn, or when memory is short. Only sites that add much to the load are
+ * told, and while all is well nothing is sent.
+ */
+public final class OverloadDetector {
+  /** A site that sends fewer statements a second than this is never blamed for a delay. */
+  private static final int LIGHT_RATE = 500;
+
+  /** What a site may push each second while memory is short, which is enough for light sources. */
+  private static final int TRICKLE = 25;
+
+  /** With this share of the budget held, not even the trickle is allowed. */
+  private static final double HARD_LIMIT = 1.5;
+
+  /** What one site has sent in this round. */
+  private static final class Traffic {
+    long statements;
+    boolean late;
+  }
+
+  private final long budgetBytes;
+  private final Topology topology;
+  private final SiteIds sites;
+  private final Map<SiteId, Traffic> traffic = new LinkedHashMap<>();
+  private long roundStartMs;
+
+  public OverloadDetector(long budgetBytes, Topology topology, SiteIds sites) {
+    this.budgetBytes = budgetBytes;
+    this.topology = topology;
+    this.sites = sites;
+  }
+
+  /**
+   * Notes reports from a site that is heard. The backlog of an outage is not its senders' fault.
+   *
+   * @param closedBeat the last beat that the site had closed before these
+   */
+  void onReports(SiteId site, int statements, long closedBeat, long nowMs) {
+    if (statements > 0) {
+      Traffic sent = traffic.computeIfAbsent(site, unused -> new Traffic());
+      sent.statements += statements;
+      sent.late |= closedBeat < topology.beatOf(nowMs) - 2;
+    }
+  }
+
+  /**
+   * Ends a round of a few beats.
+   *
+   * @param shards those that this coordinator owns
+   * @param alertsWait whether alerts are held back because too many are on their way to the log
+   */
+  public void endRound(
+      List<ShardStats> shards, boolean alertsWait, long nowMs, BiConsumer<SiteId, Message> send) {
+    Map<SiteId, Integer> leastRates = new LinkedHashMap<>();
+    boolean behind =
+        alertsWait || shards.stream().anyMatch(shard -> shard.delayMs() > topology.beatMs() / 2);
+    if (!shards.isEmpty()) {
+      // This coordinator sees only its own shards' share of what a site sends.
+      double toRate =
+          1000.0 / Math.max(topology.beatMs(), nowMs - roundStartMs) * Shards.COUNT / shards.size();
+      addDelayed(behind, toRate, leastRates);
+    }
+    addOverBudget(shards, leastRates);
+    leastRates.forEach((site, rate) -> send.accept(site, new Message.Backpressure(rate)));
+    traffic.clear();
+    roundStartMs = nowMs;
+  }
+
+  /** Each round halves at most what the sites send, starting with those above the mean. */
+  private void addDelayed(boolean behind, double toRate, Map<SiteId, Integer> leastRates) {
+    double meanRate =
+        toRate * traffic.values().stream().mapToLong(sent -> sent.statements).average().orElse(0);
+    traffic.forEach(
+        (site, sent) -> {
+          double rate = toRate * sent.statements;
+          int leastRate =
+              (int) Math.max(LIGHT_RATE, (behind ? Math.min(meanRate, rate) : rate) / 2);
+          if (rate > LIGHT_RATE && (sent.late || behind && rate > meanRate / 2)) {
+            leastRates.put(site, leastRate);
+          }
+        });
+  }
+
+  /** The sites with less than an equal share may still fill it, which adds at most one budget. */
+  private void addOverBudget(List<ShardStats> shards, Map<SiteId, Integer> leastRates) {
+    long heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
+    for (SiteId site : heldBytes > budgetBytes ? sites.all() : List.<SiteId>of()) {
+      long ofSite = shards.stream().mapToLong(shard -> shard.heldBytesOf(site)).sum();
+      if (ofSite > budgetBytes / sites.all().size()) {
+        leastRates.put(site, heldBytes > HARD_LIMIT * budgetBytes ? 0 : TRICKLE);
+      }
+    }
+  }
+}
