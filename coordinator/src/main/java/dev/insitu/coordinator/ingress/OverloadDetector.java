@@ -45,7 +45,8 @@ public final class OverloadDetector {
   }
 
   /**
-   * Notes reports from a site that is heard. The backlog of an outage is not its senders' fault.
+   * Notes a site's reports. The backlog of an outage counts as late too, as it drains only if the
+   * site's senders stay under what the link carries.
    *
    * @param closedBeat the last beat that the site had closed before these
    */
