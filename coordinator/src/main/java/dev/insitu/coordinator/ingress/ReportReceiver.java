@@ -231,7 +231,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
                 && reports.closedBeat() == stream.closedBeat
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
-      overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
+    overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();
     dispatcher.onReports();

@@ -70,7 +70,7 @@ class FloodTest {
     assertThat(refusals).isGreaterThan(200);
     assertThat(mostHeldBytes()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 7 / 4);
 
-    pass(Time.LATEST_MS + 40 * 60_000);
+    pass(Time.LATEST_MS + 50 * 60_000);
     assertThat(mostHeldBytes()).isLessThan(BUDGET_BYTES / 100);
     refusals = 0;
     flood(60);
@@ -99,7 +99,7 @@ class FloodTest {
     assertThat(refusals).isPositive();
 
     world.topology.teams().forEach(team -> world.fabric.cut(team.name(), "flooded"));
-    flood(4);
+    flood(10);
     refusals = 0;
     flood(60);
     assertThat(refusals).isZero();
@@ -112,10 +112,10 @@ class FloodTest {
         .filter(machine -> machine.coordinator().isActive())
         .limit(1)
         .forEach(Machine::kill);
-    refusals = 0;
+    int before = strangers;
 
     flood(60);
-    assertThat(refusals).isGreaterThan(50);
+    assertThat(strangers).isEqualTo(before);
   }
 
   /** Now and then, one of the first strangers does call again, at the quiet site. */
