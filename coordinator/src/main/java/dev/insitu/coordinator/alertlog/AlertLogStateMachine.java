@@ -10,7 +10,6 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +44,10 @@ public final class AlertLogStateMachine {
   private final KeyValueStore store;
   private final RecordLog records;
   private final AlertedEndsIndex alerted;
+  private final UnrevisedAlerts unrevised;
 
   private final List<CommandMap<?>> maps = new ArrayList<>();
   private final CommandMap<Command> ruleChanges = map("rules", Command.class);
-  private final CommandMap<Command.Alert> unrevised = map("unrevised", Command.Alert.class);
   private final CommandMap<Command.Gap> lastGaps = map("gaps", Command.Gap.class);
   private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
@@ -69,6 +68,7 @@ public final class AlertLogStateMachine {
     this.store = store;
     this.records = new RecordLog(store);
     this.alerted = new AlertedEndsIndex(store);
+    this.unrevised = new UnrevisedAlerts(store);
     load();
   }
 
@@ -132,12 +132,8 @@ public final class AlertLogStateMachine {
     return knownEvents;
   }
 
-  /**
-   * The latest record of each recent alert that leaves a site unheard, without its evidence. This
-   * is a live view, in the order of window ends.
-   */
-  public Collection<Command.Alert> unrevised() {
-    return unrevised.values();
+  public UnrevisedAlerts unrevised() {
+    return unrevised;
   }
 
   /** The beat up to which the site's events are known to have been evaluated, or put in a gap. */
@@ -174,6 +170,7 @@ public final class AlertLogStateMachine {
     maps.forEach(map -> map.load(store));
     records.load();
     alerted.load();
+    unrevised.load();
     rulebook = new Rulebook();
     ruleChanges.values().forEach(this::changeRulebook);
     ruleSet = rulebook.ruleSet();
@@ -198,13 +195,14 @@ public final class AlertLogStateMachine {
       store.write(batch);
     }
     records.publish();
+    unrevised.publish();
     appliedCommands = 0;
     appliedIndex = index;
   }
 
   private void execute(Batch batch, Command command) {
     if (command instanceof Command.Alert alert) {
-      if (alert.revision() ? revises(alert) : addIfNew(batch, alert)) {
+      if (alert.revision() ? unrevised.removeIfRevised(batch, alert) : addIfNew(batch, alert)) {
         publish(batch, alert);
       }
     } else if (command instanceof Command.Gap gap) {
@@ -275,7 +273,7 @@ public final class AlertLogStateMachine {
     settled.put(batch, LATEST, later);
     owed.removeIf(batch, debt -> !later.laggards().containsKey(debt.site()));
     changeRules(batch, later);
-    unrevised.removeBefore(batch, CommandMap.sortable(horizonMs()));
+    unrevised.expire(batch, horizonMs());
     sweep(batch, IDLE_SWEEP_ROWS);
   }
 
@@ -303,25 +301,11 @@ public final class AlertLogStateMachine {
     return true;
   }
 
-  /** A revision must have heard a site that the last record had not. */
-  private boolean revises(Command.Alert revision) {
-    Command.Alert last = unrevised.get(unrevisedId(revision));
-    return last != null
-        && revision.asOfMs() >= last.asOfMs()
-        && !revision.unheard().containsAll(last.unheard());
-  }
-
   private void publish(Batch batch, Command.Alert alert) {
-    records.append(batch, alert);
     if (!alert.unheard().isEmpty()) {
-      unrevised.put(batch, unrevisedId(alert), alert.withoutEvidence());
-    } else if (alert.revision()) {
-      unrevised.remove(batch, unrevisedId(alert));
+      unrevised.add(batch, records.written(), alert);
     }
-  }
-
-  private static String unrevisedId(Command.Alert alert) {
-    return CommandMap.sortable(alert.endMs()) + alert.id();
+    records.append(batch, alert);
   }
 
   private void publish(Batch batch, Command.Gap gap) {

@@ -30,11 +30,6 @@ final class CommandMap<C extends Command> {
     this.type = type;
   }
 
-  /** A number as a text that sorts as the number does. */
-  static String sortable(long number) {
-    return HexFormat.of().toHexDigits(number ^ Long.MIN_VALUE);
-  }
-
   void load(KeyValueStore store) {
     NavigableMap<String, C> loaded = new ConcurrentSkipListMap<>();
     byte[] from = row("");
@@ -68,7 +63,7 @@ final class CommandMap<C extends Command> {
 
   /** Adds a command after all others. Use it only on a map from which nothing is removed. */
   void append(Batch batch, C command) {
-    put(batch, sortable(commands.size()), command);
+    put(batch, HexFormat.of().toHexDigits((long) commands.size()), command);
   }
 
   void put(Batch batch, String id, C command) {
@@ -89,13 +84,6 @@ final class CommandMap<C extends Command> {
             remove(batch, id);
           }
         });
-  }
-
-  void removeBefore(Batch batch, String id) {
-    if (commands.lowerKey(id) != null) {
-      commands.headMap(id).clear();
-      batch.deleteRange(STATE, row(""), row(id));
-    }
   }
 
   private byte[] row(String id) {

@@ -19,6 +19,8 @@ public interface KeyValueStore {
     TIME_INDEX,
     /** The window ends that have an alert, by rule and key. */
     ALERTED_ENDS,
+    /** The alerts that may yet be revised, by shard and by id. */
+    UNREVISED,
     /** Everything that is also kept on the heap. */
     STATE,
     /** The latest entries of the replicated log, from which mirrors catch up. */

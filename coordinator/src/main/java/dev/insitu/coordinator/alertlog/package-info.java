@@ -6,8 +6,9 @@
  *       log fairly among rules. One thread applies the committed entries to the {@link
  *       AlertLogStateMachine}. Every other thread may read it.
  *   <li>Storage: all state is in a {@link KeyValueStore}. {@link RecordLog} holds the records and
- *       their indexes, {@link AlertedEndsIndex} what prevents duplicates, and each {@link
- *       CommandMap} a small piece of state that is also kept on the heap.
+ *       their indexes, {@link AlertedEndsIndex} what prevents duplicates, {@link UnrevisedAlerts}
+ *       what may need a revision, and each {@link CommandMap} a small piece of state that is also
+ *       kept on the heap.
  *   <li>Reading: a {@link RecordSearch} fills an {@link AlertPage} for an {@link AlertFilter}.
  * </ul>
  */

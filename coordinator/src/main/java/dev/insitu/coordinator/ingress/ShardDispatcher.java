@@ -10,7 +10,6 @@ import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
@@ -22,12 +21,10 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -67,7 +64,7 @@ public final class ShardDispatcher {
   private long moved;
   private long withUnrevised;
 
-  private Map<Integer, List<Command.Alert>> unrevised = Map.of();
+  private long unrevisedVersion;
   private boolean newReports;
   private long watermark;
   private long beat;
@@ -123,7 +120,7 @@ public final class ShardDispatcher {
    */
   public void acquire(long more, long nowMs) {
     owned |= more;
-    ShardBatch first = new ShardBatch(List.of(), contexts(nowMs), false, List.of());
+    ShardBatch first = new ShardBatch(List.of(), contexts(nowMs), false);
     Shards.forEach(more, id -> shards.get(id).acquire(first));
   }
 
@@ -184,7 +181,7 @@ public final class ShardDispatcher {
       }
       if (closed != watermark || nowBeat != beat) {
         onMoved();
-        groupUnrevised();
+        noteUnrevised();
       }
       watermark = closed;
       beat = nowBeat;
@@ -211,14 +208,7 @@ public final class ShardDispatcher {
         id -> {
           List<ShardBatch.Statements> statements =
               gathered.get(id).isEmpty() ? List.of() : gathered.set(id, new ArrayList<>());
-          shards
-              .get(id)
-              .deliver(
-                  new ShardBatch(
-                      statements,
-                      contexts,
-                      Shards.contains(moved, id),
-                      unrevised.getOrDefault(id, List.of())));
+          shards.get(id).deliver(new ShardBatch(statements, contexts, Shards.contains(moved, id)));
           if (rescanFromMs[id] < Time.FOREVER) {
             shards.get(id).rescan(rescanFromMs[id]);
             rescanFromMs[id] = Time.FOREVER;
@@ -226,6 +216,7 @@ public final class ShardDispatcher {
         });
     withStatements &= owned & ~due;
     changed &= owned & ~due;
+    withUnrevised &= ~(due & moved);
     moved &= ~due;
   }
 
@@ -304,13 +295,12 @@ public final class ShardDispatcher {
     }
   }
 
-  private void groupUnrevised() {
-    Collection<Command.Alert> alerts = environment.alertLog().unrevised();
-    unrevised =
-        alerts.isEmpty()
-            ? Map.of()
-            : alerts.stream().collect(Collectors.groupingBy(alert -> Shards.of(alert.key())));
-    withUnrevised = Shards.NONE;
-    unrevised.keySet().forEach(id -> withUnrevised |= Shards.only(id));
+  /** Each shard looks for its own new records, so that this thread need not read any. */
+  private void noteUnrevised() {
+    long version = environment.alertLog().unrevised().version();
+    if (version != unrevisedVersion) {
+      unrevisedVersion = version;
+      withUnrevised = Shards.ALL;
+    }
   }
 }

@@ -1,12 +1,15 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.UnrevisedAlerts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,12 +20,24 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Revises the alerts that left a site unheard, once that site is back and has events in them. */
+/**
+ * Revises the alerts that left a site unheard, once that site is back and has events in them.
+ *
+ * <p>There may be millions of such alerts, so they are read from the log a page at a time, and only
+ * those with work to do are held. Each is looked at when it is new to this owner of the shard, and
+ * again whenever a site that it leaves out returns.
+ */
 final class Revisions {
+  private static final int PAGE = 256;
+
+  /** With this many tasks waiting, only one page is read for each beat. */
+  private static final int MANY_TASKS = 4 * PAGE;
+
   /**
    * The work on one record. A revision replaces it, and starts afresh if it too leaves sites out.
    */
   private static final class Task {
+    final long offset;
     final Command.Alert alert;
     final WindowFetch window;
     final Set<SiteId> unheard = new HashSet<>();
@@ -30,65 +45,129 @@ final class Revisions {
     boolean prefetched;
     AlertProposer.@Nullable Ticket ticket;
 
-    Task(Command.Alert alert, WindowFetch window) {
+    Task(long offset, Command.Alert alert, WindowFetch window) {
+      this.offset = offset;
       this.alert = alert;
       this.window = window;
     }
   }
 
+  private final int id;
   private final Collection<LaneState> lanes;
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Set<Task> due = new LinkedHashSet<>();
 
-  private Map<Command.Alert, Task> tasks = Map.of();
+  private final Map<Long, Task> tasks = new LinkedHashMap<>();
 
-  Revisions(Collection<LaneState> lanes, ShardEnvironment environment, Executor shard) {
+  /** The sites for whose return the records are being read again. */
+  private final Set<String> returned = new HashSet<>();
+
+  private long nextOffset;
+  private long firstNewOffset;
+  private long seenVersion;
+  private boolean reading = true;
+  private boolean readThisBeat;
+
+  Revisions(int id, Collection<LaneState> lanes, ShardEnvironment environment, Executor shard) {
+    this.id = id;
     this.lanes = lanes;
     this.environment = environment;
     this.shard = shard;
   }
 
-  /** Takes the latest record of each of the shard's alerts that leaves a site out. */
-  void update(List<Command.Alert> unrevised) {
-    Map<Command.Alert, Task> before = tasks;
-    tasks = unrevised.isEmpty() ? Map.of() : new LinkedHashMap<>();
-    due.clear();
-    for (Command.Alert alert : unrevised) {
-      // Its lane is gone if a restored log has renumbered the lanes.
-      Task task =
-          before.containsKey(alert) && lanes.contains(before.get(alert).window.lane)
-              ? before.remove(alert)
-              : newTask(alert);
-      if (task != null) {
-        tasks.put(alert, task);
-        if (!task.unheard.isEmpty()) {
-          due.add(task);
-        }
+  /** Call it whenever the watermark or the beat has moved. */
+  void wake() {
+    UnrevisedAlerts unrevised = environment.alertLog().unrevised();
+    long version = unrevised.version();
+    reading |= version != seenVersion;
+    seenVersion = version;
+    readThisBeat = false;
+    for (Task task : List.copyOf(tasks.values())) {
+      if (unrevised.has(id, task.offset)) {
+        due.add(task);
+      } else {
+        drop(task);
       }
     }
-    before.values().forEach(task -> task.window.cancel());
+  }
+
+  void onReturn(String site) {
+    returned.add(site);
+    nextOffset = 0;
+    reading = true;
+  }
+
+  /** Drops the work in hand, and takes every record for new. */
+  void restart() {
+    List.copyOf(tasks.values()).forEach(this::drop);
+    nextOffset = 0;
+    firstNewOffset = 0;
+    reading = true;
+  }
+
+  boolean isIdle() {
+    return tasks.isEmpty() && !reading;
   }
 
   boolean hasDue() {
-    return !due.isEmpty();
+    return !due.isEmpty()
+        || reading && !lanes.isEmpty() && (tasks.size() < MANY_TASKS || !readThisBeat);
   }
 
   void advanceNext() {
+    if (due.isEmpty()) {
+      readPage();
+      return;
+    }
     Task task = due.iterator().next();
     due.remove(task);
     // A site that took part may be cut off too before the unheard one returns.
     task.prefetched = task.prefetched || task.window.prefetch();
-    advance(task, task.window.lane.context());
+    EvaluationContext context = task.window.lane.context();
+    advance(task, context);
+    if (task.unheard.isEmpty()
+        || task.alert.endMs() < context.horizonMs()
+        || task.prefetched && context.unheard().containsAll(task.unheard)) {
+      drop(task);
+    }
   }
 
-  private @Nullable Task newTask(Command.Alert alert) {
+  private void readPage() {
+    List<AlertPage.Item> page = environment.alertLog().unrevised().read(id, nextOffset, PAGE);
+    for (AlertPage.Item item : page) {
+      Command.Alert alert = (Command.Alert) item.record();
+      boolean wanted =
+          item.offset() >= firstNewOffset || !Collections.disjoint(returned, alert.unheard());
+      Task task =
+          wanted && !tasks.containsKey(item.offset()) ? newTask(item.offset(), alert) : null;
+      if (task != null) {
+        tasks.put(task.offset, task);
+        due.add(task);
+      }
+      nextOffset = item.offset() + 1;
+    }
+    firstNewOffset = Math.max(firstNewOffset, nextOffset);
+    readThisBeat = true;
+    if (page.size() < PAGE) {
+      reading = false;
+      returned.clear();
+    }
+  }
+
+  private void drop(Task task) {
+    tasks.remove(task.offset);
+    due.remove(task);
+    task.window.cancel();
+  }
+
+  private @Nullable Task newTask(long offset, Command.Alert alert) {
     WindowFetch window =
         WindowFetch.of(lanes, alert.rule(), alert.key(), alert.endMs(), environment, shard);
     if (window == null) {
       return null;
     }
-    Task task = new Task(alert, window);
+    Task task = new Task(offset, alert, window);
     alert.unheard().stream()
         .map(environment.sites()::named)
         .filter(Objects::nonNull)

@@ -2,7 +2,6 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Statement;
 import java.util.List;
 
@@ -11,13 +10,9 @@ import java.util.List;
  *
  * @param contexts one for each lane of the catalog, in the order of their ids
  * @param moved whether the watermark or the beat has moved, or a site has reconnected
- * @param unrevised if so, the latest record of each of the shard's alerts that leaves a site out
  */
 public record ShardBatch(
-    List<Statements> statements,
-    List<EvaluationContext> contexts,
-    boolean moved,
-    List<Command.Alert> unrevised) {
+    List<Statements> statements, List<EvaluationContext> contexts, boolean moved) {
   /** Why a site has made some statements. */
   public enum Kind {
     /** It has closed a beat, and they may tell of new events. */

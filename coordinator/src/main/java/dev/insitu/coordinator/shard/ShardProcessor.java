@@ -75,7 +75,7 @@ final class ShardProcessor {
     this.mailbox = mailbox;
     this.directory = replica.directory;
     this.recovered = new RecoveredEvents(environment);
-    this.revisions = new Revisions(lanes.values(), environment, mailbox);
+    this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
     this.queries = new QueryExecutor(lanes.values(), evaluators.values(), environment, mailbox);
     directory.retain(environment.sites());
     first
@@ -109,7 +109,7 @@ final class ShardProcessor {
     }
     if (batch.moved()) {
       evaluators.values().forEach(LaneEvaluator::wakeWaiting);
-      revisions.update(batch.unrevised());
+      revisions.wake();
       recovered.retry(unheard);
     }
     queries.wakeAll();
@@ -128,7 +128,7 @@ final class ShardProcessor {
 
   void close() {
     evaluators.values().forEach(LaneEvaluator::cancelBackground);
-    revisions.update(List.of());
+    revisions.restart();
     queries.cancelAll();
   }
 
@@ -155,7 +155,11 @@ final class ShardProcessor {
   }
 
   Shard.Interest interest() {
-    boolean waits = !queries.isIdle() || recovered.unlogged() > 0 || lostSiteScan != null;
+    boolean waits =
+        !queries.isIdle()
+            || !revisions.isIdle()
+            || recovered.unlogged() > 0
+            || lostSiteScan != null;
     for (LaneEvaluator lane : evaluators.values()) {
       if (lane.hasProposals()) {
         return Shard.Interest.POLLS;
@@ -235,6 +239,8 @@ final class ShardProcessor {
           .forEach(LaneEvaluator::cancelBackground);
       evaluators.keySet().retainAll(ids);
       lanes.keySet().retainAll(ids);
+      // A restored log renumbers the lanes, and uses offsets again.
+      revisions.restart();
       evaluators.values().forEach(lane -> lane.retainEarlier(evaluators.values()));
     }
     if (!nowUnheard.equals(unheard)) {
@@ -261,6 +267,7 @@ final class ShardProcessor {
 
   private void onUnheardChanged(Set<String> nowUnheard) {
     boolean lost = !unheard.containsAll(nowUnheard);
+    unheard.stream().filter(site -> !nowUnheard.contains(site)).forEach(revisions::onReturn);
     unheard = nowUnheard;
     recovered.forgetEvidence();
     lostSiteScan =

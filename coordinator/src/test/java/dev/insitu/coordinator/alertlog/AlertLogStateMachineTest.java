@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
@@ -81,7 +82,7 @@ class AlertLogStateMachineTest {
     assertThat(accepts(true, "loud", 100, "s2")).isTrue();
     assertThat(accepts(true, "loud", 100, "s2")).isFalse();
     assertThat(accepts(true, "loud", 100)).isTrue();
-    assertThat(state.unrevised()).isEmpty();
+    assertThat(state.unrevised().read(Shards.of("+1"), 0, 1)).isEmpty();
   }
 
   @Test

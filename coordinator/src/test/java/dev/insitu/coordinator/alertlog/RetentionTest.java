@@ -6,6 +6,7 @@ import static dev.insitu.coordinator.alertlog.TestLog.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,16 @@ class RetentionTest {
     log.apply(settled(30 * DAY_MS));
     assertThat(log.apply(alert("monthly", "+1", 30 * DAY_MS - 1))).isFalse();
     assertThat(log.apply(alert("monthly", "+1", 30 * DAY_MS))).isTrue();
+  }
+
+  @Test
+  void anAlertAwaitsItsRevisionForTheHourWhateverIsTrimmed() {
+    log.apply(alert("each", "+1", 0, "s1"), alert("each", "+1", DAY_MS, "s1"), new Command.Trim(2));
+    log.apply(settled(DAY_MS));
+
+    assertThat(log.state.unrevised().read(Shards.of("+1"), 0, 10))
+        .extracting(AlertPage.Item::offset)
+        .containsExactly(1L);
   }
 
   @Test

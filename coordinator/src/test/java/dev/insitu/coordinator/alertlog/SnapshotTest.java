@@ -71,7 +71,6 @@ class SnapshotTest {
     return List.of(
         state.catalog(),
         state.rules(),
-        List.copyOf(state.unrevised()),
         List.copyOf(state.knownEvents().all()),
         List.of(state.posted(), state.settledBeat("s1"), state.owedFromMs("s1")),
         state.records().read(AlertFilter.ALL, 0, 1000));
