@@ -179,7 +179,10 @@ public sealed interface Message {
    *
    * @param leastRate the site need not go below so many a second
    */
-  record Backpressure(int leastRate) implements Message {}
+  record Backpressure(int leastRate) implements Message {
+    /** Tells a site that sends thousands of statements a second that it may try more. */
+    public static final Backpressure NONE = new Backpressure(Integer.MAX_VALUE);
+  }
 
   // Among coordinators.
 

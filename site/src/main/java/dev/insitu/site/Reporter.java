@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reporter {
   /** A larger report is split, so that each part crosses a slow link in a fraction of a beat. */
-  static final int NOTES_PER_REPORT = 4096;
+  static final int NOTES_PER_REPORT = 1024;
 
   private static final long CHECKPOINT_EVERY_MS = 600_000;
 

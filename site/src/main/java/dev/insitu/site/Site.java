@@ -253,7 +253,7 @@ public final class Site {
     }
     Message content = message instanceof Message.Relay relay ? relay.message() : message;
     if (content instanceof Message.Backpressure pressure) {
-      admission.onBackpressure(pressure.leastRate());
+      admission.receive(pressure);
     } else if (content instanceof Message.Probe) {
       network.send(from, probeAck(nowMs));
     }

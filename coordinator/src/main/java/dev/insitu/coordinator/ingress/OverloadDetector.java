@@ -14,11 +14,16 @@ import java.util.function.BiConsumer;
 /**
  * Tells sites to slow their heaviest sources down when a site's reports arrive late, when keys or
  * alerts wait for their turn, or when memory is short. Only sites that add much to the load are
- * told, and while all is well nothing is sent.
+ * told. While all is well, nothing is sent to a site under ordinary load.
  */
 public final class OverloadDetector {
   /** A site that sends fewer statements a second than this is never blamed for a delay. */
   private static final int LIGHT_RATE = 500;
+
+  /**
+   * A site that sends more may be near its limit, which it raises only if told that all is well.
+   */
+  private static final int HEAVY_RATE = 1_500;
 
   /** What a site may push each second while memory is short, which is enough for light sources. */
   private static final int TRICKLE = 25;
@@ -92,6 +97,8 @@ public final class OverloadDetector {
               (int) Math.max(LIGHT_RATE, (behind ? Math.min(meanRate, rate) : rate) / 2);
           if (rate > LIGHT_RATE && (sent.late || behind && rate > meanRate / 2)) {
             leastRates.put(site, leastRate);
+          } else if (rate > HEAVY_RATE && !behind) {
+            leastRates.put(site, Message.Backpressure.NONE.leastRate());
           }
         });
   }

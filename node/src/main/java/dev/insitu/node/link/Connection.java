@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,11 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
+  /** A message of more bytes takes long enough to code that it is worth a change of threads. */
+  private static final int LARGE_BYTES = 512;
+
   private final Channel channel;
+  private final CodecQueue codec;
   private final Map<String, Peer> welcome;
   private final Inbox inbox;
   private final Datagrams datagrams;
@@ -56,7 +61,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       @Nullable Peer dialed,
       Inbox inbox,
       Datagrams datagrams,
+      Executor codecThreads,
       int beatMs) {
+    this.codec = new CodecQueue(channel.eventLoop(), codecThreads, this::fail);
     this.datagrams = datagrams;
     this.beatMs = beatMs;
     this.channel = channel;
@@ -66,28 +73,48 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.closeFuture().addListener(closed -> onClosed());
   }
 
-  /** Sends messages from the peer's outbox, in one flush. */
+  /** Sends messages from the peer's outbox. Small ones share a flush. */
   void write(List<Message> messages) {
+    boolean routine = messages.size() == 1 && Datagrams.isRoutine(messages.get(0));
+    messages.forEach(message -> write(message, routine));
+    codec.afterSending(transport()::flush);
+  }
+
+  private void write(Message message, boolean routine) {
     Peer peer = identified();
-    OrderedTransport transport = transport();
-    try {
-      boolean routine = messages.size() == 1 && Datagrams.isRoutine(messages.get(0));
-      messages.forEach(message -> transport.send(encode(message, peer.counters), routine));
-      transport.flush();
-    } catch (RuntimeException unfit) {
-      // The encoder remembers what the decoder will never see, so the connection is of no more use.
-      peer.counters.add(Count.DROPPED_MESSAGES, messages.size());
-      refuse(unfit.toString());
-      transport.flush();
-    } finally {
-      peer.outbox.adjust(-messages.stream().mapToLong(Outbox::guessBytes).sum());
-    }
+    int bytes = Outbox.guessBytes(message);
+    codec.encode(
+        bytes > LARGE_BYTES,
+        () -> encode(message, peer.counters),
+        payload -> {
+          if (payload != null && channel.isOpen()) {
+            transport().send(payload, routine);
+          } else {
+            peer.counters.add(Count.DROPPED_MESSAGES, 1);
+            refuse("a message could not be encoded");
+          }
+          peer.outbox.adjust(-bytes);
+          if (bytes > LARGE_BYTES) {
+            transport().flush();
+          }
+        });
+  }
+
+  private void read(String from, byte[] payload) {
+    inbox.adjust(payload.length);
+    codec.decode(
+        payload.length > LARGE_BYTES,
+        () -> decode(payload),
+        message -> {
+          inbox.deliver(from, message);
+          inbox.adjust(-payload.length);
+        });
   }
 
   /** Stops sending, but reads on until the other end has done the same, so nothing is lost. */
   void retire() {
     identified().onGone(this);
-    transport().finish();
+    codec.afterSending(transport()::finish);
     channel
         .eventLoop()
         .schedule(() -> channel.close(), LinkTimeouts.HANDSHAKE_MS, TimeUnit.MILLISECONDS);
@@ -113,8 +140,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       endDial();
     } else if (frame instanceof Signal.Farewell) {
       peer.onGone(this);
-      transport().finish();
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      codec.afterSending(
+          () -> {
+            transport().finish();
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+          });
     } else {
       transport().receive(frame);
     }
@@ -139,9 +169,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer.distant) {
       Sockets.narrow(channel);
     }
-    transport =
-        new OrderedTransport(
-            channel, peer, datagrams, payload -> inbox.deliver(name, decode(payload)));
+    transport = new OrderedTransport(channel, peer, datagrams, payload -> read(name, payload));
     transport.greet();
     channel
         .eventLoop()
@@ -166,11 +194,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private byte[] encode(Message message, LinkCounters counters) {
+  /** Null if it fails. The encoder then remembers what the decoder will never see. */
+  private byte @Nullable [] encode(Message message, LinkCounters counters) {
     if (encoder == null) {
       encoder = new LinkEncoder(beatMs, counters.byRule());
     }
-    byte[] payload = encoder.encode(message);
+    byte[] payload;
+    try {
+      payload = encoder.encode(message);
+    } catch (RuntimeException unfit) {
+      LOG.warn("A {} can't be sent: {}", message.getClass().getSimpleName(), unfit.toString());
+      return null;
+    }
     counters.add(Count.MESSAGES, 1);
     counters.add(Count.RECORDS, encoder.lastRecords());
     counters.add(Count.RECORD_BYTES, encoder.lastRecordBytes());
@@ -182,6 +217,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       decoder = new LinkDecoder(beatMs);
     }
     return decoder.decode(payload);
+  }
+
+  /** What was read after a bad message must not be delivered. */
+  private void fail(RuntimeException unfit) {
+    codec.dropIncoming();
+    refuse(unfit.getMessage());
   }
 
   private void refuse(@Nullable String reason) {

@@ -53,6 +53,14 @@ final class Inbox {
         });
   }
 
+  /** Counts bytes that wait to be decoded. Only the event loop may call it. */
+  void adjust(int bytes) {
+    waitingBytes.addAndGet(bytes);
+    if (channel.isActive()) {
+      throttle();
+    }
+  }
+
   /** Coordinators carry messages for anyone, but a site speaks only for itself. */
   private boolean maySpeakFor(String sender, String origin) {
     return Topology.indexOf(topology.teams(), sender) >= 0

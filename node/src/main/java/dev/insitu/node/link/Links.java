@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's links to its peers, over mutual TLS. Either end of a link may dial. Sending never
- * blocks, and any thread may do it; all the rest happens on one event loop.
+ * blocks, and any thread may do it; all the rest happens on one event loop, but for the coding of
+ * large messages.
  */
 public final class Links implements Network, AutoCloseable {
 
@@ -44,6 +45,11 @@ public final class Links implements Network, AutoCloseable {
   private final EventLoopGroup thread;
   private final EventLoop loop;
   private int accepted;
+
+  private final ExecutorService codecThreads =
+      Executors.newFixedThreadPool(
+          2 * Runtime.getRuntime().availableProcessors(),
+          new DefaultThreadFactory("link-codec", true));
 
   /** Looking up an address may block. Each dial and each connection makes one lookup. */
   private final ExecutorService resolver =
@@ -120,6 +126,7 @@ public final class Links implements Network, AutoCloseable {
   public void close() {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     resolver.shutdownNow();
+    codecThreads.shutdownNow();
   }
 
   private Peer peer(String node) {
@@ -172,7 +179,8 @@ public final class Links implements Network, AutoCloseable {
         }
         Inbox inbox = new Inbox(config.topology(), executor, receiver, interceptor, channel);
         Connection connection =
-            new Connection(channel, peers, dialed, inbox, datagrams, config.topology().beatMs());
+            new Connection(
+                channel, peers, dialed, inbox, datagrams, codecThreads, config.topology().beatMs());
         Sockets.watch(channel, dialed != null);
         channel
             .pipeline()

@@ -1,5 +1,6 @@
 package dev.insitu.site.admission;
 
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
@@ -19,11 +20,10 @@ public final class AdmissionControl {
   /** The filter is also late during an election. That must not slow ordinary senders. */
   private static final double LEAST_FILTER_RATE = USUAL_FILTER_RATE / 12;
 
-  /** The pushes a second that all sites together may start at, and the bounds for one site. */
-  private static final double USUAL_CLUSTER_PUSHES = 24_000;
+  /** The pushes a second that all sites together may start at, and the least for one site. */
+  private static final double USUAL_CLUSTER_PUSHES = 16_000;
 
   private static final double FEWEST_SITE_PUSHES = 3_000;
-  private static final double MOST_SITE_PUSHES = 16_000;
 
   /** What a site may still push each second while its own memory is nearly full. */
   private static final int TRICKLE = 25;
@@ -47,7 +47,7 @@ public final class AdmissionControl {
   public AdmissionControl(Topology topology) {
     beatMs = topology.beatMs();
     double share = USUAL_CLUSTER_PUSHES / topology.sites().size();
-    pushes = new FairQueue(Math.max(FEWEST_SITE_PUSHES, Math.min(MOST_SITE_PUSHES, share)));
+    pushes = new FairQueue(Math.max(FEWEST_SITE_PUSHES, share));
   }
 
   /** Into how many batches this load must be split, if any of them is ever to be admitted. */
@@ -92,11 +92,12 @@ public final class AdmissionControl {
     pushes.add(charge.source(), charge.load().pushes());
   }
 
-  /**
-   * A coordinator is behind or full. It asks for fewer pushes a second, but not under this many.
-   */
-  public void onBackpressure(int leastRate) {
-    pushes.slowDown(leastRate);
+  public void receive(Message.Backpressure pressure) {
+    if (pressure.equals(Message.Backpressure.NONE)) {
+      pushes.confirm();
+    } else {
+      pushes.slowDown(pressure.leastRate());
+    }
   }
 
   /** The site's own memory is nearly full. What is left of it is kept for light sources. */
@@ -123,6 +124,8 @@ public final class AdmissionControl {
     }
     if (nowMs - reportedMs > beatMs + beatMs / 2) {
       filter.slowDown(LEAST_FILTER_RATE);
+    } else {
+      filter.confirm();
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * such a queue, so a light source passes however much a heavy one has waiting.
  *
  * <p>The real capacity is not known. The model's rate starts at one that small machines can bear,
- * rises while it is used and all is well, and is cut when the real queue is reported to be long.
+ * rises while it is used and confirmed, and is cut when the real queue is reported to be long.
  */
 final class FairQueue {
   private static final double GROWTH_PER_BEAT = 1.15;
@@ -40,6 +40,7 @@ final class FairQueue {
   private double drainedInBeat;
   private double usedRate;
   private int beatsSinceCut = FEEDBACK_BEATS;
+  private int beatsSinceConfirmed = RECOVERY_BEATS;
   private int calmBeats = RECOVERY_BEATS;
 
   /** The rate is in units of load a second. */
@@ -109,11 +110,20 @@ final class FairQueue {
     }
   }
 
-  /** A rate that isn't used falls back, since nothing shows any longer that it can be borne. */
+  /** The real queue is known to be short. Silence alone is no sign of that. */
+  void confirm() {
+    beatsSinceConfirmed = 0;
+  }
+
+  /**
+   * A rate that isn't used and confirmed falls back, since nothing shows any longer that it can be
+   * borne.
+   */
   void endBeat(double beatSeconds) {
     usedRate = (usedRate + drainedInBeat / beatSeconds) / 2;
     drainedInBeat = 0;
     beatsSinceCut = Math.min(beatsSinceCut + 1, FEEDBACK_BEATS);
+    beatsSinceConfirmed = Math.min(beatsSinceConfirmed + 1, RECOVERY_BEATS);
     calmBeats = Math.min(calmBeats + 1, RECOVERY_BEATS);
     if (calmBeats <= FEEDBACK_BEATS + 1) {
       return;
@@ -121,8 +131,10 @@ final class FairQueue {
     boolean used = usedRate > rate / 2;
     if (rate < usualRate && (!used || calmBeats == RECOVERY_BEATS)) {
       rate = Math.min(usualRate, Math.max(2 * rate, SMALLEST_LIMIT * SMALLEST_LIMIT * usualRate));
+    } else if (used && (rate < usualRate || beatsSinceConfirmed <= FEEDBACK_BEATS + 1)) {
+      rate *= GROWTH_PER_BEAT;
     } else {
-      rate = used ? rate * GROWTH_PER_BEAT : Math.max(usualRate, rate / GROWTH_PER_BEAT);
+      rate = Math.max(usualRate, rate / GROWTH_PER_BEAT);
     }
   }
 

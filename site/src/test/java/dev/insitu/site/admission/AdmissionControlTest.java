@@ -2,6 +2,7 @@ package dev.insitu.site.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionControlTest {
   private static final Topology TOPOLOGY =
       new Topology(
-          Stream.of("s0", "s1", "s2")
+          Stream.of("s0", "s1")
               .map(site -> new Topology.Group(site, List.of(site + "-a")))
               .toList(),
           List.of(new Topology.Group("t0", List.of("c0"))),
@@ -74,7 +75,7 @@ class AdmissionControlTest {
     run(
         30,
         tick -> {
-          member.onBackpressure(8_000);
+          member.receive(new Message.Backpressure(8_000));
           offer("small", new Load(0, 200));
           offer("large", new Load(0, 10_000));
         });
@@ -93,6 +94,12 @@ class AdmissionControlTest {
       assertThat(waiting[1]).isLessThan(capacity);
     }
     run(10, tick -> {});
+    assertThat(member.pushLimit()).isEqualTo(8_000);
+  }
+
+  @Test
+  void silenceRaisesNoLimit() {
+    run(20, tick -> offer("flood", FLOOD));
     assertThat(member.pushLimit()).isEqualTo(8_000);
   }
 
@@ -116,7 +123,9 @@ class AdmissionControlTest {
     waiting[0] += offer("flood", new Load(0, 200)) ? 200 : 0;
     waiting[1] = Math.max(waiting[1], waiting[0]);
     if (waiting[0] > capacity / 5) {
-      member.onBackpressure(100);
+      member.receive(new Message.Backpressure(100));
+    } else {
+      member.receive(Message.Backpressure.NONE);
     }
   }
 
