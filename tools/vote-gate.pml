@@ -8,11 +8,12 @@
  *
  * A request and the receiver's handling of it are one step. The answer is counted in that step but
  * acted on in a later one, so the sender may use it after the receiver has crashed and forgotten.
+ * A leader sends entries before it has synced them, and commits them on any two disks.
  * A message that is never sent stands for loss, pauses and partitions. Any member may stand at any
  * time, which covers every election timer. Requests that arrive late are not modelled.
  */
 #ifndef TERMS
-#define TERMS 3
+#define TERMS 2
 #endif
 #ifndef ENTRIES
 #define ENTRIES 2
@@ -20,7 +21,8 @@
 #ifndef RESTARTS
 #define RESTARTS 2
 #endif
-/* Each of these switches off one part of the gate: NO_FLOOR, NO_LOG_CHECK, NO_WITNESS. */
+/* Each of these switches off one part of the gate: NO_FLOOR, NO_LOG_CHECK, NO_WITNESS,
+ * NO_SENT_ENTRIES, NO_SECOND_ROUND. */
 
 #define NOBODY 3
 #define FOLLOWER 0
@@ -42,19 +44,22 @@ Disk disk[3];
 Disk aside[3];        /* an earlier copy, or the very disk that was once swapped out */
 byte role[3];
 byte votes[3];        /* a set of members */
-byte confirmed[3];    /* the longest part of its log that a leader has had confirmed */
+byte unsynced[3];     /* how many entries at the end of a leader's log a crash would take */
+byte confirmed[9];    /* confirmed[3 * m + o] is how much of its log leader m has had confirmed by o */
 
 bool started[3] = true;
 bool trusted[3] = true;
 byte heard[3];        /* a set of members */
 byte termFloor[3];
-byte best[3];
+byte answered[9];     /* the rank of the log that each member last reported */
+byte best[3];         /* one more than the rank of the best log, or 0 while that is unknown */
 byte catchUpAt[3];    /* the index of the entry that a member had appended after its start */
 byte catchUpTerm[3];
 byte runOf[3] = 1;
 byte previous[3];
 byte met[9] = 1;      /* met[3 * w + m] is the latest run of m that w has met */
 bool vouches[9];
+byte polled[9];       /* the run that last answered a member that is not yet trusted */
 
 byte restarts;
 short committed;
@@ -63,12 +68,17 @@ byte committedIn;
 #ifdef NO_LOG_CHECK
 #define ADMITS(m, l) true
 #else
-#define ADMITS(m, l) (trusted[m] || ((heard[m] | 1 << m) == 7 && RANK(l) >= best[m]))
+#define ADMITS(m, l) (trusted[m] || (best[m] > 0 && RANK(l) + 1 >= best[m]))
 #endif
 /* The members are alike, so it is enough that they first restart in the order of their names. */
 #define MAY_RESTART(m) (restarts < RESTARTS && (m == 0 || runOf[(m + 2) % 3] > 1))
-#define OTHERS_HOLD(m) \
-  (EXTENDS(disk[(m + 1) % 3].log, committed) || EXTENDS(disk[(m + 2) % 3].log, committed))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+#define SYNCED(m) (LENGTH(disk[m].log) - unsynced[m])
+#define ONE(m) confirmed[3 * (m) + ((m) + 1) % 3]
+#define OTHER(m) confirmed[3 * (m) + ((m) + 2) % 3]
+#define HOLDS(m) (SYNCED(m) >= LENGTH(committed) && EXTENDS(disk[m].log, committed))
+#define OTHERS_HOLD(m) (HOLDS((m + 1) % 3) || HOLDS((m + 2) % 3))
 
 inline copy(to, from) {
   to.term = from.term; to.vote = from.vote; to.log = from.log; to.mark = from.mark
@@ -83,12 +93,22 @@ inline follow(one, newTerm) {
   :: newTerm > disk[one].term -> disk[one].term = newTerm; disk[one].vote = NOBODY
   :: else
   fi;
-  role[one] = FOLLOWER; votes[one] = 0; confirmed[one] = 0
+  role[one] = FOLLOWER; votes[one] = 0; unsynced[one] = 0; ONE(one) = 0; OTHER(one) = 0
+}
+
+inline clearGate(g) {
+  heard[g] = 0; termFloor[g] = 0; best[g] = 0; catchUpAt[g] = 0; catchUpTerm[g] = 0;
+  answered[3 * g] = 0; answered[3 * g + 1] = 0; answered[3 * g + 2] = 0;
+  polled[3 * g] = 0; polled[3 * g + 1] = 0; polled[3 * g + 2] = 0
+}
+
+inline crash(c) {
+  disk[c].log = disk[c].log >> 4 * unsynced[c]; unsynced[c] = 0
 }
 
 inline trust(who) {
   trusted[who] = true; disk[who].mark = runOf[who];
-  heard[who] = 0; termFloor[who] = 0; best[who] = 0; catchUpAt[who] = 0; catchUpTerm[who] = 0
+  clearGate(who)
 }
 
 inline meet(w, who) {
@@ -104,7 +124,7 @@ inline restart(who) {
   restarts++; runOf[who]++; previous[who] = disk[who].mark; disk[who].mark = 0;
   follow(who, 0);
   started[who] = false; trusted[who] = false;
-  heard[who] = 0; termFloor[who] = 0; best[who] = 0; catchUpAt[who] = 0; catchUpTerm[who] = 0;
+  clearGate(who);
   met[3 * who] = 0; met[3 * who + 1] = 0; met[3 * who + 2] = 0;
   vouches[3 * who] = false; vouches[3 * who + 1] = false; vouches[3 * who + 2] = false;
   if /* Disks that can never be used again only multiply the states. */
@@ -120,6 +140,7 @@ inline restart(who) {
 #endif
 
 hidden Disk spare;
+hidden byte length;
 
 /* What member m can do by itself. */
 proctype member(byte m) {
@@ -134,21 +155,29 @@ end:
        role[m] = LEADER; votes[m] = 0 }
   :: d_step { /* It appends a client's entry. */
        role[m] == LEADER && LENGTH(disk[m].log) < ENTRIES ->
-       disk[m].log = disk[m].log * BASE + disk[m].term * 3 + m }
+       disk[m].log = disk[m].log * BASE + disk[m].term * 3 + m; unsynced[m]++ }
+  :: d_step { /* It syncs its log. */
+       unsynced[m] > 0 -> unsynced[m] = 0 }
   :: d_step { /* It commits an entry of its own term, and acknowledges it. */
-       role[m] == LEADER && confirmed[m] > 0 &&
-       CUT(disk[m].log, confirmed[m]) % BASE / 3 == disk[m].term ->
+       role[m] == LEADER ->
+       length = MAX(MIN(ONE(m), OTHER(m)), MIN(SYNCED(m), MAX(ONE(m), OTHER(m))));
+       spare.log = CUT(disk[m].log, length);
        if
-       :: confirmed[m] > LENGTH(committed) ->
-          assert(EXTENDS(disk[m].log, committed));
-          committed = CUT(disk[m].log, confirmed[m]); committedIn = disk[m].term
-       :: else -> assert(EXTENDS(committed, CUT(disk[m].log, confirmed[m])))
+       :: length == 0 || spare.log % BASE / 3 != disk[m].term
+       :: else ->
+          assert(EXTENDS(spare.log, committed) || EXTENDS(committed, spare.log));
+          if
+          :: length > LENGTH(committed) -> committed = spare.log; committedIn = disk[m].term
+          :: else
+          fi
        fi }
   :: d_step { /* It has heard from everyone, and starts Raft at their highest term. */
-       !started[m] && (heard[m] | 1 << m) == 7 ->
+       !trusted[m] && (heard[m] | 1 << m) == 7 ->
+       best[m] = 1 + MAX(answered[3 * m + (m + 1) % 3], answered[3 * m + (m + 2) % 3]);
 #ifndef NO_FLOOR
        if
-       :: termFloor[m] > 0 && termFloor[m] >= disk[m].term -> disk[m].term = termFloor[m]; disk[m].vote = m
+       :: termFloor[m] > 0 && termFloor[m] >= disk[m].term ->
+          disk[m].term = termFloor[m]; disk[m].vote = m
        :: else
        fi;
 #endif
@@ -156,13 +185,14 @@ end:
   :: d_step { /* It leads, and so has caught up once it has committed an entry. */
        !trusted[m] && role[m] == LEADER && committedIn == disk[m].term -> trust(m) }
   :: d_step { /* Somebody copies its disk. A copy has no valid mark. */
-       restarts < RESTARTS && m < RESTARTS && aside[m].term == 0 && aside[m].mark == 0 ->
+       restarts < RESTARTS && m < RESTARTS && aside[m].term == 0 && aside[m].mark == 0 &&
+       unsynced[m] == 0 ->
        copy(aside[m], disk[m]); aside[m].mark = 0 }
   :: d_step { /* It restarts on its own disk. */
-       MAY_RESTART(m) -> restart(m) }
+       MAY_RESTART(m) -> crash(m); restart(m) }
   :: d_step { /* It restarts on the other disk, which is empty at first. */
        MAY_RESTART(m) && OTHERS_HOLD(m) ->
-       copy(spare, aside[m]); copy(aside[m], disk[m]); copy(disk[m], spare); restart(m) }
+       crash(m); copy(spare, aside[m]); copy(aside[m], disk[m]); copy(disk[m], spare); restart(m) }
   od
 }
 
@@ -172,16 +202,24 @@ end:
   do
   :: d_step { /* They exchange statuses. */
        !trusted[m] ->
-       meet(o, m); meet(m, o);
        heard[m] = heard[m] | 1 << o;
+#ifndef NO_SECOND_ROUND
+       if
+       :: polled[3 * m + o] != runOf[o] -> polled[3 * m + o] = runOf[o]; heard[m] = 0
+       :: else
+       fi;
+#endif
+       meet(o, m); meet(m, o);
        if
        :: !started[m] && disk[o].term > termFloor[m] -> termFloor[m] = disk[o].term
        :: else
        fi;
-       if
-       :: RANK(disk[o].log) > best[m] -> best[m] = RANK(disk[o].log)
-       :: else
-       fi;
+       length = SYNCED(o);
+#ifndef NO_SENT_ENTRIES
+       length = MAX(length, MAX(ONE(o), OTHER(o)));
+#endif
+       spare.log = CUT(disk[o].log, length);
+       answered[3 * m + o] = RANK(spare.log);
        if
        :: PROVEN(m, o) -> started[m] = true; trust(m)
        :: else
@@ -201,24 +239,24 @@ end:
   :: d_step { /* It sends the next entry that o lacks. */
        role[m] == LEADER && started[o] && disk[m].term >= disk[o].term && disk[m].log != 0 ->
        follow(o, disk[m].term);
-       spare.mark = 1;
+       length = 1;
        do
-       :: spare.mark < LENGTH(disk[m].log) && EXTENDS(disk[o].log, CUT(disk[m].log, spare.mark)) ->
-          spare.mark++
+       :: length < LENGTH(disk[m].log) && EXTENDS(disk[o].log, CUT(disk[m].log, length)) ->
+          length++
        :: else -> break
        od;
        if
-       :: !EXTENDS(disk[o].log, CUT(disk[m].log, spare.mark)) ->
-          disk[o].log = CUT(disk[m].log, spare.mark)
+       :: !EXTENDS(disk[o].log, CUT(disk[m].log, length)) ->
+          disk[o].log = CUT(disk[m].log, length)
        :: else
        fi;
        if
-       :: spare.mark > confirmed[m] -> confirmed[m] = spare.mark
+       :: length > confirmed[3 * m + o] -> confirmed[3 * m + o] = length
        :: else
        fi }
   :: d_step { /* It has the leader append an entry, by which it will know that it has caught up. */
        started[m] && !trusted[m] && role[o] == LEADER && LENGTH(disk[o].log) < ENTRIES ->
-       disk[o].log = disk[o].log * BASE + disk[o].term * 3 + o;
+       disk[o].log = disk[o].log * BASE + disk[o].term * 3 + o; unsynced[o]++;
        catchUpAt[m] = LENGTH(disk[o].log); catchUpTerm[m] = disk[o].term }
   :: d_step { /* That entry is committed, and it has applied it. */
        catchUpAt[m] > 0 && LENGTH(committed) >= catchUpAt[m] &&

@@ -254,7 +254,7 @@ public final class RaftLog implements ReplicatedLog {
       }
     } catch (IOException | RuntimeException e) {
       String report = "the log in " + settings.directory() + " has failed: " + reason(e);
-      if (!report.equals(failure)) {
+      if (!report.equals(failure) && stopping.getCount() > 0) {
         LOG.error(
             "{}: {}. This member is out of service until that is mended", settings.self(), report);
       }

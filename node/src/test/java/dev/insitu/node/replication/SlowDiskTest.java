@@ -30,6 +30,32 @@ class SlowDiskTest {
   }
 
   @Test
+  void aMemberThatForgotWhatTheLeaderHasYetToWriteElectsNobodyWithoutIt() throws Exception {
+    try (Group group = new Group(root, 3, LogSettings.Profile.WIDE, 0)) {
+      group.startAll();
+      String leader = group.leader();
+      String laggard = group.except(leader).get(0);
+      String forgetful = group.except(leader).get(1);
+      group.assertAllHold(group.writeSeries(leader, "first", 1, 100));
+      Thread.sleep(TIME_TO_ARRIVE_MS);
+
+      synchronized (group.disk(leader)) {
+        group.setLinks(laggard, Relay.State.CUT);
+        group.log(leader).append(bytes("half confirmed"));
+        await("the leader to stall", () -> group.log(leader).failure().isPresent());
+        group.stop(forgetful);
+        group.wipeDisk(forgetful);
+        group.setLinks(laggard, Relay.State.OPEN);
+        group.start(forgetful);
+        Thread.sleep(LogSettings.ELECTION_TIMEOUT_MS);
+        // The leader may still commit the entry, on its own disk and the forgotten confirmation.
+        assertThat(group.except(leader)).noneMatch(name -> group.tape(name).leading);
+      }
+      group.assertAllHold(List.of("half confirmed"));
+    }
+  }
+
+  @Test
   void anEntryThatWaitsForTheDiskIsNotBothOutvotedAndConfirmed() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();

@@ -48,6 +48,7 @@ public final class ElectionMonitor {
   private final Succession succession;
   private final Uptime clock = new Uptime();
   private volatile Contact contact = new Contact("", 0, -ELECTION_TIMEOUT_MS);
+  private volatile LogPosition lastSent = LogPosition.NONE;
   private volatile long quietSinceMs;
   private volatile Role role = Role.NOT_STARTED;
   private volatile boolean diskStalled;
@@ -66,7 +67,7 @@ public final class ElectionMonitor {
     this.gate = gate;
     this.replicaProgress = replicaProgress;
     this.disk = new StallDetector(settings.profile().stallLimitMs);
-    this.poll = new StatusPoll(settings.others());
+    this.poll = new StatusPoll(settings.others(), clock);
     this.succession =
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
   }
@@ -91,7 +92,10 @@ public final class ElectionMonitor {
     long sinceMs = freshSinceMs();
     Map<String, MemberStatus> answers = poll.answersSince(sinceMs);
     if (!gate.isOpen()) {
-      gate.learn(answers.values(), sinceMs);
+      // A leader that has crashed may have committed an entry, which it never wrote itself, after
+      // its follower answered. So all answers must be newer than the last restart of any member.
+      long settledMs = Math.max(sinceMs, poll.newestRunMetAtMs() + 1);
+      gate.learn(poll.answersSince(settledMs).values(), settledMs);
     }
     boolean awaiting =
         poll.awaitedSince(sinceMs).stream().anyMatch(name -> !name.equals(contact.leader()));
@@ -140,7 +144,7 @@ public final class ElectionMonitor {
   private MemberStatus status(boolean vouches) {
     return new MemberStatus(
         store.term(),
-        store.last(),
+        store.last().max(lastSent),
         clock.nowMs() - quietSinceMs,
         store.run,
         store.previousRun,
@@ -153,6 +157,14 @@ public final class ElectionMonitor {
   public void heardLeader(String leader, long term) {
     contact = new Contact(leader, term, clock.nowMs());
     quietSinceMs = contact.atMs();
+  }
+
+  /**
+   * This member, as leader, is about to send this entry. It may commit it later on a confirmation
+   * that the follower has forgotten by then, so its status must count it before its own disk does.
+   */
+  public synchronized void sending(LogPosition entry) {
+    lastSent = lastSent.max(entry);
   }
 
   /** This member has given its vote, and the election gets time to finish. */

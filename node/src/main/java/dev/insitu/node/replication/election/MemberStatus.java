@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 /**
  * What two members tell each other when one has just started, or misses the leader.
  *
- * @param lastEntry the last one that is durable
+ * @param lastEntry the last one that it has made durable, or has sent as a leader
  * @param silentMs since it last led, heard a leader or took part in an election
  * @param run names this run of the member
  * @param previousRun the run that last wrote its files, or 0 if they may be a copy

@@ -1,8 +1,10 @@
 package dev.insitu.node.replication.election;
 
+import dev.insitu.node.replication.Uptime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -11,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** The latest status of each of the other members. Safe for concurrent use. */
 final class StatusPoll {
   private final List<String> others;
+  private final Uptime clock;
+  private final Map<String, Long> runs = new HashMap<>();
   private final Map<String, Outcome> latest = new HashMap<>();
+  private long newestRunMetAtMs;
 
   private record Outcome(long askedAtMs, Optional<MemberStatus> answer) {}
 
-  StatusPoll(List<String> others) {
+  StatusPoll(List<String> others, Uptime clock) {
+    this.clock = clock;
     this.others = others;
   }
 
@@ -27,10 +33,18 @@ final class StatusPoll {
   }
 
   private synchronized void record(String name, long askedAtMs, @Nullable MemberStatus answer) {
+    if (answer != null && !Objects.equals(runs.put(name, answer.run()), answer.run())) {
+      newestRunMetAtMs = clock.nowMs();
+    }
     latest.merge(
         name,
         new Outcome(askedAtMs, Optional.ofNullable(answer)),
         (known, fresh) -> fresh.askedAtMs() >= known.askedAtMs() ? fresh : known);
+  }
+
+  /** When an answer last came from a run of a member that had not answered before. */
+  synchronized long newestRunMetAtMs() {
+    return newestRunMetAtMs;
   }
 
   /** The answers to questions that were put at this time or later. */

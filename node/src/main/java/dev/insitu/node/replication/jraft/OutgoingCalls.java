@@ -13,6 +13,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import dev.insitu.node.replication.LogSettings;
 import dev.insitu.node.replication.Uptime;
+import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
@@ -93,6 +94,11 @@ final class OutgoingCalls implements RpcClient {
 
   private CompletableFuture<byte[]> append(
       String member, AppendEntriesRequest append, long timeoutMs) {
+    int count = append.getEntriesCount();
+    if (count > 0) {
+      long term = append.getEntries(count - 1).getTerm();
+      node.monitor.sending(new LogPosition(term, append.getPrevLogIndex() + count));
+    }
     appendedAtMs.put(member, clock.nowMs());
     // The connection already says whose message this is.
     Message brief = append.toBuilder().setGroupId("").setServerId("").setPeerId("").build();
