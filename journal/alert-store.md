@@ -43,6 +43,10 @@ alerts come nearly in time order; a steady stream of late ones makes a search re
 Applying the log also sweeps it, so all coordinators forget the same ends at the same entry and go on refusing the same alerts. Our first sweep forgot an end once `QUIET`
 had passed. The ordeal showed that an alert's evidence can hold a window pending for a whole `WITHIN`, so it now waits for the longer of the two.
 
+**Alerts that await a revision are in the store too.** We first left them on the heap, thinking them rare. But while any one site is cut off, every alert is one, and all were
+gone through on every beat for an hour. Now each shard reads its own a page at a time, when they are new and when a site returns. With a site cut off, the evaluating coordinator's live heap was
+23.7 MB after 100,000 such alerts and 24.1 MB after 1.6 million.
+
 **Retention is a command in the log.** If each coordinator trimmed by its own clock, one would answer 410 where another had the record.
 
 ## Mirrors

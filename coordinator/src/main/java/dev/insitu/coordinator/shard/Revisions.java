@@ -28,10 +28,15 @@ import org.jspecify.annotations.Nullable;
  * again whenever a site that it leaves out returns.
  */
 final class Revisions {
-  private static final int PAGE = 256;
+  private static final int PAGE = 64;
 
-  /** With this many tasks waiting, only one page is read for each beat. */
+  /**
+   * With this many tasks waiting, reading slows to a few records for each beat. It never stops,
+   * since tasks may wait long for a second site.
+   */
   private static final int MANY_TASKS = 4 * PAGE;
+
+  private static final int SMALL_PAGE = PAGE / 8;
 
   /**
    * The work on one record. A revision replaces it, and starts afresh if it too leaves sites out.
@@ -134,7 +139,8 @@ final class Revisions {
   }
 
   private void readPage() {
-    List<AlertPage.Item> page = environment.alertLog().unrevised().read(id, nextOffset, PAGE);
+    int limit = tasks.size() < MANY_TASKS ? PAGE : SMALL_PAGE;
+    List<AlertPage.Item> page = environment.alertLog().unrevised().read(id, nextOffset, limit);
     for (AlertPage.Item item : page) {
       Command.Alert alert = (Command.Alert) item.record();
       boolean wanted =
@@ -149,7 +155,7 @@ final class Revisions {
     }
     firstNewOffset = Math.max(firstNewOffset, nextOffset);
     readThisBeat = true;
-    if (page.size() < PAGE) {
+    if (page.size() < limit) {
       reading = false;
       returned.clear();
     }
