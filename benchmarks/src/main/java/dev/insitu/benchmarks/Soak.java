@@ -1,5 +1,7 @@
 package dev.insitu.benchmarks;
 
+import dev.insitu.protocol.Lane;
+import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
@@ -69,26 +71,23 @@ public final class Soak implements Network {
     List<Rule> rules = script.rules();
     site.onLeadership(true);
     run(() -> site.poll(1));
-    List<LaneSpec> lanes = List.of(lane(0, rules.get(0), rules.get(2)), lane(1, rules.get(1)));
+    List<List<Rule>> groups = Lane.group(rules);
+ List<LaneSpec> lanes = IntStream.range(0, groups.size()).mapToObj(id -> LaneSpec.of(id, Plan.ADAPTIVE, groups.get(id))).toList();
     run(() -> site.receive("c0", new Message.Catalog(1, 0, script.streams(), lanes)));
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
   }
 
-  /** Takes the events a second, the minutes, and a folder for scratch files. */
+  /** Takes the events a second, the minutes, a folder for scratch files, and optionally a number of random rules to run instead of the examples. */
   public static void main(String[] arguments) throws IOException {
     int phones = TrafficSpec.phonesFor(SITES * Double.parseDouble(arguments[0]));
     long spanMs = 60_000 * Long.parseLong(arguments[1]);
-    Script script = Script.parse(Files.readString(Path.of("examples/rules.sql")));
+    Script script = arguments.length > 3 ? new Script(List.of(Traffic.CALLS), CarrierRules.of(1, Integer.parseInt(arguments[3]))) : Script.parse(Files.readString(Path.of("examples/rules.sql")));
     Traffic traffic = new Traffic(TrafficSpec.of(Scenario.ORDINARY, 1, SITES, phones, spanMs));
     new Soak(script, Path.of(arguments[2])).play(traffic.atSite(MEAN_SITE, 0));
   }
 
-  private static LaneSpec lane(int id, Rule... rules) {
-    List<LaneSpec.Member> members =
-        Stream.of(rules).map(rule -> new LaneSpec.Member(rule.text(), 1, 0, Time.FOREVER)).toList();
-    return new LaneSpec(id, Plan.ADAPTIVE, Time.DAWN, Time.FOREVER, members);
-  }
+  
 
   private void play(Iterator<Event> calls) {
     for (long printMs = PRINT_EVERY_MS; calls.hasNext(); ) {
@@ -97,7 +96,7 @@ public final class Soak implements Network {
         batch.add(calls.next());
       }
       long nowMs = batch.get(batch.size() - 1).time() + 1;
-      byte[] encoded = Saves.encode(new Batch(script.streams().get(0), new Batch.Identity(index, 0, 0), 0, batch));
+      byte[] encoded = Saves.encode(new Batch(Traffic.CALLS, new Batch.Identity(index, 0, 0), 0, batch));
       run(() -> site.poll(nowMs));
       run(() -> log.add(site.entryFor(List.of(encoded), nowMs)));
       events += batch.size();

@@ -83,8 +83,8 @@ public sealed interface Command {
 
   record DeleteRule(String name, long fromMs) implements Command {}
 
-  /** Ends a lane, and starts another with the same rules and these filters. */
-  record Refilter(int lane, List<Integer> filters, long fromMs) implements Command {}
+  /** Ends a member of a lane, and starts another with the same rule and this filter. */
+  record Refilter(int lane, int rule, int filter, long fromMs) implements Command {}
 
   /** Windows that end from this instant on wait for a site, until it is settled again. */
   record Owed(String site, long fromMs) implements Command {}

@@ -1,100 +1,61 @@
 package dev.insitu.protocol;
 
-import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link LaneSpec} with its rules compiled: the one scale on which all sites weigh events. */
+/** A {@link LaneSpec} with its rules compiled. Immutable. */
 public final class Lane {
-  /**
-   * The filters that are not in use still add this much of their weight. It costs almost nothing,
-   * and lets a low ceiling rule out a pattern whose pushed step is already there.
-   */
-  private static final double SIDE_SHARE = 1.0 / 32;
+  /** A site's first claim on a key: room for a few events, and for several sites side by side. */
+  public static final int STANDARD_CLAIM = Level.atMost(1.0 / 8);
 
-  /** What the allowances of all sites may weigh together under the adaptive plan. */
-  private static final double ALLOWANCES = 0.25;
-
-  private static final int MOST_RULES = 16;
+  /** What the allowances of all sites may weigh together, for one rule, under the adaptive plan. */
+  private static final double ALLOWANCES = 0.4;
 
   private final LaneSpec spec;
-  private final List<Member> members;
-  private final BitSet columns = new BitSet();
+  private final List<Schema> streams;
+  private final List<LaneRule> members;
+  private final Map<Integer, LaneRule> byId = new HashMap<>();
   private final long withinMs;
-  private final double heaviest;
-
-  /** One rule of the lane. It answers for the windows that end before {@code untilMs}. */
-  public record Member(
-      Rule rule, int version, long untilMs, Evaluator evaluator, List<Filter> filters, int inUse) {
-    /** False only if the known events, and unseen ones under these ceilings, can't make a hit. */
-    public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
-      if (!filters.get(inUse).mayHit(known, unseen, work)) {
-        return false;
-      }
-      if (unseen.isEmpty() || filters.size() == 1) {
-        return true;
-      }
-      Map<String, Double> scaled = new LinkedHashMap<>();
-      unseen.forEach((site, weight) -> scaled.put(site, weight / SIDE_SHARE));
-      for (int i = 0; i < filters.size(); i++) {
-        if (i != inUse && !filters.get(i).mayHit(known, scaled, work)) {
-          return false;
-        }
-      }
-      return true;
-    }
-
-    private double share(int filter) {
-      return filter == inUse ? 1 : SIDE_SHARE;
-    }
-  }
 
   public Lane(LaneSpec spec, List<Schema> streams) {
+    this(spec, streams, null);
+  }
+
+  /** Takes from an earlier form of the lane the members that have not changed, to spare parsing. */
+  public Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier) {
     this.spec = spec;
-    this.members = spec.members().stream().map(member -> compile(member, streams)).toList();
-    long longest = 0;
-    double most = 0;
-    for (Member member : members) {
-      columns.or(member.evaluator().columns());
-      longest = Math.max(longest, member.rule().withinMs());
-      for (int i = 0; i < member.filters().size(); i++) {
-        most = Math.max(most, member.filters().get(i).heaviest() * member.share(i));
+    this.streams = streams;
+    Map<Integer, LaneRule> compiled =
+        earlier != null && earlier.streams.equals(streams) ? earlier.byId : Map.of();
+    List<LaneRule> all = new ArrayList<>();
+    for (LaneSpec.Member member : spec.members()) {
+      LaneRule rule = compiled.get(member.id());
+      if (rule == null || !rule.spec().equals(member)) {
+        rule = new LaneRule(member, Script.parseRule(member.text(), streams));
       }
+      all.add(rule);
+      byId.put(member.id(), rule);
     }
-    this.withinMs = longest;
-    this.heaviest = most;
+    this.members = List.copyOf(all);
+    this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
   }
 
-  private Member compile(LaneSpec.Member member, List<Schema> streams) {
-    Rule rule = Script.parseRule(member.text(), streams);
-    return new Member(
-        rule,
-        member.version(),
-        Math.min(member.untilMs(), spec.untilMs()),
-        Evaluator.of(rule),
-        Filter.of(rule),
-        member.filter());
-  }
-
-  /** Deals rules into lanes, each to the first that it can share. */
+  /** Deals rules into their lanes. */
   public static List<List<Rule>> group(List<Rule> rules) {
     List<List<Rule>> groups = new ArrayList<>();
     for (Rule rule : rules) {
       groups.stream()
-          .filter(
-              group ->
-                  group.size() < MOST_RULES
-                      && group.stream().allMatch(other -> canShare(rule, other)))
+          .filter(group -> canShare(rule, group.get(0)))
           .findFirst()
           .ifPresentOrElse(
               group -> group.add(rule), () -> groups.add(new ArrayList<>(List.of(rule))));
@@ -102,13 +63,11 @@ public final class Lane {
     return groups;
   }
 
-  /** Whether two rules are alike enough to gain from sharing a lane. */
+  /** Whether two rules belong in the same lane. */
   public static boolean canShare(Rule one, Rule other) {
-    return one.stream().equals(other.stream())
+    return one.stream().name().equals(other.stream().name())
         && one.keyColumn() == other.keyColumn()
-        && one.sites().equals(other.sites())
-        && Math.max(one.withinMs(), other.withinMs())
-            <= 2 * Math.min(one.withinMs(), other.withinMs());
+        && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()));
   }
 
   public LaneSpec spec() {
@@ -123,8 +82,13 @@ public final class Lane {
     return spec.plan();
   }
 
-  public List<Member> members() {
+  public List<LaneRule> members() {
     return members;
+  }
+
+  /** The member with this id, unless it has expired. */
+  public @Nullable LaneRule member(int id) {
+    return byId.get(id);
   }
 
   public Schema stream() {
@@ -133,6 +97,10 @@ public final class Lane {
 
   public boolean covers(String site) {
     return anyRule().covers(site);
+  }
+
+  public int keyColumn() {
+    return anyRule().keyColumn();
   }
 
   public boolean hasKey(Event event) {
@@ -144,43 +112,20 @@ public final class Lane {
     return anyRule().keyOf(event);
   }
 
-  /** The longest window among the rules. Ceilings apply to windows of this length. */
+  /** The longest window among the rules. */
   public long withinMs() {
     return withinMs;
   }
 
-  /** The most that one event can weigh. */
-  public double heaviest() {
-    return heaviest;
+  /** Every column but the key. */
+  public Projection allColumns() {
+    BitSet columns = new BitSet();
+    columns.set(0, stream().columns().size());
+    columns.clear(anyRule().keyColumn());
+    return new Projection(columns);
   }
 
-  /** One bit for each member that the event is relevant to. */
-  public int relevance(Event event) {
-    if (event.time() <= spec.fromMs() - withinMs || event.time() >= spec.untilMs()) {
-      return 0;
-    }
-    int bits = 0;
-    for (int i = 0; i < members.size(); i++) {
-      if (members.get(i).evaluator().isRelevant(event)) {
-        bits |= 1 << i;
-      }
-    }
-    return bits;
-  }
-
-  /** The most that the event weighs to any rule, so that a sum of these bounds each rule's own. */
-  public double weight(Event event, int relevance) {
-    double weight = 0;
-    for (int i = 0; i < members.size(); i++) {
-      Member member = members.get(i);
-      for (int f = 0; (relevance >> i & 1) != 0 && f < member.filters().size(); f++) {
-        weight = Math.max(weight, member.filters().get(f).weight(event) * member.share(f));
-      }
-    }
-    return weight;
-  }
-
-  /** What the allowances of all sites weigh together, at most. It is always below 1. */
+  /** What the allowances of all sites weigh together for one rule, at most. It is below 1. */
   public double allowances() {
     return switch (plan()) {
       case ADAPTIVE -> ALLOWANCES;
@@ -189,37 +134,15 @@ public final class Lane {
     };
   }
 
-  /** One site's part of the {@link #allowances}. No change of the sites alters it. */
-  public int allowance(Roster roster, String site) {
+  /**
+   * One site's part of the {@link #allowances}, or nothing if that would hold no event. No change
+   * of the sites alters it.
+   */
+  public int allowance(LaneRule rule, Roster roster, String site) {
     int named = anyRule().sites().size();
     int shares = named == 0 ? roster.shares() : Math.min(named, roster.shares());
-    return roster.hasShare(site) ? Level.atMost(allowances() / shares) : Level.NONE;
-  }
-
-  /**
-   * Whether a site starts with this allowance. One that holds only a sliver of a heavy event spares
-   * few claims, yet makes every pull a broadcast; it is taken up later if the traffic shows that it
-   * pays.
-   */
-  public boolean startsSilent(int allowance) {
-    return plan() != Plan.ADAPTIVE || Level.weight(allowance) >= heaviest / 128;
-  }
-
-  /** A site's first claim on a key: room for a few events, and for several sites side by side. */
-  public int firstClaim() {
-    return Level.atMost(Math.min(1.0 / 8, 8 * heaviest));
-  }
-
-  /** The event's values as they cross a link. */
-  public List<Value> strip(Event event, boolean exhibit) {
-    Value[] values = new Value[event.values().size()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] =
-          i != anyRule().keyColumn() && (exhibit || columns.get(i))
-              ? event.values().get(i)
-              : Value.ABSENT;
-    }
-    return List.of(values);
+    int level = Level.atMost(allowances() / shares * rule.share(rule.spec().filter()));
+    return roster.hasShare(site) && Level.weight(level) >= rule.lightest() ? level : Level.NONE;
   }
 
   /** The event that a site pushed, with its key back in place: a copy that others can share. */

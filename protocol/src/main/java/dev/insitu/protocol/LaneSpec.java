@@ -1,19 +1,39 @@
 package dev.insitu.protocol;
 
+import dev.insitu.rules.Rule;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Rules with the same key that share one filter, and so their claims and pushed events. A lane
- * answers for the windows that end in its span; to change a filter, one lane ends and another
- * begins.
+ * All rules with the same stream, key and sites. They share a site's index, its claims and its
+ * pushed events. Rules join and leave while the lane runs.
  */
-public record LaneSpec(int id, Plan plan, long fromMs, long untilMs, List<Member> members) {
+public record LaneSpec(int id, Plan plan, List<Member> members) {
   /**
-   * A rule in a lane.
+   * A rule under one filter. It answers for the windows that end in its span; to change the filter,
+   * one member ends and another begins.
    *
+   * @param id what statements and requests call it; never used again in the lane
    * @param text its CREATE RULE statement
    * @param filter the position of the filter in use, among those derived from it
-   * @param untilMs when it was replaced or deleted; later windows are not judged
    */
-  public record Member(String text, int version, int filter, long untilMs) {}
+  public record Member(int id, String text, int version, int filter, long fromMs, long untilMs) {
+    public Member endingBy(long endMs) {
+      return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs));
+    }
+  }
+
+  public LaneSpec with(List<Member> others) {
+    return new LaneSpec(id, plan, others);
+  }
+
+  /** A lane in which these rules have always run. */
+  public static LaneSpec of(int id, Plan plan, List<Rule> rules) {
+    return new LaneSpec(
+        id,
+        plan,
+        IntStream.range(0, rules.size())
+            .mapToObj(i -> new Member(i, rules.get(i).text(), 1, 0, Time.DAWN, Time.FOREVER))
+            .toList());
+  }
 }

@@ -3,21 +3,26 @@ package dev.insitu.protocol;
 import java.util.Arrays;
 
 /**
- * Bounds on weight, as the small numbers that links carry. Each level is √2 times the one before,
- * and {@link #WHOLE} is a weight of 1: enough for a hit.
+ * Bounds on weight, as the small numbers that links carry. Up to a weight of 1/4 each level is √2
+ * times the one before. From there they rise by 0.05, since a busy key may stay near a hit for
+ * long, up to {@link #WHOLE}, a weight of 1: enough for a hit. Beyond that they double.
  */
 public final class Level {
   /** No event at all, not even a weightless one. */
   public static final int NONE = 0;
 
-  public static final int WHOLE = 50;
+  public static final int WHOLE = 54;
   public static final int UNLIMITED = 63;
 
+  private static final int QUARTER = WHOLE - 15;
   private static final double[] WEIGHTS = new double[UNLIMITED + 1];
 
   static {
     for (int level = 1; level < UNLIMITED; level++) {
-      WEIGHTS[level] = StrictMath.pow(2, (level - WHOLE) / 2.0);
+      WEIGHTS[level] =
+          level <= QUARTER
+              ? StrictMath.pow(2, (level - QUARTER) / 2.0) / 4
+              : level <= WHOLE ? (5 + level - QUARTER) / 20.0 : 1 << level - WHOLE;
     }
     WEIGHTS[UNLIMITED] = Double.POSITIVE_INFINITY;
   }

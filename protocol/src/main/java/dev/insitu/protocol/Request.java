@@ -13,22 +13,27 @@ public sealed interface Request {
 
   /**
    * Push what it takes to stay under this level in this span: every event, for {@link Level#NONE}.
+   * A site that could reach another level only by pushing most of its events answers with the level
+   * that it needs instead. So does every site if the span is empty: it then pushes nothing, and
+   * only cuts its claim from that instant on. Either way it answers with a {@link Statement.Limit}.
    *
    * @param quota if above 0, stop after about so many events, the earliest, and limit only their
    *     span
    */
-  record Pull(int lane, String key, long fromMs, long untilMs, int level, int quota)
+  record Pull(int lane, String key, int rule, long fromMs, long untilMs, int level, int quota)
       implements OfKey {}
 
   /** Say again the key's terms, and its pushed events from this instant on. */
   record Fetch(int lane, String key, long fromMs) implements OfKey {}
 
-  /** The key has many claimants: release the claim, or make do with this level. */
+  /**
+   * The key has many claimants: release the claim, or make do with this level if that is enough.
+   */
   record Shrink(int lane, String key, int level) implements OfKey {}
 
   /** An alert stands for this span, so the limits in it may be lifted. */
-  record Rest(int lane, String key, long fromMs, long untilMs) implements OfKey {}
+  record Rest(int lane, String key, int rule, long fromMs, long untilMs) implements OfKey {}
 
   /** So many pulls since the last tally would have reached this site, had it an allowance. */
-  record Tally(int lane, int pulls) implements Request {}
+  record Tally(int lane, int rule, int pulls) implements Request {}
 }

@@ -2,12 +2,17 @@ package dev.insitu.protocol;
 
 import dev.insitu.rules.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a site tells the coordinators. Only the order of statements on the same key matters, and not
- * even that among the pushes which come before all others.
+ * even that among the first pushes of events, which come before all others. A {@code rule} is the
+ * {@link LaneSpec.Member#id} of one of the lane's members.
  */
 public sealed interface Statement {
+  /** Stands for every rule of the lane, those that join it later included. */
+  int ALL_RULES = -1;
+
   /** The {@link LaneSpec#id} of the lane that it is about. */
   int lane();
 
@@ -28,28 +33,71 @@ public sealed interface Statement {
   }
 
   /**
-   * An event. It is sent once, with only the columns that the lane's rules read, unless it is an
-   * exhibit: then it has its number and every column but the key, for people to read in an alert.
+   * An event, with only the columns that the rules in doubt read. An exhibit has its number and
+   * every column but the key, for people to read in an alert.
    *
    * @param savedBeat the first beat that closes its {@code saved_at}
    * @param seq its number at the site, or {@link #NO_SEQ} if it is no exhibit
+   * @param replaces what the same event carried, if it was pushed before with fewer columns
+   * @param cause the rule that first needed it, or {@link #ALL_RULES}. It only says whose bytes
+   *     these are, and does not cross the link.
    */
-  record Push(int lane, String key, long timeMs, long savedBeat, long seq, List<Value> values)
+  record Push(
+      int lane,
+      String key,
+      long timeMs,
+      long savedBeat,
+      long seq,
+      List<Value> values,
+      Projection columns,
+      @Nullable Projection replaces,
+      int cause)
       implements OfKey {
     public static final long NO_SEQ = -1;
+
+    public Push(
+        int lane,
+        String key,
+        long timeMs,
+        long savedBeat,
+        long seq,
+        List<Value> values,
+        Projection columns,
+        @Nullable Projection replaces) {
+      this(lane, key, timeMs, savedBeat, seq, values, columns, replaces, ALL_RULES);
+    }
+
+    /** The push as the other end of a link gets it. */
+    public Push withoutCause() {
+      return new Push(lane, key, timeMs, savedBeat, seq, values, columns, replaces);
+    }
+
+    /** An event's first push, with the columns that have values. */
+    public Push(int lane, String key, long timeMs, long savedBeat, long seq, List<Value> values) {
+      this(lane, key, timeMs, savedBeat, seq, values, Projection.of(values), null);
+    }
   }
 
-  /** The site takes this level from now on. It needs no reply. */
-  record Claim(int lane, String key, long fromMs, int level) implements OfKey {}
+  /** The site takes this level from now on, for one rule or for all. It needs no reply. */
+  record Claim(int lane, String key, int rule, long fromMs, int level) implements OfKey {}
 
   /** The site has cut its claim to this level, and will not pass it before {@code untilMs}. */
-  record Limit(int lane, String key, long fromMs, long untilMs, int level) implements OfKey {}
+  record Limit(int lane, String key, int rule, long fromMs, long untilMs, int level)
+      implements OfKey {}
 
-  /** The claim ends at {@code fromMs}, and before that {@code level} was enough. */
-  record Release(int lane, String key, long fromMs, int level) implements OfKey {}
+  /**
+   * The claims of all rules are cut to this level, also in the past, and end at {@code fromMs}.
+   *
+   * @param fromMs {@link Time#FOREVER} if they go on
+   * @param exceptions the rules that are cut to another level
+   */
+  record Release(int lane, String key, long fromMs, int level, List<RuleLevel> exceptions)
+      implements OfKey {}
+
+  record RuleLevel(int rule, int level) {}
 
   /** In this span the site is free of all limits. */
-  record Lift(int lane, String key, long fromMs, long untilMs) implements OfKey {}
+  record Lift(int lane, String key, int rule, long fromMs, long untilMs) implements OfKey {}
 
   /** The whole terms, for a reader who missed how they came about. */
   record Restate(int lane, String key, Terms terms) implements OfKey {}
@@ -62,11 +110,11 @@ public sealed interface Statement {
    */
   record Resend(int lane, String key, long fromMs, long changedFromMs) implements OfKey {}
 
-  /** The level that the site has for every key unasked. The first one opens the lane. */
-  record Allowance(int lane, Steps level) implements Statement {}
+  /** The level that the site has for every key unasked. The first one opens the rule. */
+  record Allowance(int lane, int rule, Steps level) implements Statement {}
 
-  /** As levels, the weight that a hundred events lately had under each filter of each rule. */
-  record Survey(int lane, List<Integer> levels) implements Statement {
+  /** As levels, the weight that a hundred events lately had under each of the rule's filters. */
+  record Survey(int lane, int rule, List<Integer> levels) implements Statement {
     public static final int EVENTS = 100;
   }
 }

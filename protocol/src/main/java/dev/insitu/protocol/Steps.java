@@ -81,6 +81,11 @@ public final class Steps {
     return lowest;
   }
 
+  /** The level from the last change on. */
+  public int last() {
+    return level(steps.length - 1);
+  }
+
   /** The first instant at which this level is above the other, or {@link Time#FOREVER}. */
   public long firstAbove(Steps other) {
     for (long timeMs = Time.DAWN;

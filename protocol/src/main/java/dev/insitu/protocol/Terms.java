@@ -1,41 +1,75 @@
 package dev.insitu.protocol;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one site has promised about one key. Together with the site's allowance they give its
- * <em>ceiling</em>, and the site keeps this invariant: for each event that it has not pushed, the
- * ceiling at the event's time is above {@link Level#NONE}, and admits the weight of all unpushed
- * events in the window that the event ends.
+ * What one site has promised about one key. For each rule of the lane, together with the site's
+ * allowance for that rule, they give its <em>ceiling</em>, and the site keeps this invariant: for
+ * each relevant event that the rule does not know, the ceiling at the event's time is above {@link
+ * Level#NONE}, and admits the weight of all such events in the window that the event ends.
  *
- * @param claimed what the site took for itself
- * @param limit what it agreed to stay under, at a coordinator's request
+ * <p>Most keys have one claim that serves all rules. A statement has the same effect on a rule
+ * whether or not that rule is listed in {@code own}, so two readers need not forget at the same
+ * time.
+ *
+ * @param shared what the site took for itself, for each rule that is not listed
+ * @param own the rules whose terms differ from that, by rising id
  */
-public record Terms(Steps claimed, Steps limit) {
-  public static final Terms SILENT = new Terms(Steps.NONE, Steps.UNLIMITED);
+public record Terms(Steps shared, List<OfRule> own) {
+  public static final Terms SILENT = new Terms(Steps.NONE, List.of());
 
-  public Steps ceiling(Steps allowance) {
-    return claimed.max(allowance).min(limit);
+  /**
+   * @param claimed what the site took for itself
+   * @param limit what it agreed to stay under, at a coordinator's request
+   */
+  public record OfRule(int rule, Steps claimed, Steps limit) {
+    public Steps ceiling(Steps allowance) {
+      return claimed.max(allowance).min(limit);
+    }
+
+    /** No more than the ceiling is at any instant from this one on. */
+    public int lowestCeiling(Steps allowance, long fromMs) {
+      return Math.min(
+          limit.lowestFrom(fromMs),
+          Math.max(claimed.lowestFrom(fromMs), allowance.lowestFrom(fromMs)));
+    }
+  }
+
+  public OfRule of(int rule) {
+    int position = positionOf(rule);
+    return position >= 0 ? own.get(position) : new OfRule(rule, shared, Steps.UNLIMITED);
   }
 
   /** The terms after a statement. Sites and coordinators both keep theirs with this. */
   public Terms after(Statement.OfKey statement) {
     if (statement instanceof Statement.Claim claim) {
-      return new Terms(claimed.raise(claim.fromMs(), Time.FOREVER, claim.level()), limit);
+      UnaryOperator<Steps> raise =
+          steps -> steps.raise(claim.fromMs(), Time.FOREVER, claim.level());
+      return claim.rule() == Statement.ALL_RULES
+          ? changeAll(raise, UnaryOperator.identity())
+          : change(claim.rule(), raise, UnaryOperator.identity());
     } else if (statement instanceof Statement.Limit cut) {
-      return new Terms(
-          claimed.lower(cut.fromMs(), Time.FOREVER, cut.level()),
-          limit.lower(cut.fromMs(), cut.untilMs(), cut.level()));
+      return change(
+          cut.rule(),
+          claimed -> claimed.lower(cut.fromMs(), Time.FOREVER, cut.level()),
+          limit -> limit.lower(cut.fromMs(), cut.untilMs(), cut.level()));
     } else if (statement instanceof Statement.Release release) {
-      return new Terms(
-          claimed
-              .lower(Time.DAWN, release.fromMs(), release.level())
-              .set(release.fromMs(), Time.FOREVER, Level.NONE),
-          limit);
+      Terms after =
+          changeAll(
+              claimed -> released(claimed, release, release.level()), UnaryOperator.identity());
+      for (Statement.RuleLevel exception : release.exceptions()) {
+        Steps claimed = released(of(exception.rule()).claimed(), release, exception.level());
+        after = after.change(exception.rule(), unused -> claimed, UnaryOperator.identity());
+      }
+      return after;
     } else if (statement instanceof Statement.Lift lift) {
-      return new Terms(
-          claimed.set(lift.fromMs(), lift.untilMs(), Level.UNLIMITED),
-          limit.set(lift.fromMs(), lift.untilMs(), Level.UNLIMITED));
+      UnaryOperator<Steps> free =
+          steps -> steps.set(lift.fromMs(), lift.untilMs(), Level.UNLIMITED);
+      return change(lift.rule(), free, free);
     } else if (statement instanceof Statement.Restate restate) {
       return restate.terms();
     }
@@ -44,16 +78,72 @@ public record Terms(Steps claimed, Steps limit) {
 
   /** The one claim that gives these terms, if there is one. */
   public Statement.@Nullable Claim asClaim(int lane, String key) {
-    int last = claimed.size() - 1;
+    int last = shared.size() - 1;
     boolean plain =
-        limit.equals(Steps.UNLIMITED)
-            && claimed.level(last) > Level.NONE
-            && (last == 0 || (last == 1 && claimed.level(0) == Level.NONE));
-    return plain ? new Statement.Claim(lane, key, claimed.start(last), claimed.level(last)) : null;
+        own.isEmpty()
+            && shared.last() > Level.NONE
+            && (last == 0 || (last == 1 && shared.level(0) == Level.NONE));
+    return plain
+        ? new Statement.Claim(lane, key, Statement.ALL_RULES, shared.start(last), shared.last())
+        : null;
   }
 
-  public Terms forgetBefore(long timeMs) {
-    Terms rest = new Terms(claimed.forgetBefore(timeMs), limit.forgetBefore(timeMs));
+  /** Whether some rule has a claim that does not end. */
+  public boolean claimsOn() {
+    return shared.last() > Level.NONE
+        || own.stream().anyMatch(terms -> terms.claimed().last() > Level.NONE);
+  }
+
+  /** Drops the steps that ended before this instant, and the rules that have left the lane. */
+  public Terms forgetBefore(long timeMs, Lane lane) {
+    UnaryOperator<Steps> forget = steps -> steps.forgetBefore(timeMs);
+    List<OfRule> current = own.stream().filter(terms -> lane.member(terms.rule()) != null).toList();
+    Terms rest = new Terms(shared, current).changeAll(forget, forget);
     return rest.equals(SILENT) ? SILENT : rest.equals(this) ? this : rest;
+  }
+
+  private static Steps released(Steps claimed, Statement.Release release, int level) {
+    return claimed
+        .lower(Time.DAWN, Time.FOREVER, level)
+        .set(release.fromMs(), Time.FOREVER, Level.NONE);
+  }
+
+  private Terms changeAll(UnaryOperator<Steps> claimed, UnaryOperator<Steps> limit) {
+    Steps common = claimed.apply(shared);
+    List<OfRule> differing = new ArrayList<>(own.size());
+    for (OfRule terms : own) {
+      addUnlessShared(
+          new OfRule(terms.rule(), claimed.apply(terms.claimed()), limit.apply(terms.limit())),
+          common,
+          differing);
+    }
+    return new Terms(common, List.copyOf(differing));
+  }
+
+  private Terms change(int rule, UnaryOperator<Steps> claimed, UnaryOperator<Steps> limit) {
+    OfRule before = of(rule);
+    int position = positionOf(rule);
+    int first = position >= 0 ? position : -position - 1;
+    List<OfRule> differing = new ArrayList<>(own.subList(0, first));
+    addUnlessShared(
+        new OfRule(rule, claimed.apply(before.claimed()), limit.apply(before.limit())),
+        shared,
+        differing);
+    differing.addAll(own.subList(position >= 0 ? first + 1 : first, own.size()));
+    return new Terms(shared, List.copyOf(differing));
+  }
+
+  private static void addUnlessShared(OfRule terms, Steps shared, List<OfRule> differing) {
+    if (!terms.claimed().equals(shared) || !terms.limit().equals(Steps.UNLIMITED)) {
+      differing.add(terms);
+    }
+  }
+
+  /** As {@link Collections#binarySearch} gives it. */
+  private int positionOf(int rule) {
+    return own.isEmpty()
+        ? -1
+        : Collections.binarySearch(
+            own, new OfRule(rule, shared, shared), (one, other) -> one.rule() - other.rule());
   }
 }

@@ -34,6 +34,9 @@ public final class Time {
   /** Two machines' monotonic clocks drift apart by up to one part in so many (50 ppm). */
   private static final long DRIFT_ONE_IN = 20_000;
 
+  /** A pull that goes to many sites is cheaper still if its bounds are multiples of this. */
+  public static final long COARSE_GRAIN_MS = 32 * GRAIN_MS;
+
   private Time() {}
 
   /** The time in which two clocks may drift apart by this much. */

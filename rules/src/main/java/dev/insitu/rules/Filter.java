@@ -1,8 +1,10 @@
 package dev.insitu.rules;
 
 import dev.insitu.rules.filters.Filters;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One necessary condition for a hit that adds up over events and sites: every event has a weight,
@@ -15,18 +17,69 @@ public interface Filter {
     return Filters.of(rule);
   }
 
+  /** Whether the rule reads no uncertain column, so that every window's probability is 0 or 1. */
+  static boolean isCertain(Rule rule) {
+    return Evaluator.of(rule).columns().stream()
+        .allMatch(column -> rule.stream().columns().get(column).type().isCertain());
+  }
+
   /** The weight of a relevant event; it may be 0. */
   double weight(Event event);
 
-  /** The most that any one event can weigh. */
+  /** The most that any one event, or any one {@link #group} of a site's events, can weigh. */
   double heaviest();
+
+  /**
+   * The mean that a hit needs of the filter's total. An event weighs what it adds to that, over
+   * this.
+   */
+  double budget();
+
+  /** Equal for filters that total the same thing under the same condition, whatever their needs. */
+  Object subject();
+
+  /** Under a certain count, what one event weighs: less room holds nothing. Otherwise 0. */
+  default double lightest() {
+    return 0;
+  }
+
+  /**
+   * Under a distinct count, the value that the event is counted by; otherwise null. A thousand
+   * calls to one number are one number, so the events of a group weigh no more than {@link
+   * #heaviest} together.
+   */
+  default @Nullable Object group(Event event) {
+    return null;
+  }
+
+  /**
+   * The most that all of one site's events can weigh together; infinite unless sites are counted.
+   */
+  default double mostAtOneSite() {
+    return Double.POSITIVE_INFINITY;
+  }
+
+  /** What these relevant events of one site weigh together. */
+  default double weight(List<Event> events) {
+    double alone = 0;
+    Map<Object, Double> groups = new HashMap<>();
+    for (Event event : events) {
+      Object group = group(event);
+      if (group == null) {
+        alone += weight(event);
+      } else {
+        groups.merge(group, weight(event), (sum, more) -> Math.min(heaviest(), sum + more));
+      }
+    }
+    return alone + groups.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
 
   /**
    * False only if no hit can be made of the known events and any others within the given limits.
    *
    * @param known relevant events of one key, in time order
    * @param unseen for each site that may hold further relevant events, at any times, the most that
-   *     they weigh together; may be infinite
+   *     they {@linkplain #weight(List) weigh together}; may be infinite
    */
   boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work);
 

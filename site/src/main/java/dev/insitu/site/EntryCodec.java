@@ -141,6 +141,9 @@ final class EntryCodec {
     if (note instanceof Note.Pushed pushed) {
       out.writeVarLong(2L * pushed.lane() + (pushed.exhibit() ? 2 : 1));
       out.writeVarLong(pushed.seq());
+      Plain.writeProjection(out, pushed.columns());
+      Plain.writeReplaced(out, pushed.replaces());
+      out.writeSignedLong(pushed.cause());
     } else {
       out.writeVarLong(0);
       Plain.writeStatement(out, ((Note.Said) note).statement());
@@ -151,6 +154,12 @@ final class EntryCodec {
     int tag = (int) in.readVarLong();
     return tag == 0
         ? new Note.Said(Plain.readStatement(in))
-        : new Note.Pushed((tag - 1) / 2, in.readVarLong(), tag % 2 == 0);
+        : new Note.Pushed(
+            (tag - 1) / 2,
+            in.readVarLong(),
+            tag % 2 == 0,
+            Plain.readProjection(in),
+            Plain.readReplaced(in),
+            (int) in.readSignedLong());
   }
 }

@@ -10,9 +10,15 @@ final class Indexer {
   private static final int CATCH_UP_EVENTS = 16_384;
 
   private final SiteState state;
+  private boolean mayExtend;
 
   Indexer(SiteState state) {
     this.state = state;
+  }
+
+  /** Notes that rules may have joined whose windows reach before their lane's index. */
+  void onNewRules() {
+    mayExtend = true;
   }
 
   /** Takes one step for the lanes that are built. */
@@ -28,7 +34,11 @@ final class Indexer {
    */
   boolean catchUp() {
     if (isCurrent()) {
-      return false;
+      mayExtend =
+          mayExtend
+              && state.lanes().stream()
+                  .anyMatch(cache -> cache.index().extendBack(CATCH_UP_EVENTS));
+      return mayExtend;
     }
     advance();
     if (isBehind()) {
@@ -36,13 +46,14 @@ final class Indexer {
     }
     List<LaneCache> unbuilt = lanes(false);
     indexSome(unbuilt);
-    unbuilt.forEach(cache -> cache.shelve(state.closedMs()));
-    return !unbuilt.stream().allMatch(LaneCache::isBuilt);
+    unbuilt.forEach(cache -> cache.index().sweep(state.closedMs()));
+    return mayExtend || !isCurrent();
   }
 
   /** Whether a report would have to wait for the index. A new lane's can be left out of it. */
   boolean isOwed() {
-    return !isCurrent() && (isBehind() || lanes(false).stream().anyMatch(LaneCache::isOpen));
+    return (mayExtend || !isCurrent())
+        && (isBehind() || state.lanes().stream().anyMatch(LaneCache::owesIndex));
   }
 
   /** Indexes every closed event for the lanes that are built. */
@@ -55,7 +66,7 @@ final class Indexer {
   /** Whether every lane has every closed event. This is asked several times in each beat. */
   private boolean isCurrent() {
     for (LaneCache cache : state.lanes()) {
-      if (!cache.isBuilt() || cache.resumeSeq() < state.closedSeq()) {
+      if (!cache.index().isBuilt() || cache.index().resumeSeq() < state.closedSeq()) {
         return false;
       }
     }
@@ -64,7 +75,7 @@ final class Indexer {
 
   private boolean isBehind() {
     for (LaneCache cache : state.lanes()) {
-      if (cache.isBuilt() && cache.resumeSeq() < state.closedSeq()) {
+      if (cache.index().isBuilt() && cache.index().resumeSeq() < state.closedSeq()) {
         return true;
       }
     }
@@ -73,7 +84,7 @@ final class Indexer {
 
   private List<LaneCache> lanes(boolean built) {
     List<LaneCache> caches = new ArrayList<>(state.lanes());
-    caches.removeIf(cache -> cache.isBuilt() != built);
+    caches.removeIf(cache -> cache.index().isBuilt() != built);
     return caches;
   }
 
@@ -85,7 +96,7 @@ final class Indexer {
   private long resumeSeq(List<LaneCache> caches) {
     long seq = state.closedSeq();
     for (LaneCache cache : caches) {
-      seq = Math.min(seq, cache.resumeSeq());
+      seq = Math.min(seq, cache.index().resumeSeq());
     }
     return seq;
   }
@@ -95,7 +106,8 @@ final class Indexer {
       List<LaneCache> readers = new ArrayList<>(caches);
       readers.removeIf(
           cache ->
-              cache.resumeSeq() >= untilSeq || !cache.lane().stream().name().equals(stream.name()));
+              cache.index().resumeSeq() >= untilSeq
+                  || !cache.lane().stream().name().equals(stream.name()));
       state
           .store()
           .scan(
@@ -104,13 +116,13 @@ final class Indexer {
               untilSeq,
               saved -> {
                 for (LaneCache cache : readers) {
-                  if (saved.seq() >= cache.resumeSeq()) {
+                  if (saved.seq() >= cache.index().resumeSeq()) {
                     cache.index(saved, state.reportedSeq());
                   }
                 }
                 return true;
               });
     }
-    caches.forEach(cache -> cache.markIndexed(untilSeq, state.closedSeq()));
+    caches.forEach(cache -> cache.index().markIndexed(untilSeq, state.closedSeq()));
   }
 }

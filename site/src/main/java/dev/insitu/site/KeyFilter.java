@@ -1,166 +1,240 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local filter, for one key and one report. It works out what the site must say so that the
- * invariant of {@link Terms} holds again after new events and requests. It changes nothing: what it
+ * invariant of {@link Terms} holds again, for every rule, after new events and requests. What it
  * says takes effect when the report is applied.
  */
 final class KeyFilter {
-  /** Covers the rounding of a sliding sum. */
-  private static final double ROUNDING = 1e-9;
-
   /** A key that had this many events pushed in one window is cheaper to claim generously. */
   private static final int MANY_PUSHES = 6;
 
-  /** A visitor that has been quiet this long is taken to have left. */
-  private static final long LEFT_AFTER_MS = 120_000;
+  /**
+   * An event that weighs this much to a rule is pushed with that rule's columns, asked for or not.
+   */
+  private static final double NOTABLE = 1.0 / 32;
 
-  /** For how many windows a shrunken claim is held down. */
-  private static final int SHRUNK_WINDOWS = 6;
+  /** A site sends no more of one window again, as an alert shows only a few. */
+  private static final int MOST_EXHIBITS = 8;
+
+  /** Three events of this weight may be a hit, and be alerted without a pull. */
+  private static final double DECISIVE = 1.0 / 3;
+
+  private final LaneCache cache;
+  private final Lane lane;
+  private final List<RuleFilter> rules;
+  private final long nowMs;
+  private final KeyHistory history;
+  private final KeyEvents events;
+  private final Map<Long, Push> pushes = new TreeMap<>();
+  private final List<Statement> said = new ArrayList<>(0);
+  private final Map<RuleFilter, Long> recheckFromMs = new HashMap<>(0);
 
   /**
-   * What is the same for all keys of a lane in one report.
-   *
-   * @param mayClaim if not, a violation is always mended by pushing
-   * @param pushesAll whether new events are pushed even if they fit under the ceiling
+   * The rules that had no claim and needed one, and whether an allowance would have spared them
+   * all.
    */
-  record Setting(
-      LaneCache cache,
-      Steps allowance,
-      boolean mayClaim,
-      boolean pushesAll,
-      long nowMs,
-      long nextSeq) {}
+  private final List<RuleFilter> claimants = new ArrayList<>(0);
 
-  private final Setting setting;
-  private final Lane lane;
-  private final Trail trail;
-  private final BitSet pushing = new BitSet(0);
-  private final List<Statement> said = new ArrayList<>(0);
+  private boolean light = true;
+  private @Nullable LaneRule pulled;
   private Terms terms;
-  private long checkFromMs;
-  private boolean pulled;
-  private double lightestClaimed = Double.POSITIVE_INFINITY;
 
-  KeyFilter(Setting setting, Trail trail) {
-    this.setting = setting;
-    this.lane = setting.cache().lane();
-    this.trail = trail;
-    this.terms = trail.terms();
-    this.checkFromMs = trail.uncheckedFromMs;
+  /**
+   * @param evidence whether an alert may follow without another pull, and need it as an exhibit
+   */
+  private record Push(SavedEvent saved, Projection columns, boolean evidence, int cause) {}
+
+  KeyFilter(LaneCache cache, List<RuleFilter> rules, String key, long nowMs) {
+    this.cache = cache;
+    this.lane = cache.lane();
+    this.rules = rules;
+    this.nowMs = nowMs;
+    KeyHistory found = cache.find(key);
+    this.history = found == null ? new KeyHistory(key, Time.DAWN) : found;
+    this.events = new KeyEvents(cache, key, nowMs);
+    this.terms = history.terms;
   }
 
-  /** Has the events from this instant on checked again, against a lower allowance. */
-  void recheckFrom(long timeMs) {
-    checkFromMs = Math.min(checkFromMs, timeMs);
+  KeyHistory history() {
+    return history;
   }
 
-  void serve(Request request) {
-    if (request instanceof Request.Pull pull) {
-      pulled = true;
-      recall(pull.fromMs());
-      limit(pull.fromMs(), withinQuota(pull), pull.level());
-    } else if (request instanceof Request.Shrink shrink) {
-      shrink(shrink.level());
-    } else if (request instanceof Request.Rest rest) {
-      say(new Statement.Lift(lane.id(), trail.key, rest.fromMs(), rest.untilMs()));
+  KeyEvents events() {
+    return events;
+  }
+
+  Terms terms() {
+    return terms;
+  }
+
+  /**
+   * What the rule lacks of the windows that end from this instant on, after this report's pushes.
+   */
+  UnsentEvents unsent(LaneRule rule, long firstEndMs) {
+    return events.unsent(rule, firstEndMs, seq -> isKnownTo(rule, seq));
+  }
+
+  /** Has the events from this instant on checked again, as their ceiling is now lower. */
+  void recheckFrom(RuleFilter rule, long timeMs) {
+    recheckFromMs.merge(rule, timeMs, Math::min);
+  }
+
+  void markPulled(LaneRule rule) {
+    pulled = rule;
+  }
+
+  /** Sends the heavy pushed events of a span again, as exhibits, unless they were sent as such. */
+  void exhibit(LaneRule rule, long fromMs, long untilMs) {
+    if (history.newestSentMs < fromMs) {
+      return;
     }
+    events.from(fromMs).stream()
+        .filter(
+            saved ->
+                saved.event().time() >= fromMs
+                    && saved.event().time() < untilMs
+                    && history.isKnownTo(rule, saved.seq()))
+        .filter(saved -> rule.isRelevant(saved.event()) && rule.isHeavy(saved.event()))
+        .limit(MOST_EXHIBITS)
+        .filter(saved -> !Objects.requireNonNull(history.sent(saved.seq())).exhibit())
+        .forEach(
+            saved ->
+                pushes.putIfAbsent(saved.seq(), new Push(saved, rule.columns(), true, rule.id())));
   }
 
-  /** Gives up the claim on a key that has no unpushed event from now on. */
-  void release() {
-    recall(Time.DAWN);
-    double most = -1;
-    SlidingWindow window = new SlidingWindow(0);
-    for (int i = 0; i < trail.size(); i++) {
-      window.moveTo(i);
-      if (isCached(i)) {
-        most = Math.max(most, window.weight());
-      }
-    }
-    long fromMs = Time.floor(setting.nowMs());
-    say(
-        new Statement.Release(
-            lane.id(), trail.key, fromMs, most < 0 ? Level.NONE : Level.atLeast(most)));
-    recheckFrom(fromMs);
+  void say(Statement.OfKey statement) {
+    terms = terms.after(statement);
+    said.add(statement);
+  }
+
+  /** Whether a claim was made that allowances would have spared. */
+  boolean claimedLightly() {
+    return light && !claimants.isEmpty();
   }
 
   /** Mends every violation, and adds the outcome to a report: the events first, then the terms. */
   void finish(List<Note> notes) {
-    enforce();
-    int specimen = pulled ? heaviestPushed() : -1;
-    for (int i = pushing.nextSetBit(0); i >= 0; i = pushing.nextSetBit(i + 1)) {
-      long seq = trail.seq(i, setting.nextSeq());
-      notes.add(
-          new Note.Pushed(
-              lane.id(),
-              seq,
-              (i == specimen && trail.weight(i) > lane.heaviest() / 64)
-                  || Exhibits.isChosen(seq, trail.weight(i))));
+    LongList unchecked = cache.unchecked().get(history.key);
+    List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
+    for (RuleFilter rule : rules) {
+      long fromMs = Math.min(recheckFromMs.getOrDefault(rule, Time.FOREVER), admit(rule, fresh));
+      if (fromMs < Time.FOREVER) {
+        enforce(rule, Math.max(fromMs, nowMs - Time.KEPT_MS - rule.rule().withinMs()));
+      }
     }
+
+    claimants.forEach(rule -> rule.chargeClaim(1.0 / claimants.size(), light));
+    Push specimen = specimen();
+    pushes.values().forEach(push -> notes.add(note(push, push == specimen)));
     said.forEach(statement -> notes.add(new Note.Said(statement)));
   }
 
-  /** Whether a claim was made that this much allowance would have spared. */
-  boolean claimedUnder(double weight) {
-    return lightestClaimed <= weight;
+  /**
+   * Pushes the new events for which nothing else will do, and returns the time of the earliest
+   * other one that may not fit.
+   */
+  private long admit(RuleFilter rule, List<SavedEvent> fresh) {
+    long fromMs = Time.FOREVER;
+    Steps limit = terms.of(rule.id()).limit();
+    boolean watched = rule.rule().isNearHit(terms);
+    // A busy key at its limit would be read in full for every beat.
+    boolean hurried = history.load != null && history.load.wasJustRead();
+    for (SavedEvent saved : fresh) {
+      long timeMs = saved.event().time();
+      if (timeMs >= fromMs && !watched && !rule.pushesAll() && limit.at(timeMs) > Level.NONE
+          || !rule.rule().isRelevant(saved.event())
+          || isKnownTo(rule.rule(), saved.seq())) {
+        continue;
+      }
+      if (rule.pushesAll()
+          || limit.at(timeMs) == Level.NONE
+          || watched && rule.rule().isHeavy(saved.event())) {
+        push(rule, saved);
+      } else if (!cache.isSurelyUnder(rule.state(), rule.allowance(), history.key, timeMs)) {
+        if (hurried && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
+          push(rule, saved);
+        } else {
+          fromMs = Math.min(fromMs, timeMs);
+        }
+      }
+    }
+    return fromMs;
   }
 
-  private void enforce() {
-    recall(checkFromMs - lane.withinMs());
-    int first =
-        trail.indexOf(Math.max(checkFromMs, setting.nowMs() - Time.KEPT_MS - lane.withinMs()));
-    SlidingWindow window = null;
-    for (int i = first; i < trail.size(); i++) {
-      if (!isCached(i)) {
-        continue;
+  /** Visits every unsent event from this instant on, and claims or pushes until it fits. */
+  private void enforce(RuleFilter rule, long fromMs) {
+    int lowest = terms.of(rule.id()).lowestCeiling(rule.allowance(), fromMs);
+    // After a pull the events are in hand, and the load would have to reach back to its start.
+    if (lowest > Level.NONE && !recheckFromMs.containsKey(rule)) {
+
+      double bound = events.bound(rule.state(), fromMs, Level.weight(lowest));
+      if (bound <= Level.weight(lowest)) {
+        shareClaim(rule, fromMs, bound);
+        return;
       }
-      long timeMs = trail.timeMs(i);
-      if (terms.limit().at(timeMs) == Level.NONE
-          || (setting.pushesAll() && timeMs >= trail.uncheckedFromMs)) {
-        if (window != null) {
-          window.moveTo(i);
-          window.push(i);
-        } else {
-          pushing.set(i);
-        }
-        continue;
-      }
-      if (window == null) {
-        window = new SlidingWindow(trail.indexOf(timeMs - lane.withinMs() + 1));
-      }
+    }
+    UnsentEvents unsent = unsent(rule.rule(), fromMs);
+    int first = unsent.indexOf(fromMs);
+    UnsentEvents.Window window = unsent.new Window(fromMs);
+    for (int i = first; i < unsent.size(); i++) {
       window.moveTo(i);
-      if (!fits(window, timeMs) && setting.mayClaim()) {
-        claim(window, i);
+      if (!fits(rule, window, unsent.timeMs(i)) && lane.plan() == Plan.ADAPTIVE) {
+        claim(rule, unsent, window, i);
       }
-      while (isCached(i) && !fits(window, timeMs)) {
-        window.push(cheapestCure(window, i));
+      while (!unsent.isRemoved(i) && !fits(rule, window, unsent.timeMs(i))) {
+        int cure = cheapestCure(rule, unsent, window, i);
+        window.remove(cure);
+        push(rule, unsent.get(cure));
       }
     }
   }
 
-  private int ceilingAt(long timeMs) {
-    return Math.min(
-        terms.limit().at(timeMs),
-        Math.max(terms.claimed().at(timeMs), setting.allowance().at(timeMs)));
+  /**
+   * Has a rule bear its part of a claim that another has just made, if it would have made it too.
+   */
+  private void shareClaim(RuleFilter rule, long timeMs, double weight) {
+    if (!claimants.isEmpty()
+        && history.terms.of(rule.id()).claimed().at(timeMs) == Level.NONE
+        && weight > Level.weight(rule.allowance().at(timeMs))) {
+      addClaimant(rule, weight);
+    }
   }
 
-  private boolean fits(SlidingWindow window, long timeMs) {
-    int ceiling = ceilingAt(timeMs);
+  private void addClaimant(RuleFilter rule, double weight) {
+    if (claimants.isEmpty() || claimants.get(claimants.size() - 1) != rule) {
+      claimants.add(rule);
+    }
+    light &= weight <= Level.weight(rule.share());
+  }
+
+  private int ceilingAt(RuleFilter rule, long timeMs) {
+    Terms.OfRule own = terms.of(rule.id());
+    return Math.min(
+        own.limit().at(timeMs), Math.max(own.claimed().at(timeMs), rule.allowance().at(timeMs)));
+  }
+
+  private boolean fits(RuleFilter rule, UnsentEvents.Window window, long timeMs) {
+    int ceiling = ceilingAt(rule, timeMs);
     return ceiling > Level.NONE && window.weight() <= Level.weight(ceiling);
   }
 
@@ -168,159 +242,124 @@ final class KeyFilter {
    * Many light events are cheaper to claim than to push. One heavy event is pushed instead, since a
    * claim that held it would crowd out the key's other sites for hours.
    */
-  private void claim(SlidingWindow window, int index) {
-    long timeMs = trail.timeMs(index);
-    int ceiling = ceilingAt(timeMs);
-    int limit = terms.limit().at(timeMs);
+  private void claim(RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, int index) {
+    long timeMs = unsent.timeMs(index);
+    Terms.OfRule own = terms.of(rule.id());
+    int ceiling = ceilingAt(rule, timeMs);
+    int limit = own.limit().at(timeMs);
     if (ceiling == limit) {
       return;
     }
+    int first = rule.firstClaim(timeMs);
     int level =
-        trail.weight(index) <= Level.weight(lane.firstClaim()) ? lane.firstClaim() : Level.NONE;
+        own.claimed().at(timeMs) == Level.NONE && unsent.weight(index) <= Level.weight(first)
+            ? first
+            : Level.NONE;
     if (window.weight() > Level.weight(Math.max(level, ceiling))
-        && (trail.weight(window.heaviest()) < window.weight() / 4
-            || window.pushedEarlier >= MANY_PUSHES)) {
-      level = Level.atLeast(2 * window.weight());
+        && (unsent.weight(window.heaviest()) < window.weight() / 4
+            || rule.rule().countsSites()
+            || unsent.sentBefore(timeMs) >= MANY_PUSHES && !rule.rule().isNearHit(terms))) {
+      level = rule.roomFor(window.weight());
     }
     level = Math.min(level, limit);
-    if (level > ceiling) {
-      // Where one event is late, others are: reach back as far again, rather than claim for each.
-      long lateMs = Math.max(0, setting.nowMs() - timeMs - Time.GRAIN_MS);
-      say(new Statement.Claim(lane.id(), trail.key, Time.floor(timeMs - lateMs), level));
-      lightestClaimed = Math.min(lightestClaimed, window.weight());
+    if (level <= ceiling) {
+      return;
     }
+    // Where one event is late, others are: reach back as far again, rather than claim for each.
+    long fromMs = Time.floor(timeMs - Math.max(0, nowMs - timeMs - Time.GRAIN_MS));
+    int shared = Math.min(level, Lane.STANDARD_CLAIM);
+    // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
+    if (terms.shared().at(timeMs) < shared
+        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
+        && limit == Level.UNLIMITED) {
+      say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
+    }
+    if (terms.of(rule.id()).claimed().at(timeMs) < level) {
+      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level));
+    }
+    addClaimant(rule, window.weight());
   }
 
   /**
    * The heaviest event, unless it would take many such; pushing the last always ends its violation.
    */
-  private int cheapestCure(SlidingWindow window, int last) {
-    int ceiling = ceilingAt(trail.timeMs(last));
-    if (ceiling == Level.NONE || trail.weight(last) >= lane.heaviest() / 2) {
+  private int cheapestCure(
+      RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, int last) {
+    int ceiling = ceilingAt(rule, unsent.timeMs(last));
+    if (ceiling == Level.NONE || unsent.weight(last) >= rule.rule().heaviest() / 2) {
       return last;
     }
     int heaviest = window.heaviest();
-    return window.weight() - Level.weight(ceiling) > 16 * trail.weight(heaviest) ? last : heaviest;
+    return window.weight() - Level.weight(ceiling) > 16 * unsent.weight(heaviest) ? last : heaviest;
   }
 
-  private long withinQuota(Request.Pull pull) {
-    int left = pull.quota();
-    for (int i = trail.indexOf(pull.fromMs()); left > 0 && i < trail.size(); i++) {
-      if (isCached(i) && --left == 0) {
-        return Math.min(pull.untilMs(), trail.timeMs(i) + 1);
+  private void push(RuleFilter rule, SavedEvent saved) {
+    Projection columns = rule.rule().columns();
+    boolean evidence =
+        rule.pushesAll() && Exhibits.isChosen(saved.seq(), rule.rule().weight(saved.event()))
+            || terms.of(rule.id()).limit().at(saved.event().time()) == Level.NONE;
+    pushes.merge(
+        saved.seq(),
+        new Push(saved, columns, evidence, rule.cause()),
+        (before, more) ->
+            new Push(
+                saved,
+                before.columns().and(columns),
+                evidence || before.evidence(),
+                before.cause()));
+    rule.chargePush();
+  }
+
+  private boolean isKnownTo(LaneRule rule, long seq) {
+    Push push = pushes.isEmpty() ? null : pushes.get(seq);
+    return push != null && push.columns().covers(rule.columns()) || history.isKnownTo(rule, seq);
+  }
+
+  /**
+   * The heaviest event of an answer is an exhibit, so that an alert has evidence from each site.
+   */
+  private @Nullable Push specimen() {
+    LaneRule rule = pulled;
+    return rule == null
+        ? null
+        : pushes.values().stream()
+            .filter(push -> rule.isRelevant(push.saved().event()))
+            .max(Comparator.comparingDouble(push -> rule.weight(push.saved().event())))
+            .filter(push -> rule.weight(push.saved().event()) > rule.heaviest() / 64)
+            .orElse(null);
+  }
+
+  /**
+   * An event that goes a second time takes the columns of all rules, so that it won't go a third.
+   */
+  private Note note(Push push, boolean specimen) {
+    long seq = push.saved().seq();
+    KeyHistory.Sent before = history.sent(seq);
+    Projection columns = before == null ? push.columns() : before.columns().and(push.columns());
+    double weight = 0;
+    for (RuleFilter other : rules) {
+      LaneRule rule = other.rule();
+      if (rule.isRelevant(push.saved().event())) {
+        double own = rule.countsSites() ? 0 : rule.weight(push.saved().event());
+        columns = before != null || own >= NOTABLE ? columns.and(rule.columns()) : columns;
+        weight = push.columns().covers(rule.columns()) ? Math.max(weight, own) : weight;
       }
     }
-    return pull.untilMs();
-  }
-
-  private void shrink(int level) {
-    long nowMs = setting.nowMs();
-    if (hasLeft()) {
-      release();
-    } else {
-      limit(
-          Time.floor(nowMs - lane.withinMs()),
-          Time.ceil(nowMs + SHRUNK_WINDOWS * lane.withinMs()),
-          level);
-    }
-  }
-
-  private boolean hasLeft() {
-    long quietFromMs = setting.nowMs() - LEFT_AFTER_MS;
-    recall(quietFromMs);
-    if (trail.lastSeenMs >= quietFromMs) {
-      return false;
-    }
-    recall(Time.DAWN);
-    return trail.size() == 0 || trail.lastSeenMs - trail.timeMs(0) < lane.withinMs();
-  }
-
-  /** Moves the events in the trail, so it must come before any is chosen for pushing. */
-  private void recall(long fromMs) {
-    setting.cache().recall(trail, fromMs);
-  }
-
-  private void limit(long fromMs, long untilMs, int level) {
-    // The asker may not know of an earlier limit, so this one is said even if it changes nothing.
-    Statement.Limit limit = new Statement.Limit(lane.id(), trail.key, fromMs, untilMs, level);
-    terms = terms.after(limit);
-    said.add(limit);
-    recheckFrom(fromMs);
-  }
-
-  private void say(Statement.OfKey statement) {
-    Terms after = terms.after(statement);
-    if (!after.equals(terms)) {
-      terms = after;
-      said.add(statement);
-    }
-  }
-
-  private int heaviestPushed() {
-    return pushing.stream().boxed().max(Comparator.comparingDouble(trail::weight)).orElse(-1);
-  }
-
-  private boolean isCached(int index) {
-    return !trail.isPushed(index) && !pushing.get(index);
-  }
-
-  /** The unpushed events in the window that one event ends. It only moves forward. */
-  private final class SlidingWindow {
-    private int first;
-    private int next;
-    private double sum;
-    private int pushedEarlier;
-
-    /** The events before {@code ranked}, heaviest first. Those that have left are dropped late. */
-    private final IntPriorityQueue byWeight =
-        new IntHeapPriorityQueue(
-            (one, other) ->
-                trail.weight(one) == trail.weight(other)
-                    ? one - other
-                    : Double.compare(trail.weight(other), trail.weight(one)));
-
-    private int ranked;
-
-    SlidingWindow(int first) {
-      this.first = first;
-      this.next = first;
-    }
-
-    void moveTo(int last) {
-      for (; next <= last; next++) {
-        sum += isCached(next) ? trail.weight(next) : 0;
-        pushedEarlier += trail.isPushed(next) ? 1 : 0;
-      }
-      for (long startMs = trail.timeMs(last) - lane.withinMs();
-          trail.timeMs(first) <= startMs;
-          first++) {
-        sum -= isCached(first) ? trail.weight(first) : 0;
-        pushedEarlier -= trail.isPushed(first) ? 1 : 0;
-      }
-    }
-
-    double weight() {
-      return sum * (1 + ROUNDING) + ROUNDING;
-    }
-
-    void push(int index) {
-      pushing.set(index);
-      sum -= trail.weight(index);
-    }
-
-    /** The last event must be unpushed. */
-    int heaviest() {
-      for (ranked = Math.max(ranked, first); ranked < next; ranked++) {
-        if (isCached(ranked)) {
-          byWeight.enqueue(ranked);
-        }
-      }
-      while (byWeight.firstInt() < first || !isCached(byWeight.firstInt())) {
-        byWeight.dequeueInt();
-      }
-      return trail.weight(byWeight.firstInt()) > trail.weight(next - 1)
-          ? byWeight.firstInt()
-          : next - 1;
-    }
+    // A key's first heavy events are often a fraud's. Later ones are asked for again if they
+    // matter.
+    boolean exhibit =
+        specimen
+            || push.evidence() && history.sentCount() == 0 && pushes.size() == 1
+            || before != null && before.exhibit()
+            || (weight <= LaneRule.HEAVY
+                ? Exhibits.isChosen(seq, weight)
+                : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE);
+    return new Note.Pushed(
+        lane.id(),
+        seq,
+        exhibit,
+        exhibit ? lane.allColumns() : columns,
+        before == null ? null : before.columns(),
+        push.cause());
   }
 }

@@ -22,7 +22,7 @@ final class KeyIndex {
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final Tape tape;
-  private final long spanMs;
+  private long spanMs;
 
   // The last table's newest events wait here until it is read. Nearly every bucket is a cache miss,
   // and only in a short loop can the processor wait for many of them at once.
@@ -35,6 +35,23 @@ final class KeyIndex {
   KeyIndex(Tape tape, long spanMs) {
     this.tape = tape;
     this.spanMs = spanMs;
+  }
+
+  void setSpan(long laterSpanMs) {
+    spanMs = laterSpanMs;
+  }
+
+  /** Takes over the tables of an index of earlier events. */
+  void prepend(KeyIndex earlier) {
+    link();
+    earlier.link();
+    if (tables.isEmpty() || earlier.tables.isEmpty()) {
+      tables.addAll(earlier.tables);
+      return;
+    }
+    long newestMs = earlier.tables.get(earlier.tables.size() - 1).newestMs;
+    tables.forEach(table -> table.newestMs = Math.max(table.newestMs, newestMs));
+    tables.addAll(0, earlier.tables);
   }
 
   long heldBytes() {
@@ -52,13 +69,19 @@ final class KeyIndex {
     }
   }
 
-  /** No less than the key's events from this instant on weigh together. */
-  double weightFrom(String key, long fromMs) {
+  /**
+   * No less than the key's events from this instant on weigh together; infinite if some may have a
+   * number before {@code weighedFromSeq}.
+   */
+  double weightFrom(String key, long fromMs, long weighedFromSeq) {
     link();
     long hash = hash(key);
     double weight = 0;
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
-      weight += tables.get(i).weightOf(hash);
+      weight +=
+          tables.get(i).firstSeq < weighedFromSeq
+              ? Double.POSITIVE_INFINITY
+              : tables.get(i).weightOf(hash);
     }
     return weight;
   }

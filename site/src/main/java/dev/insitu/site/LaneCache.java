@@ -1,258 +1,389 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One lane at this site: the index of its events by key, and all that the site has promised.
  *
- * <p>Every event is in the {@link KeyIndex}. Most keys need no more, since the index shows that
- * they are under the allowance. A key gets a {@link Trail} once that is in doubt, or once anything
- * is said of it.
+ * <p>Every event of the stream is in the {@link KeyIndex}, so a rule that joins needs no index of
+ * its own. Most keys need no more, since the index shows that they are under the allowances. A key
+ * gets a {@link KeyHistory} once anything is said of it, or once it is dear to read.
  */
 final class LaneCache {
-  /** Every trail sheds its old events once in so many beats. */
+  /** Every history sheds what has expired once in so many beats. */
   private static final int SWEEP_BEATS = 256;
 
-  /** A trail keeps this much more than a window, so that an event a little late finds its own. */
-  private static final long SLACK_MS = 30_000;
+  /** How many events a follower reads for each report, to keep the loads of busy keys fresh. */
+  private static final int READ_PER_REPORT = 16_384;
 
-  /** How many trails are filled ahead of need in one beat. */
-  private static final int WARMED_PER_BEAT = 256;
+  /** A history's objects, its key's header, its places in the collections, and typical terms. */
+  private static final int HISTORY_BYTES = 200;
 
-  private static final long SHORTEST_TABLE_MS = 60_000;
-
-  /** A trail's objects, its key's header, its places in the collections, and typical terms. */
-  private static final int TRAIL_BYTES = 200;
-
-  /** Two words, and the room that a trail keeps for growth. */
-  private static final int EVENT_BYTES = 20;
+  private static final int SENT_BYTES = 24;
 
   private final EventStore store;
-  private final KeyIndex index;
-  private final Map<String, Trail> trails = new Object2ObjectOpenHashMap<>();
-  private final ArrayDeque<Trail> sweep = new ArrayDeque<>();
-  private final List<Trail> unchecked = new ArrayList<>();
+  private final LaneIndex index;
+  private final Map<Integer, RuleState> rules = new TreeMap<>();
+  private final Map<String, KeyHistory> histories = new Object2ObjectOpenHashMap<>();
+  private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
+  private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
+  private final Map<String, LongList> unchecked = new LinkedHashMap<>();
+  private List<RuleState> ruleList = List.of();
+  private EventWeigher weigher = new EventWeigher(List.of(), 0);
+  private final List<RuleState> doubted = new ArrayList<>();
   private Lane lane;
-  private @Nullable Steps allowance;
+  private boolean filtered;
   private long indexed;
-  private long resumeSeq;
-  private boolean built;
-  private int warmable;
-  private long sweptBeforeMs = Time.DAWN;
-  private long trailBytes;
+  private int slots;
+  private long historyBytes;
+  private long sweptBytes;
+  private int leftInSweep;
   private int sweepCredit;
 
-  /** The lane's events begin at {@code fromSeq}, and none of them is indexed yet. */
-  LaneCache(Lane lane, EventStore store, Tape tape, long fromSeq) {
+  LaneCache(Lane lane, EventStore store, Tape tape, long closedSeq) {
     this.lane = lane;
     this.store = store;
-    this.resumeSeq = fromSeq;
-    this.index = new KeyIndex(tape, Math.max(SHORTEST_TABLE_MS, lane.withinMs() / 2));
+    this.index = new LaneIndex(store, tape, lane, closedSeq);
+    update(lane);
   }
 
   Lane lane() {
     return lane;
   }
 
-  /** Takes a later form of the same lane, in which it or some of its rules have ended. */
+  /** Takes a later form of the same lane, which rules have joined or left. */
   void update(Lane later) {
     lane = later;
+    rules.keySet().removeIf(id -> later.member(id) == null);
+    boolean joined = false;
+    for (LaneRule rule : later.members()) {
+      RuleState state = rules.get(rule.id());
+      if (state == null) {
+        joined = true;
+        state = new RuleState(rule);
+        assignSlots(state);
+        rules.put(rule.id(), state);
+      }
+      state.rule = rule;
+    }
+    ruleList = List.copyOf(rules.values());
+    if (slots > 16 + 2 * later.members().stream().mapToInt(rule -> rule.filters().size()).sum()) {
+      slots = 0;
+      ruleList.forEach(this::assignSlots);
+      sweep.forEach(history -> history.load = null);
+    }
+    weigher = new EventWeigher(ruleList, slots);
+    sweep.stream()
+        .map(history -> history.load)
+        .filter(Objects::nonNull)
+        .forEach(KeyLoad::forgetRecurring);
+    index.update(later, joined);
   }
 
-  /** Whether the index has ever caught up with the closed events. Only then are trails filled. */
-  boolean isBuilt() {
-    return built;
+  private void assignSlots(RuleState state) {
+    state.firstSlot = slots;
+    slots += state.rule.filters().size();
   }
 
-  /** The number of the first event that is not indexed. */
-  long resumeSeq() {
-    return resumeSeq;
+  /** How many bounds a {@link KeyLoad} may have. */
+  int slots() {
+    return slots;
   }
 
-  void markIndexed(long untilSeq, long closedSeq) {
-    resumeSeq = Math.max(resumeSeq, untilSeq);
-    built |= resumeSeq >= closedSeq;
+  EventWeigher weigher() {
+    return weigher;
   }
 
-  /** Whether the coordinators have been told of this lane. */
-  boolean isOpen() {
-    return allowance != null;
+  List<RuleState> rules() {
+    return ruleList;
   }
 
-  Steps allowance() {
-    return allowance == null ? Steps.NONE : allowance;
+  @Nullable RuleState rule(int id) {
+    return rules.get(id);
   }
 
-  /** How many events have ever been indexed. */
+  LaneIndex index() {
+    return index;
+  }
+
+  /** Whether some rule has yet to be opened, and its events are all indexed. */
+  boolean canOpen() {
+    for (RuleState state : ruleList) {
+      if (!state.isOpen() && index.serves(state.rule)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether some rule is open whose events are not all indexed, as happens after a replay. */
+  boolean owesIndex() {
+    return ruleList.stream().anyMatch(state -> state.isOpen() && !index.serves(state.rule));
+  }
+
+  /** How many events that are relevant to some rule have ever been indexed. */
   long indexed() {
     return indexed;
   }
 
   long heldBytes() {
-    return index.heldBytes() + trailBytes;
+    return index.heldBytes() + historyBytes;
   }
 
-  KeyIndex index() {
-    return index;
-  }
-
-  Collection<Trail> trails() {
+  Collection<KeyHistory> histories() {
     return Collections.unmodifiableCollection(sweep);
   }
 
-  /** The trails with events that the filter has yet to see. */
-  List<Trail> unchecked() {
+  /** By key, the numbers of the new events that the filter has yet to see. */
+  Map<String, LongList> unchecked() {
     return unchecked;
   }
 
-  @Nullable Trail find(String key) {
-    return trails.get(key);
-  }
-
-  /** The key's trail, which is begun if it has none. */
-  Trail trail(String key) {
-    return trail(key, Time.DAWN);
+  @Nullable KeyHistory find(String key) {
+    return histories.get(key);
   }
 
   /** Takes the next event. The filter has seen those before {@code reportedSeq}. */
   void index(SavedEvent saved, long reportedSeq) {
     Event event = saved.event();
-    int relevance = lane.relevance(event);
-    if (relevance == 0) {
+    if (!lane.hasKey(event)) {
       return;
     }
     String key = lane.keyOf(event);
-    double weight = lane.weight(event, relevance);
-    index.add(key, saved, weight);
-    indexed++;
-    Trail trail = built || saved.seq() >= reportedSeq ? trails.get(key) : null;
-    if (trail != null && event.time() >= trail.wholeFromMs()) {
-      trail.add(event.time(), saved.seq(), weight);
-      trailBytes += EVENT_BYTES;
+    boolean isNew = saved.seq() >= reportedSeq;
+    KeyHistory history = index.isBuilt() || isNew ? histories.get(key) : null;
+    KeyLoad load = history == null ? null : history.load;
+    doubted.clear();
+    weigher.take(event);
+    double heaviest = -1;
+    boolean needsFilter = false;
+    for (int position = 0; position < ruleList.size(); position++) {
+      RuleState state = ruleList.get(position);
+      LaneRule rule = state.rule;
+      if (weigher.isRelevant(position, rule)) {
+        state.indexed++;
+        for (int filter = 0; filter < state.mostWeight.length; filter++) {
+          heaviest = Math.max(heaviest, weigher.weight(state.firstSlot + filter));
+        }
+        if (load != null) {
+          load.add(state, event, weigher);
+        }
+        if (isNew && state.isOpen()) {
+          needsFilter |= history != null && rule.isNearHit(history.terms) && rule.isHeavy(event);
+          if (!isUnderClaim(state, state.allowance(), history, event.time())) {
+            doubted.add(state);
+          }
+        }
+      }
     }
-    if (allowance == null || saved.seq() < reportedSeq) {
-      return;
+    index.add(key, saved, Math.max(0, heaviest));
+    indexed += heaviest < 0 ? 0 : 1;
+    if (history != null && heaviest >= 0) {
+      history.lastSeenMs = Math.max(history.lastSeenMs, event.time());
+      if (load != null) {
+        load.countEvent();
+      }
     }
-    if (trail == null
-        ? isSurelyUnder(allowance, key, event.time())
-        : trail.isSurelyUnderClaim(event.time(), lane.withinMs())) {
-      return;
+    double weight = doubted.isEmpty() ? 0 : index.weightAround(key, event.time());
+    for (RuleState state : doubted) {
+      needsFilter |=
+          !admits(lowestCeiling(state, state.allowance(), history, event.time()), weight);
     }
-    trail = trail == null ? trail(key) : trail;
-    markUnchecked(trail, event.time());
-    // Followers do this too, so that one that takes over has no trails to fill.
-    if (built && warmable > 0 && recall(trail, saved.savedAtMs() - lane.withinMs())) {
-      warmable--;
+    if (needsFilter) {
+      markUnchecked(key, saved.seq());
     }
-  }
-
-  /** Whether a key has a trail, or may not fit an allowance that is yet to be announced. */
-  boolean needsFilter(Steps coming, String key, long timeMs) {
-    return trails.containsKey(key) || !isSurelyUnder(coming, key, timeMs);
-  }
-
-  /** Whether every window that holds this instant is sure to fit, for a key without terms. */
-  private boolean isSurelyUnder(Steps ceiling, String key, long timeMs) {
-    int lowest = ceiling.lowestFrom(timeMs);
-    return lowest > Level.NONE
-        && index.weightFrom(key, timeMs - lane.withinMs()) <= Level.weight(lowest);
   }
 
   /**
-   * Has the trail hold all of its key's events from this instant on, and returns whether that took
-   * a search. Positions in it may move.
+   * Whether it is plain, without reading any event, that every window which holds this instant
+   * fits.
    */
-  boolean recall(Trail trail, long timeMs) {
-    if (Math.max(timeMs, sweptBeforeMs) >= trail.wholeFromMs()) {
+  boolean isSurelyUnder(RuleState state, Steps allowance, String key, long timeMs) {
+    KeyHistory history = histories.get(key);
+    return isUnderClaim(state, allowance, history, timeMs)
+        || admits(
+            lowestCeiling(state, allowance, history, timeMs), index.weightAround(key, timeMs));
+  }
+
+  private static boolean isUnderClaim(
+      RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
+    if (history == null || history.load == null) {
       return false;
     }
-    long fromMs = Math.max(timeMs - SLACK_MS, sweptBeforeMs);
-    Trail earlier = new Trail(trail.key, Time.DAWN);
-    LongList candidates = index.candidates(trail.key, fromMs, trail.wholeFromMs());
+    int ceiling = lowestCeiling(state, allowance, history, timeMs);
+    return ceiling > Level.NONE && history.load.bound(state, timeMs) <= Level.weight(ceiling);
+  }
+
+  private static boolean admits(int ceiling, double weight) {
+    return ceiling > Level.NONE && weight <= Level.weight(ceiling);
+  }
+
+  private static int lowestCeiling(
+      RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
+    return history == null
+        ? allowance.lowestFrom(timeMs)
+        : history.terms.of(state.id()).lowestCeiling(allowance, timeMs);
+  }
+
+  /** The key's events in a span, in time order, in a list of the caller's own. */
+  List<SavedEvent> read(String key, long fromMs, long untilMs) {
+    List<SavedEvent> events = new ArrayList<>();
+    LongList candidates = index.candidates(key, fromMs, untilMs);
     for (int i = candidates.size() - 1; i >= 0; i--) {
       SavedEvent saved = store.get(candidates.getLong(i));
       if (saved != null
           && saved.event().time() >= fromMs
-          && saved.event().time() < trail.wholeFromMs()
-          && lane.keyOf(saved.event()).equals(trail.key)) {
-        earlier.add(saved.event().time(), saved.seq(), weight(saved.event()));
+          && saved.event().time() < untilMs
+          && key.equals(lane.keyOf(saved.event()))) {
+        events.add(saved);
       }
     }
-    trailBytes -= (long) EVENT_BYTES * trail.size();
-    trail.extendBack(fromMs, earlier);
-    trailBytes += (long) EVENT_BYTES * trail.size();
-    return true;
+    events.sort(Comparator.comparingLong(saved -> saved.event().time()));
+    return events;
   }
 
-  void markUnchecked(Trail trail, long timeMs) {
-    if (trail.uncheckedFromMs == Time.FOREVER) {
-      unchecked.add(trail);
+  /** Those of these events that have not expired. */
+  List<SavedEvent> read(LongList seqs) {
+    return seqs.longStream().mapToObj(store::get).filter(Objects::nonNull).toList();
+  }
+
+  void keepLoad(String key, KeyLoad load, long nowMs) {
+    history(key, nowMs).load = load;
+  }
+
+  /** Notes that this member has itself read the keys that are in doubt, as their leader. */
+  void markFiltered() {
+    filtered = !unchecked.isEmpty();
+  }
+
+  void markUnchecked(String key, long seq) {
+    unchecked.computeIfAbsent(key, unused -> new LongArrayList(2)).add(seq);
+  }
+
+  /**
+   * Notes that a report has accounted for all events. A follower then measures the keys that were
+   * in doubt, as its leader did, so that it has few to read if it takes over.
+   */
+  void markChecked(long nowMs) {
+    if (unchecked.isEmpty()) {
+      return;
     }
-    trail.uncheckedFromMs = Math.min(trail.uncheckedFromMs, timeMs);
-    trail.lastSeenMs = Math.max(trail.lastSeenMs, timeMs);
-  }
-
-  void markChecked() {
-    unchecked.forEach(trail -> trail.uncheckedFromMs = Time.FOREVER);
+    long budget = filtered || owesIndex() ? 0 : READ_PER_REPORT;
+    for (Iterator<String> keys = unchecked.keySet().iterator(); budget > 0 && keys.hasNext(); ) {
+      String key = keys.next();
+      KeyHistory history = histories.get(key);
+      if (history != null
+          && (history.load == null ? history.terms.claimsOn() : !history.load.wasJustRead())) {
+        KeyEvents events = new KeyEvents(this, key, nowMs);
+        for (RuleState state : ruleList) {
+          int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
+          if (state.isOpen()
+              && ceiling > Level.NONE
+              && !isUnderClaim(state, state.allowance(), history, nowMs)) {
+            events.bound(state, nowMs, Level.weight(ceiling));
+          }
+        }
+        budget -= events.size() * (1L + slots / 64);
+      }
+    }
     unchecked.clear();
+    filtered = false;
   }
 
-  void markPushed(SavedEvent saved) {
-    Event event = saved.event();
-    Trail trail = trail(lane.keyOf(event));
-    if (!trail.markPushed(event.time(), saved.seq())) {
-      trail.add(event.time(), saved.seq(), weight(event));
-      trail.markPushed(event.time(), saved.seq());
-      trailBytes += EVENT_BYTES;
+  void markPushed(SavedEvent saved, Note.Pushed pushed) {
+    KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
+    KeyHistory history = history(lane.keyOf(saved.event()), saved.event().time());
+    history.markSent(
+        saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
+    if (history.load != null) {
+      history.load.forgetRecurring();
     }
+    historyBytes += SENT_BYTES;
   }
 
   void apply(Statement statement, long nowMs) {
     if (statement instanceof Statement.OfKey ofKey) {
-      Trail trail = trail(ofKey.key(), nowMs);
-      trail.setTerms(trail.terms().after(ofKey));
+      KeyHistory history = history(ofKey.key(), nowMs);
+      history.terms = history.terms.after(ofKey);
     } else if (statement instanceof Statement.Allowance given) {
-      allowance = given.level();
+      Objects.requireNonNull(rules.get(given.rule())).allow(given.level());
     }
   }
 
-  /** Does one beat's share of forgetting what has expired, or can be recalled if it is needed. */
-  void sweep(long nowMs) {
-    sweptBeforeMs = floorMs(nowMs);
-    warmable = WARMED_PER_BEAT;
-    index.forgetBefore(store.firstSeq());
-    shelve(nowMs);
-    sweepCredit += sweep.size();
-    for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
-      Trail trail = sweep.remove();
-      int before = trail.size();
-      trail.shed(sweptBeforeMs, nowMs - lane.withinMs() - SLACK_MS);
-      trailBytes -= (long) EVENT_BYTES * (before - trail.size());
-      if (trail.isBlank()) {
-        trails.remove(trail.key);
-        trailBytes -= TRAIL_BYTES + trail.key.length();
-      } else {
-        sweep.add(trail);
+  /** All that the site has said of a key: its pushed events from an instant on, then its terms. */
+  List<Note> restate(String key, long fromMs) {
+    KeyHistory history = histories.get(key);
+    List<Note> notes = new ArrayList<>();
+    if (history == null) {
+      return notes;
+    }
+    for (long seq : history.sentSeqs()) {
+      KeyHistory.Sent how = Objects.requireNonNull(history.sent(seq));
+      SavedEvent saved = history.oldestSentMs < fromMs ? store.get(seq) : null;
+      if (saved == null || saved.event().time() >= fromMs) {
+        notes.add(
+            new Note.Pushed(
+                lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
       }
     }
+    if (!history.terms.equals(Terms.SILENT)) {
+      Statement claim = history.terms.asClaim(lane.id(), key);
+      notes.add(
+          new Note.Said(
+              claim != null ? claim : new Statement.Restate(lane.id(), key, history.terms)));
+    }
+    return notes;
   }
 
-  void shelve(long nowMs) {
-    index.shelveBefore(nowMs - lane.withinMs() - 2 * SLACK_MS);
+  /** Does one beat's share of forgetting what has expired. */
+  void sweep(long nowMs) {
+    index.sweep(nowMs);
+    sweepCredit += sweep.size();
+    for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
+      if (leftInSweep-- == 0) {
+        // Each round counts the histories anew.
+        historyBytes = Math.max(sweptBytes, (long) HISTORY_BYTES * sweep.size());
+        sweptBytes = 0;
+        leftInSweep = sweep.size() - 1;
+      }
+      KeyHistory history = sweep.remove();
+      history.forgetBefore(store.firstSeq(), floorMs(nowMs), lane);
+      history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
+      if (history.isBlank()) {
+        histories.remove(history.key);
+      } else {
+        sweep.add(history);
+        sweptBytes +=
+            HISTORY_BYTES
+                + history.key.length()
+                + (long) SENT_BYTES * history.sentCount()
+                + (history.load == null ? 0 : history.load.heldBytes());
+      }
+    }
   }
 
   /** Events before this instant no longer matter. */
@@ -260,18 +391,14 @@ final class LaneCache {
     return nowMs - Time.KEPT_MS - lane.withinMs();
   }
 
-  private double weight(Event event) {
-    return lane.weight(event, lane.relevance(event));
-  }
-
-  private Trail trail(String key, long seenMs) {
-    Trail trail = trails.get(key);
-    if (trail == null) {
-      trail = new Trail(key, seenMs);
-      trails.put(key, trail);
-      trailBytes += TRAIL_BYTES + key.length();
-      sweep.add(trail);
+  private KeyHistory history(String key, long seenMs) {
+    KeyHistory history = histories.get(key);
+    if (history == null) {
+      history = new KeyHistory(key, seenMs);
+      histories.put(key, history);
+      historyBytes += HISTORY_BYTES + key.length();
+      sweep.add(history);
     }
-    return trail;
+    return history;
   }
 }

@@ -1,18 +1,21 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LaneFilter {
   /** A claim on a key that has not been seen for this long is given up. */
-  private static final long IDLE_MS = 6 * 3_600_000L;
+  private static final long IDLE_MS = 6 * Time.LATEST_MS;
 
   /** With more keys than this, a claim is given up as soon as its events have expired. */
   private static final int MANY_KEYS = 1 << 20;
@@ -29,157 +32,238 @@ final class LaneFilter {
 
   private final SiteState state;
   private final LaneCache cache;
-  private final Tactics tactics;
-  private final Surveyor surveyor;
-  private final int share;
-  private final Map<Trail, KeyFilter> keys = new LinkedHashMap<>();
-  private @Nullable Audit audit;
+  private final Map<Integer, RuleFilter> rules = new TreeMap<>();
+  private final Map<String, KeyFilter> keys = new LinkedHashMap<>();
+
+  /** Rules that each cost less than pushing all their events may together cost more. */
+  private FilterStrategy together;
+
+  /** A new rule's alerts wait for its opening, so that does not queue behind a withdrawal. */
+  private @Nullable AllowanceRescan opening;
+
+  private @Nullable AllowanceRescan withdrawal;
+  private List<RuleState> known = List.of();
+  private List<RuleFilter> enforced = List.of();
   private long accounted;
-  private long reportedMs;
-  private long talliedBeat;
-  private double unclaimed;
 
   LaneFilter(SiteState state, LaneCache cache) {
     this.state = state;
     this.cache = cache;
-    this.share = cache.lane().allowance(state.topology().roster(), state.site());
-    boolean silent =
-        cache.isOpen()
-            ? cache.allowance().at(Time.FOREVER) > Level.NONE
-            : cache.lane().startsSilent(share);
-    this.tactics =
-        new Tactics(silent ? Tactics.Mode.SILENT : Tactics.Mode.CLAIMING, state.closedMs());
-    this.surveyor = new Surveyor(state.closedMs());
-    this.accounted = cache.isOpen() ? cache.indexed() : 0;
-    this.reportedMs = state.closedMs();
-    this.talliedBeat = state.closedBeat();
-  }
-
-  Tactics tactics() {
-    return tactics;
+    this.together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
+    this.accounted = cache.rules().stream().anyMatch(RuleState::isOpen) ? cache.indexed() : 0;
   }
 
   /**
    * What the site must say of this lane now.
    *
-   * @param visited trails whose turn it is to be looked at for idle claims
+   * @param visited keys whose turn it is to be looked at for idle claims
    */
-  List<Note> report(List<Request> requests, boolean urgent, List<Trail> visited) {
-    Lane lane = cache.lane();
-    boolean adaptive = lane.plan() == Plan.ADAPTIVE;
-    boolean pushing =
-        lane.plan() == Plan.CENTRAL || (adaptive && tactics.mode() == Tactics.Mode.PUSHING);
-    Steps allowance = nextAllowance();
-    KeyFilter.Setting setting =
-        new KeyFilter.Setting(
-            cache, allowance, adaptive, pushing, state.closedMs(), state.store().nextSeq());
-    Function<Trail, KeyFilter> filterOf =
-        trail -> keys.computeIfAbsent(trail, unused -> new KeyFilter(setting, trail));
-
-    if (audit != null || (adaptive && pushing)) {
-      doubtNewEvents(allowance);
+  List<Note> report(List<Request> requests, boolean urgent, List<KeyHistory> visited) {
+    long nowMs = state.closedMs();
+    prepare();
+    doubtNewEvents();
+    cache.unchecked().keySet().forEach(this::filterOf);
+    serve(requests, urgent);
+    for (KeyHistory history : visited) {
+      if (isIdle(history) && !enforced.isEmpty()) {
+        responder(history.key).release();
+      }
     }
-    cache.unchecked().forEach(trail -> keys.put(trail, new KeyFilter(setting, trail)));
-    serve(requests, urgent, filterOf);
-    visited.stream().filter(this::isIdle).forEach(trail -> filterOf.apply(trail).release());
-    boolean settled = audit(filterOf);
-
+    boolean opened = opening != null && opening.advance(this::filterOf);
+    boolean withdrawn = withdrawal != null && withdrawal.advance(this::filterOf);
     List<Note> notes = new ArrayList<>();
     for (KeyFilter key : keys.values()) {
       key.finish(notes);
-      if (key.claimedUnder(Level.weight(share))) {
-        tactics.recordLightClaim();
+      if (key.claimedLightly()) {
+        together.recordLightClaim();
       }
     }
     keys.clear();
-    tactics.record(cache.indexed() - accounted, requests.size(), notes, state.closedMs());
-    accounted = cache.indexed();
-    reportedMs = state.closedMs();
-    if (settled && (!cache.isOpen() || !allowance.equals(cache.allowance()))) {
-      notes.add(new Note.Said(new Statement.Allowance(lane.id(), allowance)));
+    cache.markFiltered();
+    account(requests.size(), notes);
+
+    Lane lane = cache.lane();
+    for (RuleFilter rule : enforced) {
+      if (rule.hasRaisedAllowance()) {
+        notes.add(new Note.Said(new Statement.Allowance(lane.id(), rule.id(), rule.allowance())));
+      }
+      if (lane.plan() == Plan.ADAPTIVE && rule.rule().untilMs() > nowMs) {
+        rule.surveyor()
+            .poll(lane, rule.rule(), state)
+            .ifPresent(survey -> notes.add(new Note.Said(survey)));
+      }
     }
-    if (adaptive) {
-      surveyor.poll(lane, state).ifPresent(survey -> notes.add(new Note.Said(survey)));
-    }
+    opening = announce(opening, opened, notes);
+    withdrawal = announce(withdrawal, withdrawn, notes);
     return notes;
   }
 
-  /** The allowance that this report's keys are held against. */
-  private Steps nextAllowance() {
-    Steps current = cache.allowance();
-    boolean has = current.at(Time.FOREVER) > Level.NONE;
-    boolean wants = cache.lane().plan() != Plan.ADAPTIVE || tactics.mode() == Tactics.Mode.SILENT;
-    if (audit == null && !cache.isOpen()) {
-      audit = Audit.ofOpening(state, cache, cache.lane().startsSilent(share) ? share : Level.NONE);
-    } else if (audit == null && has && !wants) {
-      audit = Audit.ofWithdrawal(state, cache);
+  /** Follows the lane's rules and their strategies, and begins the rescans that they call for. */
+  @SuppressWarnings("ReferenceEquality") // The cache makes a new list whenever its rules change.
+  private void prepare() {
+    boolean changed = known != cache.rules();
+    if (changed) {
+      known = cache.rules();
+      // What the last rules overspent says nothing of these.
+      together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
+      rules.keySet().removeIf(id -> cache.rule(id) == null);
+      known.forEach(
+          rule ->
+              rules.computeIfAbsent(rule.id(), id -> new RuleFilter(state, cache.lane(), rule)));
     }
-    if (audit != null) {
-      return audit.allowance();
+    List<RuleFilter> unopened = new ArrayList<>(0);
+    List<RuleFilter> withdrawing = new ArrayList<>(0);
+    for (RuleFilter rule : rules.values()) {
+      rule.prepare(
+          rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING, state.closedMs());
+      if (opening == null && !rule.state().isOpen() && cache.index().serves(rule.rule())) {
+        unopened.add(rule);
+      } else if (withdrawal == null && rule.needsWithdrawal()) {
+        withdrawing.add(rule);
+      }
     }
-    return wants && !has
-        ? current.raise(Time.floor(state.closedMs()), Time.FOREVER, share)
-        : current;
+    opening = unopened.isEmpty() ? opening : new AllowanceRescan(state, cache, unopened);
+    withdrawal =
+        withdrawing.isEmpty() ? withdrawal : new AllowanceRescan(state, cache, withdrawing);
+    if (changed || !unopened.isEmpty()) {
+      enforced = rules.values().stream().filter(RuleFilter::isEnforced).toList();
+    }
+  }
+
+  /** Returns the rescan if it goes on. */
+  private @Nullable AllowanceRescan announce(
+      @Nullable AllowanceRescan rescan, boolean done, List<Note> notes) {
+    if (rescan == null || !done) {
+      return rescan;
+    }
+    rescan.rules().stream()
+        .filter(enforced::contains)
+        .forEach(rule -> rule.endRescan(notes, cache.lane().id()));
+    return null;
+  }
+
+  private KeyFilter filterOf(String key) {
+    return keys.computeIfAbsent(
+        key, unused -> new KeyFilter(cache, enforced, key, state.closedMs()));
+  }
+
+  private Responder responder(String key) {
+    return new Responder(cache, enforced, filterOf(key), state.closedMs());
   }
 
   /**
    * The cache lets events pass by what the log says. It can't know that this leader is about to
    * announce another allowance, or means to push them all.
    */
-  private void doubtNewEvents(Steps allowance) {
-    Lane lane = cache.lane();
-    long fromSeq = audit == null || cache.isOpen() ? 0 : audit.untilSeq();
+  private void doubtNewEvents() {
+    if (state.reportedSeq() >= state.closedSeq()) {
+      return;
+    }
+    List<RuleFilter> doubting = new ArrayList<>(enforced);
+    doubting.removeIf(rule -> !rule.doubtsCache());
+    if (doubting.isEmpty()) {
+      return;
+    }
+    boolean onlyOpening = opening != null && opening.rules().containsAll(doubting);
+    LongSet marked = new LongOpenHashSet();
+    cache.unchecked().values().forEach(marked::addAll);
     state
         .store()
         .scan(
-            lane.stream(),
-            Math.max(fromSeq, state.reportedSeq()),
+            cache.lane().stream(),
+            Math.max(opening != null && onlyOpening ? opening.untilSeq() : 0, state.reportedSeq()),
             state.closedSeq(),
             saved -> {
               Event event = saved.event();
-              if (lane.relevance(event) != 0
-                  && cache.needsFilter(allowance, lane.keyOf(event), event.time())) {
-                cache.markUnchecked(cache.trail(lane.keyOf(event)), event.time());
+              if (!cache.lane().hasKey(event)) {
+                return true;
+              }
+              String key = cache.lane().keyOf(event);
+              if (!marked.contains(saved.seq())
+                  && doubting.stream()
+                      .anyMatch(
+                          rule ->
+                              rule.rule().isRelevant(event)
+                                  && (rule.pushesAll()
+                                      || !cache.isSurelyUnder(
+                                          rule.state(), rule.allowance(), key, event.time())))) {
+                cache.markUnchecked(key, saved.seq());
               }
               return true;
             });
   }
 
-  /** Checks the next keys against a coming allowance, and returns whether none are left. */
-  private boolean audit(Function<Trail, KeyFilter> filterOf) {
-    if (audit == null) {
-      return true;
-    }
-    long fromMs = audit.fromMs();
-    boolean done = audit.advance(trail -> filterOf.apply(trail).recheckFrom(fromMs));
-    audit = done ? null : audit;
-    return done;
-  }
-
-  private void serve(List<Request> requests, boolean urgent, Function<Trail, KeyFilter> filterOf) {
-    int pulls = 0;
-    int strays = 0;
+  /** A request for a rule that is not enforced yet is dropped. Its sender will repeat it. */
+  private void serve(List<Request> requests, boolean urgent) {
+    Map<RuleFilter, Integer> strays = new LinkedHashMap<>(0);
+    boolean onlyStrays = urgent;
     for (Request request : requests) {
-      if (request instanceof Request.OfKey ofKey) {
-        Trail trail = cache.trail(ofKey.key());
-        filterOf.apply(trail).serve(request);
-        if (request instanceof Request.Pull pull) {
-          pulls++;
-          strays += trail.indexOf(pull.fromMs()) == trail.size() ? 1 : 0;
-        }
-      } else if (request instanceof Request.Tally tally) {
-        tactics.recordTally(tally.pulls(), state.closedBeat() - talliedBeat, state.closedMs());
-        talliedBeat = state.closedBeat();
+      if (request instanceof Request.Pull pull && enforcedRule(pull.rule()) != null) {
+        RuleFilter rule = Objects.requireNonNull(enforcedRule(pull.rule()));
+        rule.chargeRequest();
+        boolean stray = responder(pull.key()).pull(rule, pull);
+        strays.merge(rule, stray ? 1 : 0, Integer::sum);
+        onlyStrays &= stray;
+      } else if (request instanceof Request.Shrink shrink && !enforced.isEmpty()) {
+        responder(shrink.key()).shrink(shrink.level());
+      } else if (request instanceof Request.Rest rest && enforcedRule(rest.rule()) != null) {
+        filterOf(rest.key())
+            .say(
+                new Statement.Lift(
+                    rest.lane(), rest.key(), rest.rule(), rest.fromMs(), rest.untilMs()));
+      } else if (request instanceof Request.Tally tally && enforcedRule(tally.rule()) != null) {
+        Objects.requireNonNull(enforcedRule(tally.rule()))
+            .recordTally(tally.pulls(), state.closedBeat(), state.closedMs());
       }
     }
-    if (tactics.mode() == Tactics.Mode.SILENT) {
-      unclaimed = strays > 0 ? estimateUnclaimed() : unclaimed;
-      tactics.recordSilent(
-          strays,
-          urgent && strays > 0 && strays == pulls,
-          unclaimed,
-          state.closedMs() - reportedMs,
-          state.closedMs());
+    for (Map.Entry<RuleFilter, Integer> stray : strays.entrySet()) {
+      RuleFilter rule = stray.getKey();
+      if (stray.getValue() > 0 && rule.strategy().mode() == FilterStrategy.Mode.SILENT) {
+        rule.strategy()
+            .recordStrays(
+                stray.getValue(),
+                onlyStrays,
+                () -> estimateUnclaimed(rule.rule()),
+                state.closedMs());
+      }
+    }
+  }
+
+  private @Nullable RuleFilter enforcedRule(int id) {
+    RuleFilter rule = rules.get(id);
+    return rule != null && rule.isEnforced() ? rule : null;
+  }
+
+  private void account(int requests, List<Note> notes) {
+    int pushes = 0;
+    int claims = 0;
+    for (Note note : notes) {
+      pushes += note instanceof Note.Pushed ? 1 : 0;
+      claims +=
+          note instanceof Note.Said said
+                  && said.statement() instanceof Statement.Claim claim
+                  && claim.rule() == Statement.ALL_RULES
+              ? 1
+              : 0;
+    }
+
+    together.record(
+        cache.indexed() - accounted,
+        requests,
+        pushes,
+        claims,
+        notes.size() - pushes - claims,
+        state.closedMs());
+    accounted = cache.indexed();
+    boolean tryAllowances = together.mode() == FilterStrategy.Mode.SILENT;
+    if (tryAllowances) {
+      together.change(FilterStrategy.Mode.CLAIMING, state.closedMs());
+    }
+    for (RuleFilter rule : enforced) {
+      if (tryAllowances && rule.strategy().mode() == FilterStrategy.Mode.CLAIMING) {
+        rule.strategy().tryAllowance(state.closedMs());
+      }
+      rule.account(state.closedMs());
     }
   }
 
@@ -187,30 +271,32 @@ final class LaneFilter {
    * About how many keys of the last window rely on the allowance. In a sample of events, each
    * stands for its share of its key.
    */
-  private double estimateUnclaimed() {
+  private double estimateUnclaimed(LaneRule rule) {
     Lane lane = cache.lane();
-    long fromMs = state.closedMs() - lane.withinMs();
-    long fromSeq = Math.min(cache.index().firstSeqFrom(fromMs), state.closedSeq());
+    long fromMs = state.closedMs() - Math.max(rule.withinMs(), FilterStrategy.HORIZON_MS);
+    long fromSeq = Math.min(state.store().firstSavedAfter(fromMs), state.closedSeq());
     long stride = 1 + (state.closedSeq() - fromSeq) / SAMPLED_EVENTS;
-    double keys = 0;
+    double unclaimed = 0;
     for (long seq = fromSeq; seq < state.closedSeq(); seq += stride) {
       Event event = state.store().eventOf(lane.stream(), seq);
-      if (event == null || lane.relevance(event) == 0) {
+      if (event == null || !rule.isRelevant(event)) {
         continue;
       }
       String key = lane.keyOf(event);
-      Trail trail = cache.find(key);
-      if (trail == null || trail.terms().claimed().at(Time.FOREVER) == Level.NONE) {
-        int events = cache.index().candidates(key, fromMs, Time.FOREVER).size();
-        keys += (double) stride / Math.max(1, events);
+      KeyHistory history = cache.find(key);
+      if (history == null || history.terms.shared().last() == Level.NONE) {
+        unclaimed +=
+            (double) stride
+                / Math.max(1, cache.index().candidates(key, fromMs, Time.FOREVER).size());
       }
     }
-    return keys;
+    return unclaimed;
   }
 
-  private boolean isIdle(Trail trail) {
-    return trail.lastSeenMs < cache.floorMs(state.closedMs())
-        && trail.terms().claimed().at(Time.FOREVER) > Level.NONE
-        && (trail.lastSeenMs < state.closedMs() - IDLE_MS || cache.trails().size() > MANY_KEYS);
+  private boolean isIdle(KeyHistory history) {
+    return history.lastSeenMs < cache.floorMs(state.closedMs())
+        && history.terms.claimsOn()
+        && (history.lastSeenMs < state.closedMs() - IDLE_MS
+            || cache.histories().size() > MANY_KEYS);
   }
 }

@@ -1,6 +1,7 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.rules.Event;
@@ -81,13 +82,16 @@ final class LoadEstimator {
   /** Whether the event is too heavy for a claim, or its key is watched. */
   private static boolean isLikelyPushed(LaneCache cache, Event event) {
     Lane lane = cache.lane();
-    int relevance = lane.relevance(event);
-    if (relevance == 0) {
-      return false;
+    KeyHistory history = lane.hasKey(event) ? cache.find(lane.keyOf(event)) : null;
+    for (LaneRule rule : lane.members()) {
+      if (rule.isRelevant(event)
+          && (lane.plan() == Plan.CENTRAL
+              || !rule.countsSites() && rule.weight(event) > Level.weight(Lane.STANDARD_CLAIM)
+              || history != null
+                  && history.terms.of(rule.id()).limit().at(event.time()) == Level.NONE)) {
+        return true;
+      }
     }
-    Trail trail = cache.find(lane.keyOf(event));
-    return lane.plan() == Plan.CENTRAL
-        || lane.weight(event, relevance) > 1.0 / 8
-        || (trail != null && trail.terms().limit().at(event.time()) == Level.NONE);
+    return false;
   }
 }

@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +35,20 @@ final class Notes {
       return null;
     }
     Event event = saved.event();
+    // Columns that the stream has gained since the push are left off, so as not to pass for
+    // missing.
+    int width = Math.max(pushed.columns().columns().length(), cache.lane().keyColumn() + 1);
+    List<Value> values = pushed.exhibit() ? event.values().subList(0, width) : event.values();
     return new Statement.Push(
         pushed.lane(),
         cache.lane().keyOf(event),
         event.time(),
         state.topology().beatOf(saved.savedAtMs()),
         pushed.exhibit() ? saved.seq() : Statement.Push.NO_SEQ,
-        cache.lane().strip(event, pushed.exhibit()));
+        pushed.columns().apply(values),
+        pushed.columns(),
+        pushed.replaces(),
+        pushed.cause());
   }
 
   static int lateMinutes(SiteState state, long closedBeat, long oldestMs) {

@@ -28,7 +28,7 @@ final class Reporter {
 
   private final SiteState state;
   private final Map<LaneCache, LaneFilter> filters = new HashMap<>();
-  private final Map<LaneCache, ArrayDeque<Trail>> uncarried = new HashMap<>();
+  private final Map<LaneCache, ArrayDeque<KeyHistory>> uncarried = new HashMap<>();
   private final ArrayDeque<Entry.Move> planned = new ArrayDeque<>();
   private final List<Request> requests = new ArrayList<>();
   private Message.@Nullable Catalog offered;
@@ -83,9 +83,9 @@ final class Reporter {
     if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {
       return new Entry.Seal(state.step());
     }
-    // A new lane's alerts wait for it to open, so its audit does not wait for beats.
+    // A new rule's alerts wait for it to open, so its rescan does not wait for beats.
     for (LaneCache cache : state.lanes()) {
-      if (!cache.isOpen() && cache.isBuilt()) {
+      if (cache.canOpen()) {
         planReport();
         return planned.remove();
       }
@@ -99,13 +99,13 @@ final class Reporter {
     uncarried.keySet().retainAll(state.lanes());
     if (carryingEpoch != state.epoch()) {
       carryingEpoch = state.epoch();
-      state.lanes().forEach(cache -> uncarried.put(cache, new ArrayDeque<>(cache.trails())));
+      state.lanes().forEach(cache -> uncarried.put(cache, new ArrayDeque<>(cache.histories())));
     }
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
 
     for (LaneCache cache : state.lanes()) {
-      if (!cache.isBuilt()) {
+      if (!cache.index().isBuilt()) {
         continue;
       }
       LaneFilter filter = filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache));
@@ -120,23 +120,23 @@ final class Reporter {
   }
 
   private static boolean isUnbuilt(@Nullable LaneCache cache) {
-    return cache != null && !cache.isBuilt();
+    return cache != null && !cache.index().isBuilt();
   }
 
-  /** Carries the terms of the lane's next few trails forward, and returns those trails. */
-  private List<Trail> carry(LaneCache cache, List<Statement> carried) {
-    ArrayDeque<Trail> left = uncarried.get(cache);
+  /** Carries the terms of the lane's next few keys forward, and returns those keys. */
+  private List<KeyHistory> carry(LaneCache cache, List<Statement> carried) {
+    ArrayDeque<KeyHistory> left = uncarried.get(cache);
     if (left == null) {
       return List.of();
     }
-    List<Trail> visited = new ArrayList<>();
-    for (int count = 16 + cache.trails().size() / CARRY_REPORTS;
+    List<KeyHistory> visited = new ArrayList<>();
+    for (int count = 16 + cache.histories().size() / CARRY_REPORTS;
         count > 0 && !left.isEmpty();
         count--) {
-      Trail trail = left.remove();
-      if (!trail.terms().equals(Terms.SILENT)) {
-        carried.add(new Statement.Restate(cache.lane().id(), trail.key, trail.terms()));
-        visited.add(trail);
+      KeyHistory history = left.remove();
+      if (!history.terms.equals(Terms.SILENT)) {
+        carried.add(new Statement.Restate(cache.lane().id(), history.key, history.terms));
+        visited.add(history);
       }
     }
     if (left.isEmpty()) {

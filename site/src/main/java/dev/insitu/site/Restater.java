@@ -183,12 +183,12 @@ final class Restater {
           request.scope() == Recover.Scope.RECENT
               ? state.closedMs() - cache.lane().withinMs()
               : Time.DAWN;
-      for (Trail trail : cache.trails()) {
+      for (KeyHistory history : cache.histories()) {
         boolean hasTerms =
-            request.scope() != Recover.Scope.RECENT && !trail.terms().equals(Terms.SILENT);
-        if (Shards.contains(request.shards(), Shards.of(trail.key))
-            && (hasTerms || trail.hasPushed(pushedFromMs, Time.FOREVER))) {
-          keys.put(new LaneKey(cache.lane().id(), trail.key), changedFromMs);
+            request.scope() != Recover.Scope.RECENT && !history.terms.equals(Terms.SILENT);
+        if (Shards.contains(request.shards(), Shards.of(history.key))
+            && (hasTerms || history.sentCount() > 0 && history.newestSentMs >= pushedFromMs)) {
+          keys.put(new LaneKey(cache.lane().id(), history.key), changedFromMs);
         }
       }
     }
@@ -218,25 +218,13 @@ final class Restater {
   private void restate(LaneKey subject, long fromMs, long changedFromMs, List<Note> notes) {
     int lane = subject.lane();
     LaneCache cache = state.lane(lane);
-    Trail trail = cache == null ? null : cache.find(subject.key());
-    boolean whole = trail == null || !trail.hasPushed(Time.DAWN, fromMs);
+    KeyHistory history = cache == null ? null : cache.find(subject.key());
+    boolean whole = history == null || history.oldestSentMs >= fromMs;
     notes.add(
         new Note.Said(
             new Statement.Resend(lane, subject.key(), whole ? Time.DAWN : fromMs, changedFromMs)));
-    if (trail == null) {
-      return;
-    }
-    for (int i = trail.indexOf(fromMs); i < trail.size(); i++) {
-      if (trail.isPushed(i)) {
-        long seq = trail.seq(i, state.store().nextSeq());
-        notes.add(new Note.Pushed(lane, seq, Exhibits.isChosen(seq, trail.weight(i))));
-      }
-    }
-    if (!trail.terms().equals(Terms.SILENT)) {
-      Statement claim = trail.terms().asClaim(lane, trail.key);
-      notes.add(
-          new Note.Said(
-              claim != null ? claim : new Statement.Restate(lane, trail.key, trail.terms())));
+    if (history != null) {
+      notes.addAll(Objects.requireNonNull(cache).restate(subject.key(), fromMs));
     }
   }
 }

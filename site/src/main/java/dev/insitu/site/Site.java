@@ -1,6 +1,6 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Request;
@@ -161,7 +161,7 @@ public final class Site {
         .stream()
             .flatMap(cache -> cache.lane().members().stream())
             .filter(member -> member.untilMs() > nowMs)
-            .map(Lane.Member::rule)
+            .map(LaneRule::rule)
             .toList();
   }
 

@@ -160,8 +160,14 @@ final class SiteState {
 
   List<Statement> allowances() {
     return lanes().stream()
-        .filter(LaneCache::isOpen)
-        .<Statement>map(cache -> new Statement.Allowance(cache.lane().id(), cache.allowance()))
+        .<Statement>flatMap(
+            cache ->
+                cache.rules().stream()
+                    .filter(RuleState::isOpen)
+                    .map(
+                        rule ->
+                            new Statement.Allowance(
+                                cache.lane().id(), rule.id(), rule.allowance())))
         .toList();
   }
 
@@ -240,7 +246,7 @@ final class SiteState {
       if (note instanceof Note.Pushed pushed) {
         SavedEvent saved = store.get(pushed.seq());
         if (saved != null) {
-          Objects.requireNonNull(lanes.get(pushed.lane())).markPushed(saved);
+          Objects.requireNonNull(lanes.get(pushed.lane())).markPushed(saved, pushed);
         }
       } else {
         apply(((Note.Said) note).statement());
@@ -251,7 +257,7 @@ final class SiteState {
       oldestMs = store.oldestSavedIn(topology.timeOf(reportedBeat), closedMs());
       reportedBeat = closedBeat;
       reportedSeq = closedSeq;
-      lanes().forEach(LaneCache::markChecked);
+      lanes().forEach(cache -> cache.markChecked(closedMs()));
     }
     backlog.add(
         new Backlog.Filed(reportedBeat, oldestMs, report.answers(), List.copyOf(report.notes())));
@@ -264,16 +270,15 @@ final class SiteState {
   private void adopt(Message.Catalog later) {
     catalog = later;
     store.adopt(later.streams());
+    indexer.onNewRules();
     lanes.keySet().retainAll(later.lanes().stream().map(LaneSpec::id).toList());
     for (LaneSpec spec : later.lanes()) {
-      Lane lane = new Lane(spec, later.streams());
       LaneCache known = lanes.get(spec.id());
+      Lane lane = new Lane(spec, later.streams(), known == null ? null : known.lane());
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {
-        long fromSeq =
-            store.firstSavedAfter(spec.fromMs() - lane.withinMs() - 2 * Time.EARLIEST_MS);
-        lanes.put(spec.id(), new LaneCache(lane, store, tape, Math.min(fromSeq, closedSeq)));
+        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Statement;
 import dev.insitu.rules.Event;
@@ -11,7 +12,7 @@ import java.util.Optional;
 
 /** Weighs a sample of the traffic under every filter, so that coordinators can pick the best. */
 final class Surveyor {
-  private static final int SAMPLE = 4096;
+  private static final int SAMPLE = 1024;
   private static final long FIRST_MS = 30_000;
   private static final long LONGEST_MS = 1_800_000;
 
@@ -23,15 +24,15 @@ final class Surveyor {
     this.dueMs = nowMs + periodMs;
   }
 
-  Optional<Statement> poll(Lane lane, SiteState state) {
+  Optional<Statement> poll(Lane lane, LaneRule rule, SiteState state) {
     if (state.closedMs() < dueMs) {
       return Optional.empty();
     }
     periodMs = Math.min(4 * periodMs, LONGEST_MS);
     dueMs = state.closedMs() + periodMs;
-    int filters = lane.members().stream().mapToInt(member -> member.filters().size()).sum();
+
     List<Event> sample = new ArrayList<>();
-    if (filters > lane.members().size()) {
+    if (rule.filters().size() > 1) {
       state
           .store()
           .scan(
@@ -45,13 +46,11 @@ final class Surveyor {
       return Optional.empty();
     }
     List<Integer> levels = new ArrayList<>();
-    for (Lane.Member member : lane.members()) {
-      List<Event> relevant = sample.stream().filter(member.evaluator()::isRelevant).toList();
-      for (Filter filter : member.filters()) {
-        double weight = relevant.stream().mapToDouble(filter::weight).sum() / sample.size();
-        levels.add(Math.min(Level.atLeast(Statement.Survey.EVENTS * weight), Level.UNLIMITED - 1));
-      }
+    List<Event> relevant = sample.stream().filter(rule.evaluator()::isRelevant).toList();
+    for (Filter filter : rule.filters()) {
+      double weight = relevant.stream().mapToDouble(filter::weight).sum() / sample.size();
+      levels.add(Math.min(Level.atLeast(Statement.Survey.EVENTS * weight), Level.UNLIMITED - 1));
     }
-    return Optional.of(new Statement.Survey(lane.id(), levels));
+    return Optional.of(new Statement.Survey(lane.id(), rule.id(), levels));
   }
 }

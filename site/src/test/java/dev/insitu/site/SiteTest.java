@@ -1,13 +1,16 @@
 package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
@@ -20,13 +23,12 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -40,19 +42,15 @@ class SiteTest {
       new Message.Recover(
           1, Shards.ALL, Message.Recover.Scope.MISSED, Message.Recover.EVERYTHING, 0);
 
-  private static final long WITHIN_MS = 20_000;
   private static final Script SCRIPT =
       Script.parse(
           """
-      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
-      CREATE RULE many ON calls PARTITION BY caller WITHIN 20 SECONDS WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;""");
-  private static final LaneSpec LANE =
-      new LaneSpec(
-          0,
-          Plan.ADAPTIVE,
-          Time.DAWN,
-          Time.FOREVER,
-          List.of(new LaneSpec.Member(SCRIPT.rules().get(0).text(), 1, 0, Time.FOREVER)));
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN, callee INT);
+      CREATE RULE many ON calls PARTITION BY caller WITHIN 20 SECONDS WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;
+      CREATE RULE wide ON calls PARTITION BY caller WITHIN 8 SECONDS HAVING COUNT(DISTINCT callee) >= 40 WITH PROBABILITY >= 1;
+      CREATE RULE roams ON calls PARTITION BY caller WITHIN 3 MINUTES WHERE callee > 2 HAVING COUNT(DISTINCT site) >= 4 WITH PROBABILITY >= 1;
+      CREATE RULE both ON calls PARTITION BY caller WITHIN 30 SECONDS WHERE premium HAVING COUNT(DISTINCT callee) >= 3 AND SUM(callee) > 9 WITH PROBABILITY >= 0.5;""");
+  private static final LaneSpec LANE = LaneSpec.of(0, Plan.ADAPTIVE, SCRIPT.rules().subList(0, 2));
   private static final Topology TOPOLOGY =
       new Topology(
           IntStream.range(0, 8)
@@ -131,7 +129,13 @@ class SiteTest {
   }
 
   private static Event call(long timeMs, String caller, double chance) {
-    return new Event(timeMs, "s0", List.of(new Value.Text(caller), new Value.Chance(chance)));
+    return new Event(
+        timeMs,
+        "s0",
+        List.of(
+            new Value.Text(caller),
+            new Value.Chance(chance),
+            new Value.Int(Math.floorMod(timeMs, 7))));
   }
 
   /**
@@ -142,7 +146,7 @@ class SiteTest {
     checkPromise(seed, new Weather(120, 1, 3, 60_000, 1));
   }
 
-  /** Keys hover around the allowance, and events and pulls reach behind what trails hold. */
+  /** Keys hover around the allowance, and events and pulls reach far back. */
   @Property(tries = 40)
   void thePromiseHoldsForLightKeysAndVeryLateEvents(@ForAll long seed) {
     checkPromise(seed, new Weather(701, 25, 12, 300_000, 0.08));
@@ -155,10 +159,10 @@ class SiteTest {
     SplittableRandom random = new SplittableRandom(seed);
     Harness harness = new Harness();
     Lane lane = new Lane(LANE, SCRIPT.streams());
-    TreeMap<Long, Event> unpushed = new TreeMap<>();
-    Set<Long> times = new HashSet<>();
+    TreeMap<Long, Event> saved = new TreeMap<>();
+    Map<Long, Projection> pushed = new HashMap<>();
     Map<String, Terms> terms = new HashMap<>();
-    Steps allowance = Steps.NONE;
+    Map<Integer, Steps> allowances = new HashMap<>();
     for (int beat = 0; beat < weather.beats(); beat++) {
       for (int count = random.nextInt(4); count > 0; count--) {
         Event event =
@@ -166,15 +170,24 @@ class SiteTest {
                 harness.nowMs - random.nextLong(random.nextInt(5) == 0 ? weather.latestMs() : 400),
                 "k" + random.nextInt(weather.keys()),
                 weather.highestChance() * Math.pow(random.nextDouble(0.3, 1), 12));
-        if (times.add(event.time())) {
+        if (saved.putIfAbsent(event.time(), event) == null) {
           harness.append(harness.entry(null, event));
-          unpushed.put(event.time(), event);
         }
       }
       if (random.nextInt(weather.beats() / 20) == 0) {
         harness.tell(
             new Message.Requests(
                 random.nextBoolean(), List.of(request(random, weather, harness.nowMs))));
+      }
+      if (lane.members().size() < SCRIPT.rules().size()
+          && random.nextInt(weather.beats() / 4) == 0) {
+        int id = lane.members().size();
+        List<LaneSpec.Member> members = new ArrayList<>(lane.spec().members());
+        members.add(
+            new LaneSpec.Member(
+                id, SCRIPT.rules().get(id).text(), 1, 0, harness.nowMs, Time.FOREVER));
+        lane = new Lane(LANE.with(members), SCRIPT.streams());
+        harness.tell(new Message.Catalog(id, 0, SCRIPT.streams(), List.of(lane.spec())));
       }
       if (random.nextInt(20) == 0) {
         harness.site.onLeadership(true);
@@ -187,30 +200,53 @@ class SiteTest {
 
       for (Statement statement : harness.said) {
         if (statement instanceof Statement.Push push) {
-          unpushed.remove(push.timeMs());
+          pushed.put(push.timeMs(), push.columns());
         } else if (statement instanceof Statement.OfKey ofKey) {
           terms.put(ofKey.key(), terms.getOrDefault(ofKey.key(), Terms.SILENT).after(ofKey));
         } else if (statement instanceof Statement.Allowance given) {
-          allowance = given.level();
+          allowances.put(given.rule(), given.level());
         }
       }
       harness.said.clear();
       if (beat % weather.checkEvery() != 0) {
         continue;
       }
-      for (Event end : unpushed.values()) {
+      for (Map.Entry<Integer, Steps> opened : allowances.entrySet()) {
+        LaneRule rule = lane.members().get(opened.getKey());
+        saved.values().stream()
+            .filter(rule::isRelevant)
+            .filter(
+                event ->
+                    !pushed.containsKey(event.time())
+                        || !pushed.get(event.time()).covers(rule.columns()))
+            .collect(Collectors.groupingBy(lane::keyOf))
+            .forEach(
+                (key, unsent) ->
+                    checkWindows(
+                        rule,
+                        unsent,
+                        terms
+                            .getOrDefault(key, Terms.SILENT)
+                            .of(rule.id())
+                            .ceiling(opened.getValue())));
+      }
+    }
+    assertThat(allowances.size()).isGreaterThanOrEqualTo(lane.members().size() - 1);
+  }
+
+  private static void checkWindows(LaneRule rule, List<Event> unsent, Steps ceiling) {
+    int first = 0;
+    for (int last = 0; last < unsent.size(); last++) {
+      long endMs = unsent.get(last).time();
+      while (unsent.get(first).time() <= endMs - rule.withinMs()) {
+        first++;
+      }
+      for (int filter = 0; filter < rule.filters().size(); filter++) {
         double weight =
-            unpushed.subMap(end.time() - WITHIN_MS, false, end.time(), true).values().stream()
-                .filter(event -> lane.keyOf(event).equals(lane.keyOf(end)))
-                .mapToDouble(event -> lane.weight(event, 1))
-                .sum();
-        assertThat(weight)
-            .isLessThanOrEqualTo(
-                Level.weight(
-                    terms
-                        .getOrDefault(lane.keyOf(end), Terms.SILENT)
-                        .ceiling(allowance)
-                        .at(end.time())));
+            rule.share(filter) * rule.filters().get(filter).weight(unsent.subList(first, last + 1));
+        if (Level.atLeast(weight) > ceiling.at(endMs)) {
+          fail("%s weighs %s at %s under %s", rule.rule().name(), weight, endMs, ceiling);
+        }
       }
     }
   }
@@ -219,15 +255,16 @@ class SiteTest {
     String key = "k" + random.nextInt(weather.keys());
     long fromMs = nowMs - random.nextLong(weather.latestMs());
     return switch (random.nextInt(5)) {
-      case 0 -> new Request.Shrink(0, key, random.nextInt(30, 45));
-      case 1 -> new Request.Rest(0, key, fromMs, fromMs + 10_000);
+      case 0 -> new Request.Shrink(0, key, random.nextInt(22, 40));
+      case 1 -> new Request.Rest(0, key, random.nextInt(4), fromMs, fromMs + 10_000);
       default ->
           new Request.Pull(
               0,
               key,
+              random.nextInt(4),
               fromMs,
               fromMs + random.nextLong(1, 40_000),
-              random.nextBoolean() ? Level.NONE : random.nextInt(30, 45),
+              random.nextBoolean() ? Level.NONE : random.nextInt(22, 40),
               random.nextInt(3));
     };
   }

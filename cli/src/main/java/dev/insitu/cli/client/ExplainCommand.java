@@ -69,8 +69,7 @@ public final class ExplainCommand implements Callable<Integer> {
     }
     Script script = script();
     Rule rule = RulesFile.named(script.rules(), name);
-    List<Rule> lane =
-        Lane.group(script.rules()).stream().filter(it -> it.contains(rule)).findAny().orElseThrow();
+    List<Rule> lane = script.rules().stream().filter(other -> Lane.canShare(rule, other)).toList();
     List<String> names = IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
     Explanation explanation = Explanation.of(rule, lane, plan, new Roster(names, sites));
     ByteShares shares = shares(script);

@@ -19,9 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -36,6 +38,15 @@ final class Rulebook {
   private final Map<String, Long> changedMs = new HashMap<>();
   private final Map<Integer, LaneSpec> lanes = new TreeMap<>();
   private final Map<Long, Long> readableSince = new HashMap<>(Map.of(0L, 0L));
+
+  /** For each lane, the id of the next member. */
+  private final Map<Integer, Integer> nextMembers = new HashMap<>();
+
+  /**
+   * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
+   */
+  private final Map<String, Rule> parsed = new HashMap<>();
+
   private Plan plan = Plan.ADAPTIVE;
   private Message.Catalog catalog = Message.Catalog.NONE;
   private FoundingVotes votes = FoundingVotes.NONE;
@@ -82,10 +93,9 @@ final class Rulebook {
     plan = found.plan();
     foundedMs = found.atMs();
     found.streams().forEach(stream -> streams.put(stream.name(), stream));
-    List<List<Rule>> groups =
-        Lane.group(found.rules().stream().flatMap(text -> parse(text).stream()).toList());
-    groups.forEach(
-        group -> open(group.stream().map(rule -> enter(rule, Time.DAWN)).toList(), Time.DAWN));
+    found.rules().stream()
+        .flatMap(text -> parse(text).stream())
+        .forEach(rule -> join(rule, enter(rule, Time.DAWN), 0, Time.DAWN));
     publish(foundedMs);
   }
 
@@ -101,7 +111,6 @@ final class Rulebook {
     }
   }
 
-  /** A new rule gets a lane of its own, so that the others' filters run on undisturbed. */
   void put(Command.PutRule put) {
     Rule rule = parse(put.text()).orElse(null);
     if (rule == null) {
@@ -111,7 +120,7 @@ final class Rulebook {
     if (old == null || !old.rule().text().equals(rule.text())) {
       long fromMs = inTurn(rule.name(), put.fromMs());
       retire(rule.name(), fromMs);
-      open(List.of(enter(rule, fromMs)), fromMs);
+      join(rule, enter(rule, fromMs), 0, fromMs);
       publish(fromMs);
     }
   }
@@ -125,28 +134,31 @@ final class Rulebook {
   }
 
   void refilter(Command.Refilter change) {
-    LaneSpec old = lanes.get(change.lane());
-    if (old == null || old.untilMs() != Time.FOREVER || change.fromMs() <= old.fromMs()) {
-      return;
-    }
-    List<LaneSpec.Member> members = new ArrayList<>();
-    for (int i = 0; i < old.members().size(); i++) {
-      LaneSpec.Member member = old.members().get(i);
-      if (member.untilMs() > change.fromMs()) {
-        members.add(
-            new LaneSpec.Member(
-                member.text(), member.version(), change.filters().get(i), member.untilMs()));
+    LaneSpec lane = lanes.get(change.lane());
+    for (LaneSpec.Member old : lane == null ? List.<LaneSpec.Member>of() : lane.members()) {
+      if (old.id() == change.rule()
+          && old.untilMs() == Time.FOREVER
+          && old.fromMs() < change.fromMs()) {
+        changeMembers(each -> each.equals(old) ? old.endingBy(change.fromMs()) : each);
+        add(change.lane(), old.text(), old.version(), change.filter(), change.fromMs());
+        publish(catalog.changedMs());
       }
     }
-    lanes.put(
-        old.id(), new LaneSpec(old.id(), old.plan(), old.fromMs(), change.fromMs(), old.members()));
-    open(members, change.fromMs());
-    publish(catalog.changedMs());
   }
 
-  /** Drops the lanes whose last window is no longer judged. */
+  /** Drops the members, and then the lanes, whose last window is no longer judged. */
   void expire(long nowMs) {
-    if (lanes.values().removeIf(lane -> lane.untilMs() < nowMs - Time.KEPT_MS)) {
+    long floorMs = nowMs - Time.KEPT_MS;
+    if (lanes.values().stream()
+        .flatMap(lane -> lane.members().stream())
+        .anyMatch(member -> member.untilMs() < floorMs)) {
+      lanes.replaceAll(
+          (id, lane) ->
+              lane.with(
+                  lane.members().stream().filter(member -> member.untilMs() >= floorMs).toList()));
+      lanes.values().removeIf(lane -> lane.members().isEmpty());
+      nextMembers.keySet().retainAll(lanes.keySet());
+      parsed.clear();
       publish(catalog.changedMs());
     }
   }
@@ -198,11 +210,7 @@ final class Rulebook {
                 RuleVersion later = own.get(name);
                 if (later != null) {
                   current.put(name, later);
-                  open(
-                      List.of(
-                          new LaneSpec.Member(
-                              later.rule().text(), later.version(), 0, Time.FOREVER)),
-                      fromMs);
+                  join(later.rule(), later.version(), 0, fromMs);
                 }
               }
             });
@@ -220,22 +228,30 @@ final class Rulebook {
         while (!history.computeIfAbsent(version, free -> rule).text().equals(rule.text())) {
           version++;
         }
-        members.add(new LaneSpec.Member(rule.text(), version, member.filter(), member.untilMs()));
+        members.add(
+            new LaneSpec.Member(
+                member.id(),
+                rule.text(),
+                version,
+                member.filter(),
+                member.fromMs(),
+                member.untilMs()));
         if (member.untilMs() == Time.FOREVER) {
-          current.putIfAbsent(rule.name(), new RuleVersion(rule, version, lane.fromMs()));
+          current.putIfAbsent(rule.name(), new RuleVersion(rule, version, member.fromMs()));
         }
       }
     }
-    return new LaneSpec(lane.id(), lane.plan(), lane.fromMs(), lane.untilMs(), members);
+    return lane.with(members);
   }
 
   /** Replaces all lanes with these, under new ids. */
   private void reopen(List<LaneSpec> specs) {
     lanes.clear();
+    nextMembers.clear();
     for (LaneSpec lane : specs) {
-      lanes.put(
-          nextLane,
-          new LaneSpec(nextLane, lane.plan(), lane.fromMs(), lane.untilMs(), lane.members()));
+      lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members()));
+      nextMembers.put(
+          nextLane, lane.members().stream().mapToInt(LaneSpec.Member::id).max().orElseThrow() + 1);
       nextLane++;
     }
   }
@@ -258,42 +274,67 @@ final class Rulebook {
     return changedMs.merge(name, fromMs, Math::max);
   }
 
-  private LaneSpec.Member enter(Rule rule, long fromMs) {
+  /** Makes a rule the current one of its name, and returns its version. */
+  private int enter(Rule rule, long fromMs) {
     NavigableMap<Integer, Rule> history = versionsOf(rule.name());
     int version = history.isEmpty() ? 1 : history.lastKey() + 1;
     history.put(version, rule);
     current.put(rule.name(), new RuleVersion(rule, version, fromMs));
-    return new LaneSpec.Member(rule.text(), version, 0, Time.FOREVER);
+    return version;
   }
 
-  private void open(List<LaneSpec.Member> members, long fromMs) {
-    lanes.put(nextLane, new LaneSpec(nextLane, plan, fromMs, Time.FOREVER, members));
-    nextLane++;
+  /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
+  private void join(Rule rule, int version, int filter, long fromMs) {
+    int id =
+        lanes.values().stream()
+            .filter(lane -> canJoin(rule, fromMs, lane))
+            .map(LaneSpec::id)
+            .findFirst()
+            .orElseGet(() -> nextLane++);
+    lanes.putIfAbsent(id, new LaneSpec(id, plan, List.of()));
+    add(id, rule.text(), version, filter, fromMs);
+  }
+
+  /**
+   * A lane forgets its claims an hour after its longest window. A rule that looks back further than
+   * that when it starts can't rely on them.
+   */
+  private boolean canJoin(Rule rule, long fromMs, LaneSpec lane) {
+    List<Rule> rules = lane.members().stream().map(this::ruleOf).toList();
+    return Lane.canShare(rule, rules.get(0))
+        && (fromMs == Time.DAWN
+            || rules.stream()
+                .anyMatch(other -> rule.withinMs() <= other.withinMs() + Time.LATEST_MS));
+  }
+
+  private Rule ruleOf(LaneSpec.Member member) {
+    return parsed.computeIfAbsent(member.text(), text -> parse(text).orElseThrow());
+  }
+
+  private void add(int id, String text, int version, int filter, long fromMs) {
+    LaneSpec lane = Objects.requireNonNull(lanes.get(id));
+    List<LaneSpec.Member> members = new ArrayList<>(lane.members());
+    members.add(
+        new LaneSpec.Member(
+            nextMembers.merge(id, 1, Integer::sum) - 1,
+            text,
+            version,
+            filter,
+            fromMs,
+            Time.FOREVER));
+    lanes.put(id, lane.with(List.copyOf(members)));
   }
 
   private void retire(String name, long untilMs) {
     RuleVersion old = current.remove(name);
-    if (old == null) {
-      return;
+    if (old != null) {
+      changeMembers(
+          member -> member.text().equals(old.rule().text()) ? member.endingBy(untilMs) : member);
     }
-    lanes.replaceAll(
-        (id, lane) -> {
-          List<LaneSpec.Member> members =
-              lane.members().stream()
-                  .map(
-                      member ->
-                          member.text().equals(old.rule().text())
-                              ? new LaneSpec.Member(
-                                  member.text(),
-                                  member.version(),
-                                  member.filter(),
-                                  Math.min(member.untilMs(), untilMs))
-                              : member)
-                  .toList();
-          long lastMs = members.stream().mapToLong(LaneSpec.Member::untilMs).max().orElseThrow();
-          return new LaneSpec(
-              id, lane.plan(), lane.fromMs(), Math.min(lane.untilMs(), lastMs), members);
-        });
+  }
+
+  private void changeMembers(UnaryOperator<LaneSpec.Member> change) {
+    lanes.replaceAll((id, lane) -> lane.with(lane.members().stream().map(change).toList()));
   }
 
   private void publish(long atMs) {

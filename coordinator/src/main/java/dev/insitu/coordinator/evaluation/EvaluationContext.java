@@ -5,6 +5,7 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
@@ -28,12 +29,13 @@ public record EvaluationContext(
     long nowMs,
     int beatMs,
     Lane lane,
+    List<SiteId> covered,
     Allowances allowances,
     List<SitePosition> positions,
     long asOfBeat,
     Set<SiteId> unheard,
     long recovering) {
-  /** Some heard site has yet to open the lane, or to say what this shard has missed. */
+  /** Some heard site has yet to open the rule, or to say what this shard has missed. */
   public static final long NOT_YET = Long.MIN_VALUE;
 
   public static EvaluationContext of(
@@ -49,19 +51,46 @@ public record EvaluationContext(
     for (SiteId site : covered) {
       SitePosition position = positions.get(site.seat());
       if (position.heard()) {
-        asOfBeat =
-            Math.min(asOfBeat, allowances.of(site) == null ? NOT_YET : position.closedBeat());
+        asOfBeat = Math.min(asOfBeat, position.closedBeat());
         recovering |= position.recovering();
       } else {
         unheard.add(site);
       }
     }
     return new EvaluationContext(
-        nowMs, topology.beatMs(), lane, allowances, positions, asOfBeat, unheard, recovering);
+        nowMs,
+        topology.beatMs(),
+        lane,
+        covered,
+        allowances,
+        positions,
+        asOfBeat,
+        unheard,
+        recovering);
   }
 
   public EvaluationContext forShard(int shard) {
     return Shards.contains(recovering, shard) ? asOf(NOT_YET, unheard) : this;
+  }
+
+  /** What verdicts under one rule can rest on. A rule that is still opening holds up no other. */
+  public EvaluationContext forRule(LaneRule rule) {
+    return isOpening(rule) ? asOf(NOT_YET, unheard) : this;
+  }
+
+  /** Whether some heard site has yet to open the rule. */
+  public boolean isOpening(LaneRule rule) {
+    return allowances.opened(rule) < covered.size()
+        && covered.stream().anyMatch(site -> hears(site) && allowances.of(rule, site) == null);
+  }
+
+  /**
+   * The most that the sites' allowances give toward a hit, those that are not known yet included.
+   */
+  public double allowedPartOfHit(LaneRule rule) {
+    return allowances.opened(rule) < covered.size()
+        ? lane.allowances()
+        : allowances.partOfHit(rule);
   }
 
   /** The context of an earlier beat, at which these unheard sites were still heard. */
@@ -109,7 +138,7 @@ public record EvaluationContext(
 
   public Command.Alert alert(
       boolean revision,
-      Lane.Member member,
+      LaneRule member,
       String key,
       long endMs,
       double probability,
@@ -118,7 +147,7 @@ public record EvaluationContext(
         Evidence.select(
             counted.stream()
                 .filter(event -> event.seq() >= 0)
-                .sorted(Comparator.comparingDouble(PushedEvent::weight).reversed())
+                .sorted(Comparator.comparingDouble(event -> -member.weight(event.event())))
                 .map(event -> new Command.Exhibit(event.seq(), event.event())));
     Rule rule = member.rule();
     return new Command.Alert(
@@ -137,6 +166,6 @@ public record EvaluationContext(
 
   private EvaluationContext asOf(long beat, Set<SiteId> without) {
     return new EvaluationContext(
-        nowMs, beatMs, lane, allowances, positions, beat, without, recovering);
+        nowMs, beatMs, lane, covered, allowances, positions, beat, without, recovering);
   }
 }

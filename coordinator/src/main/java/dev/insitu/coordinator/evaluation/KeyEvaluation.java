@@ -5,7 +5,7 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
@@ -33,7 +33,6 @@ public final class KeyEvaluation {
   /**
    * The inputs. They are immutable.
    *
-   * @param position the rule's, in the lane
    * @param proposed the ends of alerts that are on their way to the log
    * @param lastPull the key's last pull, if it still bears on these windows
    * @param answeredRounds how many urgent pulls in a row were answered without settling the matter
@@ -41,7 +40,6 @@ public final class KeyEvaluation {
    */
   public record Input(
       KeySnapshot key,
-      int position,
       Span ends,
       AlertedEnds alerted,
       List<Long> proposed,
@@ -50,7 +48,7 @@ public final class KeyEvaluation {
       boolean mayRaise) {}
 
   private final Input input;
-  private final Lane.Member member;
+  private final LaneRule member;
   private final Rule rule;
   private final EvaluationContext context;
   private final WorkBudget work;
@@ -68,10 +66,10 @@ public final class KeyEvaluation {
   private KeyEvaluation(Input input, WorkBudget work) {
     this.input = input;
     this.context = input.key().context();
-    this.member = context.lane().members().get(input.position());
+    this.member = input.key().rule();
     this.rule = member.rule();
     this.work = work;
-    this.all = Windows.of(input.key(), input.position(), input.ends(), work);
+    this.all = Windows.of(input.key(), input.ends(), work);
     this.heard = all.amongHeard();
     this.planner = new PullPlanner(input, heard);
     this.raised = new TreeSet<>(input.proposed());
@@ -135,11 +133,16 @@ public final class KeyEvaluation {
       if (held && (complete || isCertain(endMs))) {
         return;
       }
-      if (!held && all.isKnownHit(endMs) && raise(endMs, complete)) {
+      boolean known = !held && all.isKnownHit(endMs);
+      boolean lacksEvidence =
+          known
+              && planner.mayPullEvidence()
+              && PushedEvent.lackExhibits(heard.window(endMs), member);
+      if (known && !lacksEvidence && raise(endMs, complete)) {
         continue;
       }
       waiting = new Span(endMs, ends.lastMs()).hull(waiting);
-      if (complete || isCertain(endMs)) {
+      if (!lacksEvidence && (complete || isCertain(endMs))) {
         needsBeat = true;
       } else {
         Long alertMs = alertAfter(endMs);

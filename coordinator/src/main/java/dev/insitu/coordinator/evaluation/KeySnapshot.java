@@ -4,6 +4,7 @@ import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
 import java.util.ArrayList;
@@ -14,41 +15,51 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * What is known of one key in some span of event time. Immutable.
+ * What is known of one key, under one rule, in some span of event time. Immutable.
  *
- * @param events the known events, in time order
+ * @param events the pushed events, whichever rules they count for, in time order
  * @param ceilings of the sites that may hold unseen events in the span
  */
 public record KeySnapshot(
-    String key, EvaluationContext context, List<PushedEvent> events, Map<SiteId, Steps> ceilings) {
+    String key,
+    LaneRule rule,
+    EvaluationContext context,
+    List<PushedEvent> events,
+    Map<SiteId, Steps> ceilings) {
 
   /** The recovered events are those of unheard sites that only the alert log tells of. */
   public static KeySnapshot of(
-      KeyState state, Span span, List<PushedEvent> recovered, EvaluationContext context) {
+      KeyState state,
+      LaneRule rule,
+      Span span,
+      List<PushedEvent> recovered,
+      EvaluationContext context) {
     List<PushedEvent> events =
         new ArrayList<>(PushedEvent.between(state.events(), span.firstMs(), span.lastMs()));
     if (events.addAll(recovered)) {
       events.sort(Comparator.comparingLong(PushedEvent::timeMs));
     }
-    return new KeySnapshot(state.key, context, events, ceilings(state, span, context));
+    return new KeySnapshot(
+        state.key, rule, context.forRule(rule), events, ceilings(state, rule, span, context));
   }
 
   /**
    * Where this coordinator has yet to fetch what a site has said of the key, the site may hold
    * anything.
    */
-  public static Map<SiteId, Steps> ceilings(KeyState state, Span span, EvaluationContext context) {
+  public static Map<SiteId, Steps> ceilings(
+      KeyState state, LaneRule rule, Span span, EvaluationContext context) {
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>();
-    for (SiteId site : context.allowances().allowing()) {
-      Steps allowance = Objects.requireNonNull(context.allowances().of(site));
+    for (SiteId site : context.allowances().allowing(rule)) {
+      Steps allowance = Objects.requireNonNull(context.allowances().of(rule, site));
       if (allowance.highest(span.firstMs(), span.lastMs()) > Level.NONE) {
         ceilings.put(site, allowance);
       }
     }
     for (SiteId site : context.unheard()) {
       Steps bound =
-          context.allowances().of(site) == null
-              ? context.allowances().boundOf(context.lane(), site)
+          context.allowances().of(rule, site) == null
+              ? context.allowances().boundOf(context.lane(), rule, site)
               : Steps.NONE;
       if (!bound.equals(Steps.NONE)) {
         ceilings.put(site, bound);
@@ -58,7 +69,7 @@ public record KeySnapshot(
       Steps ceiling =
           party.isMissing(span.firstMs())
               ? Steps.UNLIMITED
-              : party.terms().ceiling(ceilings.getOrDefault(party.site, Steps.NONE));
+              : party.terms().of(rule.id()).ceiling(ceilings.getOrDefault(party.site, Steps.NONE));
       if (ceiling.highest(span.firstMs(), span.lastMs()) > Level.NONE) {
         ceilings.put(party.site, ceiling);
       } else {

@@ -4,9 +4,16 @@ import dev.insitu.coordinator.state.Span;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A pull of the events in a span, down to a level. It is urgent if an alert may depend on it now.
+ * A pull of the events in a span, down to a level.
+ *
+ * @param urgent whether an alert may depend on it now
+ * @param asksNeeds whether the sites above the level are only to cut their claims to what they need
  */
-public record PullPlan(Span events, int level, boolean urgent) {
+public record PullPlan(Span events, int level, boolean urgent, boolean asksNeeds) {
+  public PullPlan(Span events, int level, boolean urgent) {
+    this(events, level, urgent, false);
+  }
+
   /** The pull that does the work of both. Null stands for no pull. */
   public static @Nullable PullPlan both(@Nullable PullPlan one, @Nullable PullPlan other) {
     return one == null || other == null

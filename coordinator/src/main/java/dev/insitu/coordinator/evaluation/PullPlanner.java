@@ -2,6 +2,7 @@ package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
@@ -21,10 +22,12 @@ final class PullPlanner {
    */
   private static final double LEAST_USEFUL = 1.0 / 4096;
 
+  private static final int FEW_CLAIMANTS = 12;
   private static final int RUSH_EVENTS = 2_048;
   private static final double RUSH_WEIGHT = 0.25;
 
   private final Lane lane;
+  private final LaneRule member;
   private final Rule rule;
   private final KeyEvaluation.Input input;
   private final EvaluationContext context;
@@ -36,13 +39,24 @@ final class PullPlanner {
     this.input = input;
     this.context = input.key().context();
     this.lane = context.lane();
-    this.rule = lane.members().get(input.position()).rule();
+    this.member = input.key().rule();
+    this.rule = member.rule();
     this.heard = heard;
   }
 
   /** A pull can wait if no event that it bears on can be saved before it is surely answered. */
   static boolean isUrgent(long endMs, EvaluationContext context) {
     return endMs < context.nowMs() + Time.EARLIEST_MS + 3 * Request.LINGER_MS;
+  }
+
+  /**
+   * Whether a pull for the evidence alone would be the first for every event, and at most the
+   * second.
+   */
+  boolean mayPullEvidence() {
+    PullPlan last = input.lastPull();
+    return input.answeredRounds() == 0
+        || input.answeredRounds() == 1 && last != null && last.level() > Level.NONE;
   }
 
   /** The pull that decides them all, if there are any. */
@@ -67,6 +81,7 @@ final class PullPlanner {
         sure != null
                 || (plan != null && plan.level() == Level.NONE)
                 || (urgent && input.answeredRounds() > 0)
+                || (!urgent && wasDeclined(doubted))
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
             ? Level.NONE
@@ -86,6 +101,11 @@ final class PullPlanner {
       plan = PullPlan.both(plan, new PullPlan(doubted, Level.NONE, false));
     } else {
       plan = PullPlan.both(plan, new PullPlan(new Span(fromMs, lastMs), level, urgent));
+      if (level > Level.NONE && plan != null && isCrowdedByClaims(level)) {
+        plan =
+            new PullPlan(
+                plan.events(), Math.max(highestAllowance(), Level.NONE + 1), plan.urgent(), true);
+      }
     }
     return doubted.lastMs();
   }
@@ -112,9 +132,42 @@ final class PullPlanner {
     return heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
   }
 
+  /**
+   * Whether a site has answered the last pull of these ends with a higher level than was asked for.
+   */
+  private boolean wasDeclined(Span doubted) {
+    PullPlan last = input.lastPull();
+    return last != null && input.answeredRounds() > 0 && last.events().contains(doubted);
+  }
+
+  /**
+   * Whether it is better to ask each claimant what it needs than to deal equal shares. Among very
+   * many claimants the margins of their answers would add up to too much.
+   */
+  private boolean isCrowdedByClaims(int level) {
+    int allowance = highestAllowance();
+    return member.isTight()
+        && level >= allowance
+        && (member.isCertain()
+            || input.key().ceilings().values().stream()
+                    .filter(ceiling -> ceiling.highest(Time.DAWN, Time.FOREVER) > allowance)
+                    .count()
+                <= FEW_CLAIMANTS);
+  }
+
+  private int highestAllowance() {
+    return context.allowances().allowing(member).stream()
+        .mapToInt(
+            site ->
+                Objects.requireNonNull(context.allowances().of(member, site))
+                    .highest(Time.DAWN, Time.FOREVER))
+        .max()
+        .orElse(Level.NONE);
+  }
+
   /** A level that rules out these ends if every site keeps under it, or none. */
   private int levelFor(Span ends) {
-    int low = Level.atLeast(LEAST_USEFUL * lane.heaviest()) + MARGIN_LEVELS;
+    int low = Level.atLeast(LEAST_USEFUL * member.heaviest()) + MARGIN_LEVELS;
     if (heard.under(low).firstOpen(ends) != null) {
       return Level.NONE;
     }

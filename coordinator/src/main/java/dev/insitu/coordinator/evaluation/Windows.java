@@ -3,7 +3,7 @@ package dev.insitu.coordinator.evaluation;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
@@ -31,7 +31,7 @@ final class Windows {
 
   private static final int SHORTEST_TAIL = 32;
 
-  private final Lane.Member member;
+  private final LaneRule member;
   private final long withinMs;
   private final List<PushedEvent> known;
   private final List<Event> events;
@@ -41,7 +41,7 @@ final class Windows {
   private final WorkBudget work;
 
   private Windows(
-      Lane.Member member,
+      LaneRule member,
       List<PushedEvent> known,
       List<Event> events,
       Map<SiteId, Steps> ceilings,
@@ -58,15 +58,15 @@ final class Windows {
     this.work = work;
   }
 
-  /** The windows that end in a span, under the rule at this position in the lane. */
-  static Windows of(KeySnapshot key, int position, Span ends, WorkBudget work) {
+  /** The windows that end in a span. */
+  static Windows of(KeySnapshot key, Span ends, WorkBudget work) {
     EvaluationContext context = key.context();
-    Lane.Member member = context.lane().members().get(position);
+    LaneRule member = key.rule();
     Span span = ends.events(member.rule().withinMs());
     List<PushedEvent> inSpan = PushedEvent.between(key.events(), span.firstMs(), span.lastMs());
     work.charge(UNITS_PER_EVENT * (inSpan.size() + key.ceilings().size()));
     List<PushedEvent> known = new ArrayList<>(inSpan);
-    known.removeIf(pushed -> (pushed.relevance() >> position & 1) == 0);
+    known.removeIf(pushed -> !pushed.countsFor(member));
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>(key.ceilings());
     ceilings
         .values()
@@ -78,7 +78,7 @@ final class Windows {
             Steps.NONE.raise(
                 Time.floor(pushed.timeMs()),
                 Time.ceil(pushed.timeMs() + member.rule().withinMs()),
-                context.lane().firstClaim());
+                member.roomForAFew());
         ceilings.merge(pushed.site(), more, Steps::max);
       }
     }
@@ -120,7 +120,7 @@ final class Windows {
 
   /** The most that the events of the window that ends at this instant weigh, seen or not. */
   double weight(long endMs) {
-    return window(endMs).stream().mapToDouble(PushedEvent::weight).sum()
+    return window(endMs).stream().mapToDouble(pushed -> member.weight(pushed.event())).sum()
         + ceilings.values().stream()
             .mapToDouble(ceiling -> Level.weight(ceiling.highest(endMs - withinMs + 1, endMs)))
             .sum();

@@ -11,6 +11,7 @@ import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Roster;
@@ -227,14 +228,18 @@ public final class ShardDispatcher {
 
   boolean hasOpenedAllLanes(SiteId site) {
     return lanes.values().stream()
-        .allMatch(entry -> entry.allowances.of(site) != null || !entry.lane.covers(site.name()));
+        .allMatch(
+            entry ->
+                !entry.lane.covers(site.name())
+                    || entry.lane.members().stream()
+                        .allMatch(rule -> entry.allowances.of(rule, site) != null));
   }
 
   void add(SiteId site, List<Statement> statements, long wanted, ShardBatch.Kind kind) {
     long begun = Shards.NONE;
     for (Statement statement : statements) {
       if (statement instanceof Statement.Allowance allowance) {
-        take(site, allowance);
+        take(site, allowance, kind == ShardBatch.Kind.RESTATED);
       } else if (statement instanceof Statement.OfKey ofKey
           && Shards.contains(owned & wanted, Shards.of(ofKey.key()))) {
         int id = Shards.of(ofKey.key());
@@ -282,15 +287,22 @@ public final class ShardDispatcher {
     newReports = true;
   }
 
-  /** A first allowance is no rise: until it is known, no key near a match is ruled out. */
-  private void take(SiteId site, Statement.Allowance allowance) {
+  /**
+   * A first allowance is no rise: until it is known, no key near a match is ruled out. But a rule
+   * that joins a running lane has yet to be tried on the claims that stood before it.
+   */
+  private void take(SiteId site, Statement.Allowance allowance, boolean restated) {
     LaneEntry entry = lanes.get(allowance.lane());
-    Steps before = entry == null ? null : entry.allowances.of(site);
-    if (entry != null
-        && entry.lane.covers(site.name())
-        && !Objects.equals(before, allowance.level())) {
-      entry.allowances = entry.allowances.with(site, allowance.level());
-      rescan(Shards.ALL, before == null ? Time.FOREVER : allowance.level().firstAbove(before));
+    LaneRule rule = entry == null ? null : entry.lane.member(allowance.rule());
+    if (entry == null || rule == null || !entry.lane.covers(site.name())) {
+      return;
+    }
+    Steps before = entry.allowances.of(rule, site);
+    if (!Objects.equals(allowance.level(), before)) {
+      entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.level());
+      boolean joins = !restated && rule.id() > 0 && rule.fromMs() > Time.DAWN;
+      long openedFromMs = joins ? rule.fromMs() : Time.FOREVER;
+      rescan(Shards.ALL, before == null ? openedFromMs : allowance.level().firstAbove(before));
       onMoved();
     }
   }

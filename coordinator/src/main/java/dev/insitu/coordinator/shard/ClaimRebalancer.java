@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
@@ -36,24 +37,27 @@ final class ClaimRebalancer {
   }
 
   /** While an alert stands for a hot key, none of its events need move. */
-  void rest(KeyState state, long quietUntilMs, EvaluationContext context) {
+  void rest(KeyState state, LaneRule rule, long quietUntilMs, EvaluationContext context) {
     Lane lane = context.lane();
     long nowMs = context.nowMs();
     long fromMs = Time.floor(nowMs);
     long untilMs = Time.floor(quietUntilMs);
     if (untilMs - fromMs < 4 * Request.LINGER_MS
         || lane.plan() != Plan.ADAPTIVE
-        || PushedEvent.between(state.events(), nowMs - lane.withinMs(), Time.FOREVER).size()
-            < (lane.heaviest() * HOT < 8 ? HOT : 8 * HOT)
-        || isRecent(restedMs, state.key, 2L * context.beatMs(), nowMs)) {
+        || PushedEvent.between(state.events(), nowMs - rule.withinMs(), Time.FOREVER).size()
+            < (rule.heaviest() * HOT < 8 ? HOT : 8 * HOT)
+        || isRecent(restedMs, rule.id() + " " + state.key, 2L * context.beatMs(), nowMs)) {
       return;
     }
     for (KeyState.Party party : state.parties()) {
-      if (context.hears(party.site) && party.terms().claimed().at(untilMs - 1) < Level.UNLIMITED) {
+      if (context.hears(party.site)
+          && party.terms().of(rule.id()).claimed().at(untilMs - 1) < Level.UNLIMITED) {
         output.accept(
             new ShardOutput.ToSite(
-                party.site, new Request.Rest(lane.id(), state.key, fromMs, untilMs), true));
-        restedMs.put(state.key, nowMs);
+                party.site,
+                new Request.Rest(lane.id(), state.key, rule.id(), fromMs, untilMs),
+                true));
+        restedMs.put(rule.id() + " " + state.key, nowMs);
       }
     }
   }
@@ -84,7 +88,7 @@ final class ClaimRebalancer {
   }
 
   private static int standingClaim(KeyState.Party party) {
-    return party.terms().claimed().at(Time.FOREVER);
+    return party.terms().shared().last();
   }
 
   private static boolean isRecent(

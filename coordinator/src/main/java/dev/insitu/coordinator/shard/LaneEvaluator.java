@@ -4,23 +4,23 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
-import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,8 @@ final class LaneEvaluator {
   /** What it costs to unpack a key, look at its weight and pack it again. */
   private static final long UNITS_PER_KEY = 4_000;
 
+  private static final long UNITS_PER_RULE = 200;
+
   private record Proposal(AlertProposer.Ticket ticket, OpenKey key) {}
 
   final LaneState state;
@@ -45,39 +47,35 @@ final class LaneEvaluator {
   private final Map<String, Long> workByRule;
   private final ClaimRebalancer rebalancer;
 
-  /** The lanes that this one may have taken rules over from. */
-  private final List<LaneEvaluator> earlier;
+  /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
+  private final Collection<LaneEvaluator> lanes;
 
   /** For each rule, its alerts on their way to the log. They get there in this order. */
   private final Map<String, ArrayDeque<Proposal>> proposals = new LinkedHashMap<>();
 
-  private long pulls;
+  /** By the id of the rule, the pulls that pushed events have called for. */
+  private final Map<Integer, Long> pulls = new HashMap<>();
 
   LaneEvaluator(
       LaneState state,
       ShardEnvironment environment,
       Executor shard,
       Map<String, Long> workByRule,
-      List<LaneEvaluator> earlier) {
+      Collection<LaneEvaluator> lanes) {
     this.state = state;
     this.environment = environment;
     this.shard = shard;
     this.workByRule = workByRule;
     this.rebalancer = new ClaimRebalancer(environment.output());
-    this.earlier = new ArrayList<>(earlier);
+    this.lanes = lanes;
   }
 
-  long pulls() {
-    return pulls;
+  Map<Integer, Long> pulls() {
+    return Map.copyOf(pulls);
   }
 
   boolean hasProposals() {
     return !proposals.isEmpty();
-  }
-
-  /** Lets go of expired lanes, or each would keep the state of all before it in memory. */
-  void retainEarlier(Collection<LaneEvaluator> current) {
-    earlier.retainAll(current);
   }
 
   /** Takes the lane's latest context, and wakes the keys that it may let go on. */
@@ -98,7 +96,7 @@ final class LaneEvaluator {
   void wakeWaiting() {
     EvaluationContext context = state.context();
     for (OpenKey key : state.openKeys()) {
-      boolean asked = key.fetch != null || key.pull != null;
+      boolean asked = key.fetch != null || !key.pulls.isEmpty();
       if (key.waiting != null
           && (key.needsWatermark
               ? context.hasWatermark() || asked && !key.isAsking(context)
@@ -123,23 +121,19 @@ final class LaneEvaluator {
   long evaluateNext() {
     OpenKey key = state.takeDue();
     EvaluationContext context = state.context();
-    if (key.awaitsAnswers(context)) {
-      return 1;
-    }
-
     takeRecheckIfDue(key);
+    Span fresh = key.fresh;
     Span ends = takeUndecided(key, context);
-    long units = UNITS_PER_KEY;
-    if (ends != null && !state.isPlainlyClear(key.state, ends)) {
+    long units = UNITS_PER_KEY + UNITS_PER_RULE * state.lane().members().size();
+    List<LaneRule> doubted = ends == null ? List.of() : state.rulesInDoubt(key.state, ends);
+    key.pulls.keySet().removeIf(id -> doubted.stream().noneMatch(rule -> rule.id() == id));
+    if (ends != null && !doubted.isEmpty()) {
+      long withinMs = doubted.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
       key.fetch =
           RequestRound.fetch(
-              key.fetch,
-              key.state,
-              ends.events(state.lane().withinMs()).firstMs(),
-              context,
-              environment.output());
+              key.fetch, key.state, ends.events(withinMs).firstMs(), context, environment.output());
       if (key.fetch == null) {
-        units += evaluate(key, ends, context);
+        units += evaluate(key, ends, fresh, doubted);
       } else {
         key.waiting = ends;
       }
@@ -148,26 +142,36 @@ final class LaneEvaluator {
     return units;
   }
 
-  private long evaluate(OpenKey key, Span ends, EvaluationContext context) {
-    Lane lane = context.lane();
-    KeySnapshot snapshot = state.snapshot(key.state, ends);
-    boolean inTurn = earlier.stream().noneMatch(other -> other.holdsUp(key.state.key, lane));
-    long budget = BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, 1 + state.dueKeys() / 4);
+  /** The fresh ends are those that new statements bear on. */
+  private long evaluate(OpenKey key, Span ends, @Nullable Span fresh, List<LaneRule> doubted) {
+    long budget =
+        BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, doubted.size() + state.dueKeys() / 4);
     long units = 0;
-    List<Decision> decisions = new ArrayList<>();
-    for (int position = 0; position < lane.members().size(); position++) {
-      Lane.Member member = lane.members().get(position);
+    Set<String> undecided = new HashSet<>();
+    for (LaneRule member : doubted) {
       String rule = member.rule().name();
-      Span own = ends.within(Time.DAWN, member.untilMs() - 1);
+      Span own = ends.within(member.fromMs(), member.untilMs() - 1);
       OpenKey.Background costly = key.background.get(rule);
+      PullRound pull = key.pulls.get(member.id());
       if (costly != null) {
-        costly.deferred = own.isEmpty() ? costly.deferred : own.hull(costly.deferred);
-      } else if (!own.isEmpty()) {
+        costly.deferred = own.hull(costly.deferred);
+      } else if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
+        key.waiting = own.hull(key.waiting);
+        undecided.add(rule);
+      } else {
+        boolean inTurn =
+            !undecided.contains(rule)
+                && lanes.stream()
+                    .noneMatch(other -> other != this && other.holdsUp(key.state.key, member));
         KeyEvaluation.Input input =
-            input(key, snapshot, position, own, inTurn && !environment.proposer().isFull(rule));
+            input(key, member, own, inTurn && !environment.proposer().isFull(rule));
         WorkBudget work = WorkBudget.of(budget);
         try {
-          decisions.add(KeyEvaluation.decide(input, work));
+          Decision decision = KeyEvaluation.decide(input, work);
+          act(key, input, decision);
+          if (decision.waiting() != null) {
+            undecided.add(rule);
+          }
         } catch (WorkBudget.Exceeded overrun) {
           moveToBackground(key, rule, input);
         }
@@ -175,24 +179,22 @@ final class LaneEvaluator {
         workByRule.merge(rule, work.spent(), Long::sum);
       }
     }
-    act(key, ends, decisions, context);
     return units;
   }
 
-  KeyEvaluation.Input input(
-      OpenKey key, KeySnapshot snapshot, int position, Span ends, boolean mayRaise) {
-    String rule = state.lane().members().get(position).rule().name();
+  KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
+    String rule = member.rule().name();
+    PullRound pull = key.pulls.get(member.id());
     return new KeyEvaluation.Input(
-        snapshot,
-        position,
+        state.snapshot(key.state, member, ends),
         ends,
         environment.alertLog().alertedEnds(rule, key.state.key),
         key.proposed.stream()
             .filter(alert -> alert.rule().equals(rule))
             .map(OpenKey.Proposed::endMs)
             .toList(),
-        key.pull == null ? null : key.pull.plan,
-        PullRound.answeredRounds(key.pull),
+        pull == null ? null : pull.plan,
+        PullRound.answeredRounds(pull),
         mayRaise);
   }
 
@@ -200,7 +202,7 @@ final class LaneEvaluator {
     OpenKey.Background costly = new OpenKey.Background(input.ends(), state.context().nowMs());
     key.background.put(rule, costly);
     costly.work.start(
-        state.lane().members().get(input.position()).rule(),
+        input.key().rule().rule(),
         work -> KeyEvaluation.decide(input, work),
         decision -> finish(key, rule, input, decision),
         environment.workers(),
@@ -214,7 +216,7 @@ final class LaneEvaluator {
     EvaluationContext then = input.key().context();
     Span again = costly.deferred;
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
-      act(key, input.ends(), List.of(decision), then);
+      act(key, input, decision);
       again =
           decision.needsBeat() && then.asOfBeat() != state.context().asOfBeat()
               ? Span.hull(decision.waiting(), again)
@@ -229,20 +231,17 @@ final class LaneEvaluator {
     }
   }
 
-  private void act(OpenKey key, Span ends, List<Decision> decisions, EvaluationContext then) {
+  private void act(OpenKey key, KeyEvaluation.Input input, Decision decision) {
     EvaluationContext context = state.context();
-    PullPlan plan = null;
-    long quietUntilMs = Time.FOREVER;
-    for (Decision decision : decisions) {
-      decision.alerts().forEach(alert -> propose(key, alert));
-      key.waiting = Span.hull(decision.waiting(), key.waiting);
-      key.pending = Span.hull(decision.pending(), key.pending);
-      key.needsBeat |= decision.needsBeat();
-      plan = PullPlan.both(plan, decision.pull());
-      quietUntilMs = Math.min(quietUntilMs, decision.quietUntilMs());
-      if (decision.cutShort()) {
-        state.wake(key);
-      }
+    EvaluationContext then = input.key().context();
+    LaneRule rule = input.key().rule();
+    Span ends = input.ends();
+    decision.alerts().forEach(alert -> propose(key, alert));
+    key.waiting = Span.hull(decision.waiting(), key.waiting);
+    key.pending = Span.hull(decision.pending(), key.pending);
+    key.needsBeat |= decision.needsBeat();
+    if (decision.cutShort()) {
+      state.wake(key);
     }
     for (OpenKey.Proposed alert : key.proposed) {
       key.waiting =
@@ -253,22 +252,29 @@ final class LaneEvaluator {
       key.waiting = ends.hull(key.waiting);
       key.needsWatermark = true;
     }
-    if (key.pending != null) {
+    if (key.pending != null && decision.pending() != null) {
       for (SiteId site : context.unheard()) {
         environment.output().accept(new ShardOutput.Owed(site, key.pending.firstMs()));
       }
       state.recordPending(key.state, key.pending);
     }
-    if (plan != null && (key.pull == null || !key.pull.serves(plan, context))) {
-      key.pull = new PullRound(key.state, plan, key.pull, context, environment.output());
-      pulls++;
-    } else if (plan == null && key.background.isEmpty()) {
-      key.pull = null;
+    PullPlan plan = decision.pull();
+    PullRound pull = key.pulls.get(rule.id());
+    if (plan != null && (pull == null || !pull.serves(plan, context))) {
+      pull = new PullRound(key.state, rule, plan, pull, context, environment.output());
+      key.pulls.put(rule.id(), pull);
+      // Claims alone call for pulls that allowances would have spared, and not spread.
+      pulls.merge(rule.id(), input.key().events().size() > 1 ? 1L : 0, Long::sum);
+    } else if (plan == null) {
+      key.pulls.remove(rule.id());
     }
-    if (decisions.size() == context.lane().members().size()
-        && key.proposed.isEmpty()
+    if (pull != null) {
+      pull.settlesAll =
+          !decision.needsBeat() && decision.pending() == null && key.proposed.isEmpty();
+    }
+    if (key.proposed.stream().noneMatch(alert -> alert.rule().equals(rule.rule().name()))
         && (plan == null || !plan.urgent())) {
-      rebalancer.rest(key.state, quietUntilMs, context);
+      rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
   }
 
@@ -328,19 +334,23 @@ final class LaneEvaluator {
     key.needsBeat = false;
     key.needsWatermark = false;
     key.proposed.removeIf(alert -> alert.ticket().isDone());
-    LaneSpec spec = context.lane().spec();
-    ends =
-        ends == null
-            ? null
-            : ends.within(Math.max(context.horizonMs(), spec.fromMs()), spec.untilMs() - 1);
+
+    ends = ends == null ? null : ends.within(context.horizonMs(), Time.FOREVER - 1);
     return ends == null || ends.isEmpty() ? null : ends;
   }
 
-  /** Whether this lane has an undecided window of the key that comes before a later lane's own. */
-  private boolean holdsUp(String key, Lane later) {
-    OpenKey open =
-        state.lane().spec().untilMs() == later.spec().fromMs() ? state.openKey(key) : null;
+  /**
+   * Whether this lane may have an undecided window of the key, under a rule that another replaced.
+   */
+  private boolean holdsUp(String key, LaneRule later) {
+    OpenKey open = state.openKey(key);
     return open != null
+        && open.openFromMs() < later.fromMs()
+        && state.lane().members().stream()
+            .anyMatch(
+                rule ->
+                    rule.untilMs() == later.fromMs()
+                        && rule.rule().name().equals(later.rule().name()))
         && (open.waiting != null || open.fresh != null || !open.background.isEmpty());
   }
 }

@@ -7,8 +7,10 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -128,8 +130,10 @@ final class LaneState {
       reopen(key, new Span(lift.fromMs(), lift.untilMs() + lane().withinMs()));
     } else {
       reopen(key, Span.from(statement.raisesFromMs()));
-      if (key.pull != null && statement.raisesFromMs() == Time.FOREVER) {
-        key.pull.requests.answeredBy(site);
+      PullRound pull =
+          statement instanceof Statement.Limit limit ? key.pulls.get(limit.rule()) : null;
+      if (pull != null) {
+        pull.requests.answeredBy(site);
       }
     }
   }
@@ -144,15 +148,27 @@ final class LaneState {
   }
 
   /** What is known of the key's windows with these ends. */
-  KeySnapshot snapshot(KeyState state, Span ends) {
-    Span span = ends.events(lane().withinMs());
-    return KeySnapshot.of(state, span, recovered.of(context, state, span), context);
+  KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends) {
+    Span span = ends.events(rule.withinMs());
+    return KeySnapshot.of(state, rule, span, recovered.of(context, state, span), context);
   }
 
-  /** Whether the key's weight alone rules these windows out. */
-  boolean isPlainlyClear(KeyState state, Span ends) {
-    return state.isPlainlyClear(lane(), ends)
-        && recovered.of(context, state, ends.events(lane().withinMs())).isEmpty();
+  /**
+   * The rules that answer for some of these ends, and that the key's weight alone does not clear.
+   */
+  List<LaneRule> rulesInDoubt(KeyState state, Span ends) {
+    Span span = ends.events(lane().withinMs());
+    boolean told = !recovered.of(context, state, span).isEmpty();
+    state.noteSharedClaims(lane(), span.firstMs());
+    List<LaneRule> doubted = new ArrayList<>(0);
+    for (LaneRule rule : lane().members()) {
+      Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
+      if (!own.isEmpty()
+          && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule)) || told)) {
+        doubted.add(rule);
+      }
+    }
+    return doubted;
   }
 
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */
@@ -198,12 +214,13 @@ final class LaneState {
   }
 
   /**
-   * A pulled event is up to a window old, and its own window goes back another. Older events are
-   * kept as far as late ones have lately needed them, and while any site can't be asked again.
+   * A pull reaches back a window, its answer may hold events of the window before, and their own
+   * windows go back a third. Older events are kept as far as late ones have lately needed them, and
+   * while any site can't be asked again.
    */
   private long evictBeforeMs() {
     return context.unheard().isEmpty()
-        ? context.nowMs() - 2 * (lane().withinMs() + latenessMs() + Time.EARLIEST_MS)
+        ? context.nowMs() - 3 * lane().withinMs() - 2 * (latenessMs() + Time.EARLIEST_MS)
         : Time.DAWN;
   }
 

@@ -69,9 +69,10 @@ final class OpenKey {
   /** Whether it was last evaluated without a watermark, when nothing can be ruled out for good. */
   boolean needsWatermark;
 
-  /** The last round of pulls, and the fetch that is under way. */
-  @Nullable PullRound pull;
+  /** The last round of pulls of each rule that has one, by its id. */
+  final Map<Integer, PullRound> pulls = new LinkedHashMap<>(0);
 
+  /** The fetch that is under way. */
   @Nullable RequestRound fetch;
 
   OpenKey(KeyState state) {
@@ -91,7 +92,9 @@ final class OpenKey {
   boolean defersRecheck(EvaluationContext context) {
     return waiting != null
         && proposed.isEmpty()
-        && (needsBeat || fetch != null || pull != null && pull.plan.urgent())
+        && (needsBeat
+            || fetch != null
+            || pulls.values().stream().anyMatch(pull -> pull.plan.urgent()))
         && Math.abs(context.nowMs() - recheckSinceMs) < Timeouts.ALERT_DEADLINE_MS / 2;
   }
 
@@ -99,15 +102,18 @@ final class OpenKey {
   boolean isAsking(EvaluationContext context) {
     return fetch != null
         ? fetch.isUnderWay(context)
-        : pull != null && pull.requests.isUnderWay(context);
+        : !pulls.isEmpty()
+            && pulls.values().stream().allMatch(pull -> pull.requests.isUnderWay(context));
   }
 
-  /** Whether all that is new lies in an urgent pull that some sites have yet to answer. */
-  boolean awaitsAnswers(EvaluationContext context) {
+  /**
+   * Whether nothing but the answers to an urgent pull can decide any of these ends under its rule.
+   */
+  static boolean awaitsAnswers(
+      @Nullable PullRound pull, @Nullable Span fresh, EvaluationContext context) {
     if (pull == null
         || !pull.plan.urgent()
-        || waiting == null
-        || needsBeat
+        || !pull.settlesAll
         || !pull.requests.isUnderWay(context)) {
       return false;
     }

@@ -4,7 +4,7 @@ import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.PendingWindow.Cursor;
 import dev.insitu.protocol.Time;
@@ -24,11 +24,10 @@ final class PendingWindowScan {
   record Page(String key, Cursor after, int limit) {}
 
   /** One rule's windows of one key. */
-  private record Place(Cursor last, LaneEvaluator lane, int position, OpenKey key) {
-    /** A rule that has changed lanes has its earlier windows in the earlier lane. */
+  private record Place(Cursor last, LaneEvaluator lane, LaneRule rule, OpenKey key) {
+    /** A rule that has changed has its earlier windows under its earlier form. */
     static final Comparator<Place> ORDER =
-        Comparator.comparing(Place::last)
-            .thenComparingLong(place -> place.lane().state.lane().spec().fromMs());
+        Comparator.comparing(Place::last).thenComparingLong(place -> place.rule().fromMs());
   }
 
   private final Page page;
@@ -54,7 +53,7 @@ final class PendingWindowScan {
   private PriorityQueue<Place> findPlaces() {
     PriorityQueue<Place> all = new PriorityQueue<>(Place.ORDER);
     for (LaneEvaluator lane : lanes) {
-      List<Lane.Member> members = lane.state.lane().members();
+      List<LaneRule> members = lane.state.lane().members();
       for (OpenKey key :
           page.key().isEmpty()
               ? lane.state.openKeys()
@@ -65,7 +64,7 @@ final class PendingWindowScan {
           Cursor last =
               new Cursor(members.get(position).rule().name(), key.state.key, Time.FOREVER);
           if (last.compareTo(page.after()) >= 0) {
-            all.add(new Place(last, lane, position, key));
+            all.add(new Place(last, lane, members.get(position), key));
           }
         }
       }
@@ -85,20 +84,14 @@ final class PendingWindowScan {
         place.last().rule().equals(page.after().rule())
             && place.last().key().equals(page.after().key());
     Span ends =
-        open.within(
-            resumed ? page.after().endMs() + 1 : Time.DAWN,
-            lane.lane().members().get(place.position()).untilMs() - 1);
+        open.within(resumed ? page.after().endMs() + 1 : Time.DAWN, Time.FOREVER)
+            .within(place.rule().fromMs(), place.rule().untilMs() - 1);
+    if (ends.isEmpty()) {
+      return;
+    }
     if (costly == null) {
       try {
-        KeyEvaluation.Input input =
-            place
-                .lane()
-                .input(
-                    place.key(),
-                    lane.snapshot(place.key().state, ends),
-                    place.position(),
-                    ends,
-                    false);
+        KeyEvaluation.Input input = place.lane().input(place.key(), place.rule(), ends, false);
         found.addAll(
             KeyEvaluation.listPending(
                 input,

@@ -4,17 +4,25 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One round of pulls for one key, to the heard sites whose ceilings are above the plan's level. */
+/**
+ * One round of pulls for one key and rule, to the heard sites whose ceilings are above the plan's
+ * level.
+ */
 final class PullRound {
   /** If more than this weight is unseen, a part of it is likely to settle the matter. */
   private static final double PLENTY = 4;
@@ -25,8 +33,14 @@ final class PullRound {
   private static final int LEAST_QUOTA = 16;
   private static final int PARTIAL_ROUNDS = 2;
 
+  /** A window with more events than this has exhibits enough among its light ones. */
+  private static final int MOST_LOOKED_AT = 1024;
+
   final PullPlan plan;
   final RequestRound requests;
+
+  /** Whether the rule's last evaluation left nothing to wait for but this round. */
+  boolean settlesAll;
 
   /** How many rounds were answered before this one without settling the matter. */
   private final int round;
@@ -34,6 +48,7 @@ final class PullRound {
   /** Sends the pulls. The last round counts only if it was urgent. */
   PullRound(
       KeyState state,
+      LaneRule rule,
       PullPlan plan,
       @Nullable PullRound last,
       EvaluationContext context,
@@ -43,7 +58,8 @@ final class PullRound {
     this.round = follows ? answeredRounds(last) : 0;
     int tries = last != null && follows ? last.requests.tries() : 0;
     this.requests =
-        new RequestRound(pulls(state, context), plan.urgent(), tries, context.nowMs(), output);
+        new RequestRound(
+            pulls(state, rule, context), plan.urgent(), tries, context.nowMs(), output);
   }
 
   static int answeredRounds(@Nullable PullRound last) {
@@ -57,10 +73,11 @@ final class PullRound {
         && (!other.urgent() || plan.urgent() && plan.events().contains(new Span(firstMs, firstMs)));
   }
 
-  private Map<SiteId, Request.Pull> pulls(KeyState state, EvaluationContext context) {
+  private Map<SiteId, Request.Pull> pulls(
+      KeyState state, LaneRule rule, EvaluationContext context) {
     Span events = plan.events();
     Map<SiteId, Double> weights = new LinkedHashMap<>();
-    KeySnapshot.ceilings(state, events, context)
+    KeySnapshot.ceilings(state, rule, events, context)
         .forEach(
             (site, ceiling) -> {
               int level = ceiling.highest(events.firstMs(), events.lastMs());
@@ -68,13 +85,29 @@ final class PullRound {
                 weights.put(site, Math.min(Level.weight(level), 16 * PLENTY));
               }
             });
+    if (plan.level() == Level.NONE && plan.urgent()) {
+      // An alert may follow, and wants the heavy events as exhibits.
+      List<PushedEvent> known =
+          PushedEvent.between(state.events(), events.firstMs(), events.lastMs());
+      for (PushedEvent pushed :
+          known.subList(Math.max(0, known.size() - MOST_LOOKED_AT), known.size())) {
+        if (context.hears(pushed.site()) && pushed.isWantedAsExhibit(rule)) {
+          weights.putIfAbsent(pushed.site(), 0.0);
+        }
+      }
+    }
     double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
-    double enough = PARTIAL * (1 + 3 * round) / context.lane().heaviest();
+    double enough = PARTIAL * (1 + 3 * round) / rule.heaviest();
     boolean partial =
         plan.level() == Level.NONE
             && total > PLENTY
             && round < PARTIAL_ROUNDS
             && enough > 16 * LEAST_QUOTA;
+    Set<SiteId> spoke =
+        state.parties().stream()
+            .filter(KeyState.Party::contributes)
+            .map(party -> party.site)
+            .collect(Collectors.toSet());
     Map<SiteId, Request.Pull> pulls = new LinkedHashMap<>();
     weights.forEach(
         (site, weight) -> {
@@ -82,13 +115,23 @@ final class PullRound {
               partial
                   ? (int) Math.min(Integer.MAX_VALUE, LEAST_QUOTA + enough * weight / total)
                   : 0;
+          // A site that has said nothing of the key is one of very many, and is likely to hold
+          // nothing.
+          boolean bystander =
+              plan.level() > Level.NONE
+                  && !spoke.contains(site)
+                  && rule.withinMs() > Time.COARSE_GRAIN_MS;
+          long grainMs = bystander ? Time.COARSE_GRAIN_MS : Time.GRAIN_MS;
           pulls.put(
               site,
               new Request.Pull(
                   context.lane().id(),
                   state.key,
-                  Time.floor(events.firstMs()),
-                  Time.ceil(events.lastMs() + 1),
+                  rule.id(),
+                  events.firstMs() & -grainMs,
+                  plan.asksNeeds()
+                      ? events.firstMs() & -grainMs
+                      : events.lastMs() + grainMs & -grainMs,
                   plan.level(),
                   quota));
         });

@@ -108,7 +108,7 @@ final class QueryExecutor {
 
   /** The first look starts the pull. Another is of no use until the sites have closed that time. */
   private void advance(KeyQuestion question) {
-    EvaluationContext context = question.window.lane.context();
+    EvaluationContext context = question.window.context();
     if (question.begun && context.asOfMs() < question.askedMs) {
       return;
     }

@@ -11,6 +11,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
@@ -74,7 +75,13 @@ final class RecoveredEvents {
           && places.add(List.of(site, event.time()))
           && PushedEvent.between(state.events(), event.time(), event.time()).stream()
               .noneMatch(pushed -> pushed.site().equals(site))) {
-        lacking.add(PushedEvent.of(lane, event, site, PushedEvent.NEVER, Statement.Push.NO_SEQ));
+        lacking.add(
+            new PushedEvent(
+                event,
+                site,
+                PushedEvent.NEVER,
+                Statement.Push.NO_SEQ,
+                lane.allColumns().upTo(event.values().size())));
       }
     }
     return lacking;
@@ -111,7 +118,7 @@ final class RecoveredEvents {
     return site == null || context.hears(site) ? null : site;
   }
 
-  private Set<Event> shown(EvaluationContext context, Lane.Member member, String key) {
+  private Set<Event> shown(EvaluationContext context, LaneRule member, String key) {
     Rule rule = member.rule();
     if (alertLog.alertedEnds(rule.name(), key).isEmpty()) {
       return Set.of();

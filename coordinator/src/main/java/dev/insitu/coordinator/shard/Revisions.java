@@ -129,7 +129,7 @@ final class Revisions {
     due.remove(task);
     // A site that took part may be cut off too before the unheard one returns.
     task.prefetched = task.prefetched || task.window.prefetch();
-    EvaluationContext context = task.window.lane.context();
+    EvaluationContext context = task.window.context();
     advance(task, context);
     if (task.unheard.isEmpty()
         || task.alert.endMs() < context.horizonMs()

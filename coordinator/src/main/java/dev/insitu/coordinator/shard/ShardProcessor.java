@@ -7,6 +7,9 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PackedKeys;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
@@ -115,15 +118,35 @@ final class ShardProcessor {
     queries.wakeAll();
   }
 
-  void rescan(long fromMs) {
-    if (fromMs == Time.FOREVER) {
+  /**
+   * A rule that has just joined is looked at from its start, as the last owner may not have done
+   * so.
+   */
+  void rescan(long changedFromMs) {
+    if (changedFromMs == Time.FOREVER) {
       return;
     }
+    List<LaneRule> joined =
+        lanes.values().stream()
+            .flatMap(lane -> lane.lane().members().stream())
+            .filter(
+                rule ->
+                    rule.fromMs()
+                        > Math.max(
+                            Time.DAWN,
+                            Math.min(changedFromMs, rescanFromMs) - 10 * Time.EARLIEST_MS))
+            .toList();
+    long fromMs = joined.stream().mapToLong(LaneRule::fromMs).reduce(changedFromMs, Math::min);
+    // Where being at a site is what counts, a few ordinary claims may be a hit.
+    boolean anyKey =
+        joined.stream()
+            .anyMatch(
+                rule -> rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM));
     if (fromMs < rescanFromMs && !directory.isEmpty()) {
       environment.output().accept(new ShardOutput.NeedsAllKeys(id, fromMs));
     }
     rescanFromMs = Math.min(rescanFromMs, fromMs);
-    rescan = new KeyScan(KeyStateStore.Selection.NOTABLE);
+    rescan = new KeyScan(anyKey ? KeyStateStore.Selection.ALL : KeyStateStore.Selection.NOTABLE);
   }
 
   void close() {
@@ -202,7 +225,7 @@ final class ShardProcessor {
     long openKeys = 0;
     long delayMs = 0;
     long[] heldBytes = new long[environment.sites().seats()];
-    Map<Integer, Long> pulls = new HashMap<>();
+    Map<Integer, Map<Integer, Long>> pulls = new HashMap<>();
     List<ShardStats.CostlyKey> costlyKeys = new ArrayList<>();
     for (LaneEvaluator lane : evaluators.values()) {
       keys += lane.state.size();
@@ -241,7 +264,6 @@ final class ShardProcessor {
       lanes.keySet().retainAll(ids);
       // A restored log renumbers the lanes, and uses offsets again.
       revisions.restart();
-      evaluators.values().forEach(lane -> lane.retainEarlier(evaluators.values()));
     }
     if (!nowUnheard.equals(unheard)) {
       onUnheardChanged(nowUnheard);
@@ -255,11 +277,9 @@ final class ShardProcessor {
             new KeyStateStore(environment.sites(), keys, directory),
             recovered,
             writers);
-    List<LaneEvaluator> earlier =
-        evaluators.values().stream()
-            .filter(lane -> lane.state.lane().spec().untilMs() == context.lane().spec().fromMs())
-            .toList();
-    LaneEvaluator evaluator = new LaneEvaluator(state, environment, mailbox, workByRule, earlier);
+
+    LaneEvaluator evaluator =
+        new LaneEvaluator(state, environment, mailbox, workByRule, evaluators.values());
     lanes.put(state.id(), state);
     evaluators.put(state.id(), evaluator);
     return evaluator;

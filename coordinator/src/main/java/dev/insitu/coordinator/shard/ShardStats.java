@@ -10,7 +10,7 @@ import java.util.Map;
  * One shard's sizes and delays, for monitoring and backpressure.
  *
  * @param heldBytes about how much heap each site's statements take, indexed by seat
- * @param pulls how many pulls each lane has made since the shard was taken over
+ * @param pulls by lane and rule, how many pulls were made since the shard was taken over
  * @param workByRule the units of a {@link WorkBudget} that each rule has spent since then
  * @param delayMs how long the key that has waited longest for its turn has waited
  */
@@ -18,7 +18,7 @@ public record ShardStats(
     long keys,
     long openKeys,
     long[] heldBytes,
-    Map<Integer, Long> pulls,
+    Map<Integer, Map<Integer, Long>> pulls,
     Map<String, Long> workByRule,
     List<CostlyKey> costlyKeys,
     long delayMs) {

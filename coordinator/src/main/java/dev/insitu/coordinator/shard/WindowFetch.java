@@ -7,7 +7,7 @@ import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Steps;
@@ -33,11 +33,11 @@ final class WindowFetch {
       boolean awaitsBeat) {}
 
   final LaneState lane;
-  final Lane.Member member;
+  final LaneRule member;
 
   private final ShardEnvironment environment;
   private final Executor shard;
-  private final int position;
+
   private final String key;
   private final Span span;
 
@@ -49,14 +49,13 @@ final class WindowFetch {
 
   private WindowFetch(
       LaneState lane,
-      int position,
+      LaneRule member,
       String key,
       long endMs,
       ShardEnvironment environment,
       Executor shard) {
     this.lane = lane;
-    this.member = lane.lane().members().get(position);
-    this.position = position;
+    this.member = member;
     this.key = key;
     this.span = new Span(endMs, endMs).events(member.rule().withinMs());
     this.environment = environment;
@@ -72,17 +71,20 @@ final class WindowFetch {
       ShardEnvironment environment,
       Executor shard) {
     for (LaneState state : lanes) {
-      List<Lane.Member> members = state.lane().members();
-      for (int position = 0; position < members.size(); position++) {
-        Lane.Member member = members.get(position);
+      for (LaneRule member : state.lane().members()) {
         if (member.rule().name().equals(rule)
-            && endMs >= state.lane().spec().fromMs()
+            && endMs >= member.fromMs()
             && endMs < member.untilMs()) {
-          return new WindowFetch(state, position, key, endMs, environment, shard);
+          return new WindowFetch(state, member, key, endMs, environment, shard);
         }
       }
     }
     return null;
+  }
+
+  /** What a verdict on the window can rest on now. */
+  EvaluationContext context() {
+    return lane.context().forRule(member);
   }
 
   /** Whether this site holds, or may hold, an event of the window. */
@@ -94,6 +96,7 @@ final class WindowFetch {
   /** Whether the site has sent every event of the window that it had saved by its last report. */
   boolean hasAllOf(SiteId site) {
     return !Shards.contains(lane.context().positionOf(site).recovering(), Shards.of(key))
+        && lane.context().allowances().of(member, site) != null
         && !ceilings().containsKey(site);
   }
 
@@ -159,6 +162,7 @@ final class WindowFetch {
       pull =
           new PullRound(
               lane.peek(key),
+              member,
               new PullPlan(span, Level.NONE, true),
               pull,
               lane.context(),
@@ -198,13 +202,14 @@ final class WindowFetch {
   }
 
   private Map<SiteId, Steps> ceilings() {
-    return KeySnapshot.ceilings(lane.peek(key), span, lane.context());
+    return KeySnapshot.ceilings(lane.peek(key), member, span, lane.context());
   }
 
   private List<PushedEvent> window() {
-    KeySnapshot snapshot = lane.snapshot(lane.peek(key), new Span(span.lastMs(), span.lastMs()));
+    KeySnapshot snapshot =
+        lane.snapshot(lane.peek(key), member, new Span(span.lastMs(), span.lastMs()));
     return PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs()).stream()
-        .filter(event -> (event.relevance() >> position & 1) != 0)
+        .filter(event -> event.countsFor(member))
         .toList();
   }
 }

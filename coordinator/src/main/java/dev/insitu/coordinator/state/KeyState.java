@@ -1,7 +1,9 @@
 package dev.insitu.coordinator.state;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
@@ -13,6 +15,12 @@ import java.util.Set;
 
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
 public final class KeyState {
+  /** What a hit needs, less a margin for rounding. */
+  private static final double WHOLE = 1 - 1e-9;
+
+  /** More events than this are weighed only by an evaluation, which has a budget. */
+  private static final int MOST_WEIGHED = 1024;
+
   /** What one site has said of the key. */
   public static final class Party {
     public final SiteId site;
@@ -54,7 +62,10 @@ public final class KeyState {
   final List<Party> parties = new ArrayList<>(2);
   final List<PushedEvent> events = new ArrayList<>(0);
 
-  /** Whether a higher allowance at some site could bring the key within reach of a hit. */
+  /**
+   * Whether a higher allowance at some site, or a new rule, could bring the key within reach of a
+   * hit.
+   */
   boolean notable;
 
   /** A batch of late events is appended first and sorted once. */
@@ -82,10 +93,17 @@ public final class KeyState {
   public boolean apply(Lane lane, SiteId site, Statement.OfKey statement) {
     Party party = partyOf(site);
     if (statement instanceof Statement.Push push) {
-      sorted &= events.isEmpty() || events.get(events.size() - 1).timeMs() <= push.timeMs();
-      events.add(
-          PushedEvent.of(
-              lane, lane.restore(site.name(), key, push), site, push.savedBeat(), push.seq()));
+      PushedEvent pushed =
+          new PushedEvent(
+              lane.restore(site.name(), key, push),
+              site,
+              push.savedBeat(),
+              push.seq(),
+              push.columns());
+      if (push.replaces() == null || !replace(pushed, push.replaces())) {
+        sorted &= events.isEmpty() || events.get(events.size() - 1).timeMs() <= push.timeMs();
+        events.add(pushed);
+      }
     } else if (statement instanceof Statement.Resend resend) {
       events.removeIf(event -> event.site().equals(site) && event.timeMs() >= resend.fromMs());
       party.terms = Terms.SILENT;
@@ -101,30 +119,66 @@ public final class KeyState {
     return begins;
   }
 
-  /** Whether the key's weight alone rules out a hit in these windows, whatever the allowances. */
-  public boolean isPlainlyClear(Lane lane, Span ends) {
-    Span span = ends.events(lane.withinMs());
-    boolean clear = weight(span) + lane.allowances() < 1 - 1e-9;
-    notable |= !clear;
-    return clear;
+  /**
+   * Puts an event in the place of its earlier push, which had fewer columns. Two pushes that are
+   * the same in all that they carry can't be told apart, and needn't be.
+   */
+  private boolean replace(PushedEvent later, Projection columns) {
+    for (int i = PushedEvent.indexOf(events(), later.timeMs());
+        i < events.size() && events.get(i).timeMs() == later.timeMs();
+        i++) {
+      PushedEvent earlier = events.get(i);
+      if (earlier.site().equals(later.site())
+          && earlier.savedBeat() == later.savedBeat()
+          && earlier.columns().equals(columns)
+          && columns.matches(earlier.event(), later.event())
+          && (earlier.seq() < 0 || earlier.seq() == later.seq())) {
+        events.set(i, later);
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** The most that the pushed events and the claims in a span weigh together. */
-  private double weight(Span span) {
-    double weight = 0;
+  /**
+   * Whether the key's weight alone rules out a hit in these windows.
+   *
+   * @param allowed what the sites' allowances give toward a hit
+   */
+  public boolean isPlainlyClear(Lane lane, LaneRule rule, Span ends, double allowed) {
+    double part = partOfHit(rule, ends.events(rule.withinMs()));
+    notable |= part + lane.allowances() >= WHOLE;
+    return part + allowed < WHOLE;
+  }
+
+  /** Notes whether the claims that all rules share are too many for a rule that may yet join. */
+  public void noteSharedClaims(Lane lane, long fromMs) {
+    double weight = lane.allowances();
     for (Party party : parties) {
-      weight +=
+      weight += Level.weight(party.terms.shared().highest(fromMs, Time.FOREVER));
+    }
+    notable |= weight >= WHOLE;
+  }
+
+  /** The most that the pushed events and the claims in a span give toward a hit, or at least 1. */
+  private double partOfHit(LaneRule rule, Span span) {
+    double part = 0;
+    for (Party party : parties) {
+      Terms.OfRule terms = party.terms.of(rule.id());
+      part +=
           party.isMissing(span.firstMs())
-              ? Double.POSITIVE_INFINITY
-              : Level.weight(
+              ? 1
+              : rule.partOfHit(
                   Math.min(
-                      party.terms.claimed().highest(span.firstMs(), span.lastMs()),
-                      party.terms.limit().highest(span.firstMs(), span.lastMs())));
+                      terms.claimed().highest(span.firstMs(), span.lastMs()),
+                      terms.limit().highest(span.firstMs(), span.lastMs())));
     }
-    for (PushedEvent event : PushedEvent.between(events(), span.firstMs(), span.lastMs())) {
-      weight += event.weight();
+    List<PushedEvent> pushed = PushedEvent.between(events(), span.firstMs(), span.lastMs());
+    part += pushed.size() > MOST_WEIGHED ? 1 : 0;
+    for (int i = 0; i < pushed.size() && part < 1; i++) {
+      part += pushed.get(i).countsFor(rule) ? rule.partOfHit(pushed.get(i).event()) : 0;
     }
-    return weight;
+    return part;
   }
 
   /** Notes that a site has said something of the key which this coordinator has not seen. */
@@ -150,7 +204,7 @@ public final class KeyState {
     Set<SiteId> pushers = new HashSet<>();
     events.forEach(event -> pushers.add(event.site()));
     for (Party party : parties) {
-      party.terms = party.terms.forgetBefore(timeMs);
+      party.terms = party.terms.forgetBefore(timeMs, lane);
       party.knownFromMs = party.isMissing(timeMs) ? party.knownFromMs : Time.DAWN;
     }
     parties.removeIf(
@@ -158,7 +212,14 @@ public final class KeyState {
             party.terms.equals(Terms.SILENT)
                 && !party.isMissing(timeMs)
                 && !pushers.contains(party.site));
-    notable = notable && !isPlainlyClear(lane, Span.from(timeMs + lane.withinMs()));
+    if (notable) {
+      notable = false;
+      noteSharedClaims(lane, timeMs);
+      for (int i = 0; i < lane.members().size() && !notable; i++) {
+        LaneRule rule = lane.members().get(i);
+        notable = partOfHit(rule, Span.from(timeMs)) + lane.allowances() >= WHOLE;
+      }
+    }
   }
 
   /** The same key with nothing but the sites to fetch it from. */

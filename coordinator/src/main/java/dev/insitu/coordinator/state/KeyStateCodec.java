@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
@@ -85,6 +85,7 @@ final class KeyStateCodec {
       out.writeSignedLong(pushed.timeMs() - timeMs);
       out.writeSignedLong(pushed.savedBeat() - beat);
       out.writeSignedLong(pushed.seq());
+      Plain.writeProjection(out, pushed.columns());
       List<Value> values = pushed.event().values();
       out.writeVarLong(values.size());
       for (Value value : values) {
@@ -97,7 +98,7 @@ final class KeyStateCodec {
   }
 
   /** What a site that this coordinator does not know has said is left out. */
-  static KeyState unpack(String key, byte[] packed, Lane lane, SiteIds sites) {
+  static KeyState unpack(String key, byte[] packed, SiteIds sites) {
     KeyState state = new KeyState(key);
     ByteReader in = new ByteReader(packed, prefixLength(packed));
     state.notable = (in.readByte() & NOTABLE) != 0;
@@ -114,10 +115,11 @@ final class KeyStateCodec {
       timeMs += in.readSignedLong();
       beat += in.readSignedLong();
       long seq = in.readSignedLong();
+      Projection columns = Plain.readProjection(in);
       List<Value> values = in.readList(in::readValue);
       if (site != null) {
         state.events.add(
-            PushedEvent.of(lane, new Event(timeMs, site.name(), values), site, beat, seq));
+            new PushedEvent(new Event(timeMs, site.name(), values), site, beat, seq, columns));
       }
     }
     return state;
@@ -150,7 +152,8 @@ final class KeyStateCodec {
     party.contributes = form != BYSTANDER;
     if (form == PLAIN_CLAIM) {
       party.terms =
-          Terms.SILENT.after(new Statement.Claim(0, "", in.readSignedLong(), in.readByte()));
+          Terms.SILENT.after(
+              new Statement.Claim(0, "", Statement.ALL_RULES, in.readSignedLong(), in.readByte()));
     } else {
       // The instant is a multiple of the grain, so its lowest bit is free to tell 0 from the dawn.
       long known = in.readSignedLong();

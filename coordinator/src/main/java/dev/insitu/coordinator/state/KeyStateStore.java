@@ -139,7 +139,7 @@ public final class KeyStateStore {
 
   private KeyState read(Lane lane, String key, byte @Nullable [] bytes) {
     if (bytes != null) {
-      return KeyStateCodec.unpack(key, bytes, lane, sites);
+      return KeyStateCodec.unpack(key, bytes, sites);
     }
     KeyState state = new KeyState(key);
     directory.forEachSeat(

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,17 +10,30 @@ import java.util.List;
  * An event that a site has pushed.
  *
  * @param seq its number at the site if it is an exhibit, and otherwise negative
- * @param relevance one bit for each rule of the lane that it is relevant to
  */
-public record PushedEvent(
-    Event event, SiteId site, long savedBeat, long seq, int relevance, double weight) {
+public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Projection columns) {
 
   /** The beat of an event that is known only from the alert log, and so counts in no verdict. */
   public static final long NEVER = Long.MAX_VALUE;
 
-  public static PushedEvent of(Lane lane, Event event, SiteId site, long savedBeat, long seq) {
-    int relevance = lane.relevance(event);
-    return new PushedEvent(event, site, savedBeat, seq, relevance, lane.weight(event, relevance));
+  /** An alert that has this many exhibits needs no more. */
+  private static final int ENOUGH_EXHIBITS = 4;
+
+  /** Whether it carries the columns that the rule reads, and is relevant to it. */
+  public boolean countsFor(LaneRule rule) {
+    return columns.covers(rule.columns()) && rule.isRelevant(event);
+  }
+
+  /** Whether it is a large part of a hit, and came without what an alert shows of it. */
+  public boolean isWantedAsExhibit(LaneRule rule) {
+    return seq < 0 && countsFor(rule) && rule.isHeavy(event);
+  }
+
+  /** Whether an alert on these events would have too little evidence, and their sites have more. */
+  public static boolean lackExhibits(List<PushedEvent> window, LaneRule rule) {
+    return window.stream().filter(pushed -> pushed.seq >= 0).limit(ENOUGH_EXHIBITS).count()
+            < ENOUGH_EXHIBITS
+        && window.stream().anyMatch(pushed -> pushed.isWantedAsExhibit(rule));
   }
 
   public long timeMs() {

@@ -100,10 +100,10 @@ class AlertLogStateMachineTest {
     apply(put);
 
     assertThat(state.rules()).extracting(RuleVersion::version).containsExactly(1, 1, 2);
-    assertThat(state.catalog().lanes())
-        .extracting(LaneSpec::untilMs)
-        .containsExactly(Time.FOREVER, 7_000L, Time.FOREVER);
-    assertThat(state.catalog().lanes().get(2).fromMs()).isEqualTo(7_000);
+    assertThat(state.catalog().lanes()).hasSize(2);
+    List<LaneSpec.Member> members = state.catalog().lanes().get(1).members();
+    assertThat(members).extracting(LaneSpec.Member::untilMs).containsExactly(7_000L, Time.FOREVER);
+    assertThat(members.get(1).fromMs()).isEqualTo(7_000);
   }
 
   @Test
@@ -112,7 +112,7 @@ class AlertLogStateMachineTest {
     apply(new Command.PutRule(text.replace(">= 3", ">= 4"), 7_000));
     apply(new Command.PutRule(text.replace(">= 3", ">= 5"), 6_000));
 
-    List<LaneSpec> lanes = state.catalog().lanes();
-    assertThat(lanes.get(3).fromMs()).isEqualTo(lanes.get(1).untilMs());
+    List<LaneSpec.Member> members = state.catalog().lanes().get(1).members();
+    assertThat(members.get(2).fromMs()).isEqualTo(members.get(0).untilMs());
   }
 }

@@ -1,8 +1,10 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.link.LinkContext;
 import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.protocol.wire.link.LinkEncoder;
+import dev.insitu.protocol.wire.link.RecordObserver;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -28,7 +30,7 @@ final class SimulatedNetwork {
 
   final class Connection {
     private final LinkEncoder encoder;
-    private final LinkDecoder decoder = new LinkDecoder(beatMs);
+    private final LinkDecoder decoder;
     private final WireCostModel wireCost;
     private final Line line;
     private final boolean far;
@@ -42,7 +44,9 @@ final class SimulatedNetwork {
       delayMs = delayMs(from, to);
       far = !from.location.equals(to.location);
       encoder =
-          far ? new LinkEncoder(beatMs, from.partition.meter::itemize) : new LinkEncoder(beatMs);
+          new LinkEncoder(
+              beatMs, context(from, to), far ? from.partition.meter::itemize : RecordObserver.NONE);
+      decoder = new LinkDecoder(beatMs, context(to, from));
       wireCost = new WireCostModel(from.partition.timeline);
       line = line(from, to);
       lastArrivalMs = from.steadyMs();
@@ -59,6 +63,7 @@ final class SimulatedNetwork {
   private final Map<Way, Integer> cuts = new HashMap<>();
   private final Map<String, Line> outbound = new ConcurrentHashMap<>();
   private final Map<String, Line> inbound = new HashMap<>();
+  private final Map<Way, LinkContext> contexts = new ConcurrentHashMap<>();
   private Tap tap = (atMs, from, to, message) -> {};
 
   SimulatedNetwork(int beatMs, long seed) {
@@ -152,6 +157,11 @@ final class SimulatedNetwork {
             to.run(() -> to.receive(from.name, received));
           }
         });
+  }
+
+  /** Messages are decoded as they are sent, so the two ends of a link agree even across a break. */
+  private LinkContext context(Machine end, Machine other) {
+    return contexts.computeIfAbsent(new Way(end.name, other.name), unused -> new LinkContext());
   }
 
   private Line line(Machine from, Machine to) {

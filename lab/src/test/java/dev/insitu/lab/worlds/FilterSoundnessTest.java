@@ -2,14 +2,20 @@ package dev.insitu.lab.worlds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Time;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -27,7 +33,7 @@ class FilterSoundnessTest {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
     for (Filter filter : Filter.of(barelyHit(trial, window))) {
-      assertThat(window.stream().mapToDouble(filter::weight).sum())
+      assertThat(weightsBySite(filter, window).values().stream().mapToDouble(it -> it).sum())
           .as("%s: %s on %s", trial.rule().text(), filter.describe(), window)
           .isGreaterThanOrEqualTo(1);
       assertThat(window.stream().map(filter::weight))
@@ -42,14 +48,15 @@ class FilterSoundnessTest {
     for (Filter filter : Filter.of(barelyHit(trial, window))) {
       for (double unseenShare : new double[] {0, 0.1, 0.2, 0.3, 0.5, 0.8, 1}) {
         List<Event> known = new ArrayList<>();
-        Map<String, Double> unseen = new HashMap<>();
+        List<Event> hidden = new ArrayList<>();
         for (Event event : window) {
           if (trial.random().nextDouble() < unseenShare) {
-            unseen.merge(event.site(), filter.weight(event), Double::sum);
+            hidden.add(event);
           } else {
             known.add(event);
           }
         }
+        Map<String, Double> unseen = weightsBySite(filter, hidden);
         assertThat(filter.mayHit(known, unseen))
             .as("%s: %s on %s and %s", trial.rule().text(), filter.describe(), known, unseen)
             .isTrue();
@@ -65,6 +72,53 @@ class FilterSoundnessTest {
       assertThat(filter.mayHit(window, Map.of()))
           .isEqualTo(Evaluator.of(trial.rule()).isHit(window));
     }
+  }
+
+  /** A lane's rule hears only of levels, and of the heaviest of each site's totals. */
+  @Property
+  void aHitMayHitUnderTheLowestCeilingsThatItsSitesCouldKeep(@ForAll long seed) {
+    Trial trial = Trial.of(seed, 12);
+    List<Event> window = trial.relevant();
+    Rule hit = barelyHit(trial, window);
+    LaneRule rule =
+        new LaneRule(
+            new LaneSpec.Member(
+                0,
+                hit.text(),
+                1,
+                trial.random().nextInt(Filter.of(hit).size()),
+                Time.DAWN,
+                Time.FOREVER),
+            hit);
+    List<Event> known = new ArrayList<>();
+    List<Event> hidden = new ArrayList<>();
+    double unseenShare = trial.random().nextDouble();
+    window.forEach(
+        event -> (trial.random().nextDouble() < unseenShare ? hidden : known).add(event));
+    Map<String, Integer> levels = new HashMap<>();
+    for (int filter = 0; filter < rule.filters().size(); filter++) {
+      double share = rule.share(filter);
+      weightsBySite(rule.filters().get(filter), hidden)
+          .forEach((site, weight) -> levels.merge(site, Level.atLeast(weight * share), Math::max));
+    }
+    Map<String, Double> unseen = new HashMap<>();
+    levels.forEach((site, level) -> unseen.put(site, Level.weight(level)));
+
+    assertThat(rule.mayHit(known, unseen, WorkBudget.unlimited()))
+        .as("%s on %s and %s", hit.text(), known, levels)
+        .isTrue();
+    assertThat(
+            known.stream().mapToDouble(rule::partOfHit).sum()
+                + levels.values().stream().mapToDouble(rule::partOfHit).sum())
+        .as("%s on %s and %s", hit.text(), known, levels)
+        .isGreaterThanOrEqualTo(1);
+  }
+
+  private static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
+    return events.stream()
+        .collect(
+            Collectors.groupingBy(
+                Event::site, Collectors.collectingAndThen(Collectors.toList(), filter::weight)));
   }
 
   private static Rule barelyHit(Trial trial, List<Event> window) {

@@ -1,11 +1,11 @@
 package dev.insitu.node.console;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
-import dev.insitu.protocol.Time;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import java.math.BigDecimal;
@@ -38,30 +38,27 @@ public record Explanation(
 
   /** Explains one of the rules that share a lane, in a cluster with these sites. */
   public static Explanation of(Rule rule, List<Rule> laneRules, Plan plan, Roster roster) {
-    List<LaneSpec.Member> members =
-        laneRules.stream().map(it -> new LaneSpec.Member(it.text(), 1, 0, Time.FOREVER)).toList();
-    Lane lane =
-        new Lane(new LaneSpec(0, plan, Time.DAWN, Time.FOREVER, members), List.of(rule.stream()));
+    Lane lane = new Lane(LaneSpec.of(0, plan, laneRules), List.of(rule.stream()));
+    LaneRule member = lane.members().get(laneRules.indexOf(rule));
+    double scale = member.share(0);
     Explanation numbers =
         new Explanation(
             rule.name(),
             rule.sites().isEmpty() ? roster.shares() : rule.sites().size(),
             Filter.of(rule).stream().map(Filter::describe).toList(),
             laneRules.stream().map(Rule::name).filter(name -> !name.equals(rule.name())).toList(),
-            columnsSent(rule, lane),
-            lane.heaviest(),
-            Level.weight(lane.allowance(roster, roster.seats().get(0))),
-            plan == Plan.ADAPTIVE ? Level.weight(lane.firstClaim()) : 0,
+            columnsSent(member),
+            member.heaviest() / scale,
+            Level.weight(lane.allowance(member, roster, roster.seats().get(0))) / scale,
+            plan == Plan.ADAPTIVE ? Level.weight(Lane.STANDARD_CLAIM) / scale : 0,
             List.of());
     return numbers.inWords(rule, lane);
   }
 
-  private static List<String> columnsSent(Rule rule, Lane lane) {
+  private static List<String> columnsSent(LaneRule member) {
+    Rule rule = member.rule();
     return IntStream.range(0, rule.stream().columns().size())
-        .filter(
-            column ->
-                column == rule.keyColumn()
-                    || lane.members().stream().anyMatch(it -> it.evaluator().columns().get(column)))
+        .filter(column -> column == rule.keyColumn() || member.columns().columns().get(column))
         .mapToObj(column -> rule.stream().columns().get(column).name())
         .toList();
   }
@@ -73,8 +70,8 @@ public record Explanation(
     if (filters.size() > 1) {
       text.add(new Paragraph("In reserve", otherFilters()));
     }
-    text.add(new Paragraph("Lane", sharing(lane)));
-    if (lane.plan() != Plan.CENTRAL) {
+    text.add(new Paragraph("Lane", sharing()));
+    if (allowance > 0) {
       text.add(new Paragraph("Allowance", allowanceOfEach(key, lane)));
     }
     if (lane.plan() == Plan.ADAPTIVE) {
@@ -96,13 +93,12 @@ public record Explanation(
         + " cluster changes to one that proves much lighter.";
   }
 
-  private String sharing(Lane lane) {
+  private String sharing() {
     String company =
         sharesWith.isEmpty()
             ? "The rule has a lane of its own."
-            : ("The rule shares claims and pushed events with %s, over windows of %s. An event"
-                    + " weighs the most that it does to any of them.")
-                .formatted(String.join(", ", sharesWith), span(lane.withinMs()));
+            : "The rule shares an index, first claims and pushed events with %s, and has ceilings of its own."
+                .formatted(String.join(", ", sharesWith));
     return "%s One event weighs at most %s. A pushed event carries its time and %s."
         .formatted(company, rounded(heaviestEvent), String.join(", ", columnsSent));
   }

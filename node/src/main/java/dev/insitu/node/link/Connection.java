@@ -2,6 +2,7 @@ package dev.insitu.node.link;
 
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.link.LinkContext;
 import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.buffer.Unpooled;
@@ -46,6 +47,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int version;
 
   // Made on first use, since most links are spares and these hold adaptive models.
+  private final LinkContext linkContext = new LinkContext();
   private @Nullable LinkEncoder encoder;
   private @Nullable LinkDecoder decoder;
 
@@ -197,7 +199,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Null if it fails. The encoder then remembers what the decoder will never see. */
   private byte @Nullable [] encode(Message message, LinkCounters counters) {
     if (encoder == null) {
-      encoder = new LinkEncoder(beatMs, counters.byRule());
+      encoder = new LinkEncoder(beatMs, linkContext, counters.byRule());
     }
     byte[] payload;
     try {
@@ -214,7 +216,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private Message decode(byte[] payload) {
     if (decoder == null) {
-      decoder = new LinkDecoder(beatMs);
+      decoder = new LinkDecoder(beatMs, linkContext);
     }
     return decoder.decode(payload);
   }

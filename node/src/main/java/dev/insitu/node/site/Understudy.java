@@ -8,7 +8,6 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.link.LinkEncoder;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -61,9 +60,7 @@ final class Understudy implements SiteApi, Network {
   private Message.Catalog catalog() {
     List<LaneSpec> lanes = new ArrayList<>();
     for (List<Rule> group : Lane.group(script.rules())) {
-      List<LaneSpec.Member> members =
-          group.stream().map(rule -> new LaneSpec.Member(rule.text(), 1, 0, Time.FOREVER)).toList();
-      lanes.add(new LaneSpec(lanes.size(), config.plan(), Time.DAWN, Time.FOREVER, members));
+      lanes.add(LaneSpec.of(lanes.size(), config.plan(), group));
     }
     return new Message.Catalog(1, nowMs, script.streams(), lanes);
   }

@@ -95,7 +95,8 @@ public final class CommandCodec {
       } else if (command instanceof Command.Refilter refilter) {
         out.writeByte(REFILTER);
         out.writeVarLong(refilter.lane());
-        out.writeList(refilter.filters(), filter -> out.writeVarLong(filter));
+        out.writeVarLong(refilter.rule());
+        out.writeVarLong(refilter.filter());
         time(refilter.fromMs());
       } else if (command instanceof Command.Owed owed) {
         out.writeByte(OWED);
@@ -197,7 +198,8 @@ public final class CommandCodec {
         case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
         case PUT_RULE -> new Command.PutRule(in.readString(), time());
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
-        case REFILTER -> new Command.Refilter(in.readVarInt(), in.readList(in::readVarInt), time());
+        case REFILTER ->
+            new Command.Refilter(in.readVarInt(), in.readVarInt(), in.readVarInt(), time());
         case POSTED -> new Command.Posted(in.readVarLong());
         case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();

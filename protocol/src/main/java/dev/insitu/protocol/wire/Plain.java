@@ -6,6 +6,7 @@ import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
@@ -13,7 +14,9 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The stateless encoding of a site's own log, where each entry must be readable alone. */
 public final class Plain {
@@ -35,12 +38,16 @@ public final class Plain {
       out.writeSignedLong(push.savedBeat());
       out.writeSignedLong(push.seq());
       out.writeList(push.values(), out::writeValue);
+      writeProjection(out, push.columns());
+      writeReplaced(out, push.replaces());
     } else if (statement instanceof Statement.Claim claim) {
       writeHead(out, CLAIM, claim);
+      out.writeSignedLong(claim.rule());
       out.writeSignedLong(claim.fromMs());
       out.writeByte(claim.level());
     } else if (statement instanceof Statement.Limit limit) {
       writeHead(out, LIMIT, limit);
+      out.writeVarLong(limit.rule());
       out.writeSignedLong(limit.fromMs());
       out.writeSignedLong(limit.untilMs());
       out.writeByte(limit.level());
@@ -48,8 +55,15 @@ public final class Plain {
       writeHead(out, RELEASE, release);
       out.writeSignedLong(release.fromMs());
       out.writeByte(release.level());
+      out.writeList(
+          release.exceptions(),
+          exception -> {
+            out.writeVarLong(exception.rule());
+            out.writeByte(exception.level());
+          });
     } else if (statement instanceof Statement.Lift lift) {
       writeHead(out, LIFT, lift);
+      out.writeVarLong(lift.rule());
       out.writeSignedLong(lift.fromMs());
       out.writeSignedLong(lift.untilMs());
     } else if (statement instanceof Statement.Restate restate) {
@@ -57,9 +71,11 @@ public final class Plain {
       writeTerms(out, restate.terms());
     } else if (statement instanceof Statement.Allowance allowance) {
       writeHead(out, ALLOWANCE, allowance);
+      out.writeVarLong(allowance.rule());
       writeSteps(out, allowance.level());
     } else {
       writeHead(out, SURVEY, statement);
+      out.writeVarLong(((Statement.Survey) statement).rule());
       out.writeList(((Statement.Survey) statement).levels(), out::writeByte);
     }
   }
@@ -75,16 +91,33 @@ public final class Plain {
               in.readSignedLong(),
               in.readSignedLong(),
               in.readSignedLong(),
-              in.readList(in::readValue));
-      case CLAIM -> new Statement.Claim(lane, in.readKey(), in.readSignedLong(), readLevel(in));
+              in.readList(in::readValue),
+              readProjection(in),
+              readReplaced(in));
+      case CLAIM ->
+          new Statement.Claim(
+              lane, in.readKey(), (int) in.readSignedLong(), in.readSignedLong(), readLevel(in));
       case LIMIT ->
           new Statement.Limit(
-              lane, in.readKey(), in.readSignedLong(), in.readSignedLong(), readLevel(in));
-      case RELEASE -> new Statement.Release(lane, in.readKey(), in.readSignedLong(), readLevel(in));
-      case LIFT -> new Statement.Lift(lane, in.readKey(), in.readSignedLong(), in.readSignedLong());
+              lane,
+              in.readKey(),
+              in.readVarInt(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              readLevel(in));
+      case RELEASE ->
+          new Statement.Release(
+              lane,
+              in.readKey(),
+              in.readSignedLong(),
+              readLevel(in),
+              in.readList(() -> new Statement.RuleLevel(in.readVarInt(), readLevel(in))));
+      case LIFT ->
+          new Statement.Lift(
+              lane, in.readKey(), in.readVarInt(), in.readSignedLong(), in.readSignedLong());
       case RESTATE -> new Statement.Restate(lane, in.readKey(), readTerms(in));
-      case ALLOWANCE -> new Statement.Allowance(lane, readSteps(in));
-      case SURVEY -> new Statement.Survey(lane, in.readList(() -> readLevel(in)));
+      case ALLOWANCE -> new Statement.Allowance(lane, in.readVarInt(), readSteps(in));
+      case SURVEY -> new Statement.Survey(lane, in.readVarInt(), in.readList(() -> readLevel(in)));
       default -> throw new WireException("unknown kind of statement");
     };
   }
@@ -119,12 +152,39 @@ public final class Plain {
   }
 
   public static void writeTerms(ByteWriter out, Terms terms) {
-    writeSteps(out, terms.claimed());
-    writeSteps(out, terms.limit());
+    writeSteps(out, terms.shared());
+    out.writeList(
+        terms.own(),
+        own -> {
+          out.writeVarLong(own.rule());
+          writeSteps(out, own.claimed());
+          writeSteps(out, own.limit());
+        });
   }
 
   public static Terms readTerms(ByteReader in) {
-    return new Terms(readSteps(in), readSteps(in));
+    return new Terms(
+        readSteps(in),
+        in.readList(() -> new Terms.OfRule(in.readVarInt(), readSteps(in), readSteps(in))));
+  }
+
+  public static void writeProjection(ByteWriter out, Projection projection) {
+    out.writeBytes(projection.columns().toByteArray());
+  }
+
+  public static Projection readProjection(ByteReader in) {
+    return new Projection(BitSet.valueOf(in.readBytes()));
+  }
+
+  public static void writeReplaced(ByteWriter out, @Nullable Projection replaced) {
+    out.writeBoolean(replaced != null);
+    if (replaced != null) {
+      writeProjection(out, replaced);
+    }
+  }
+
+  public static @Nullable Projection readReplaced(ByteReader in) {
+    return in.readBoolean() ? readProjection(in) : null;
   }
 
   public static void writeSteps(ByteWriter out, Steps steps) {
@@ -164,29 +224,31 @@ public final class Plain {
   private static void writeLane(ByteWriter out, LaneSpec lane) {
     out.writeVarLong(lane.id());
     out.writeByte(lane.plan().ordinal());
-    out.writeSignedLong(lane.fromMs());
-    out.writeSignedLong(lane.untilMs());
+
     out.writeList(lane.members(), member -> writeMember(out, member));
   }
 
   private static LaneSpec readLane(ByteReader in) {
     return new LaneSpec(
-        in.readVarInt(),
-        in.readOneOf(Plan.values()),
-        in.readSignedLong(),
-        in.readSignedLong(),
-        in.readList(() -> readMember(in)));
+        in.readVarInt(), in.readOneOf(Plan.values()), in.readList(() -> readMember(in)));
   }
 
   private static void writeMember(ByteWriter out, LaneSpec.Member member) {
+    out.writeVarLong(member.id());
     out.writeString(member.text());
     out.writeVarLong(member.version());
     out.writeVarLong(member.filter());
+    out.writeSignedLong(member.fromMs());
     out.writeSignedLong(member.untilMs());
   }
 
   private static LaneSpec.Member readMember(ByteReader in) {
     return new LaneSpec.Member(
-        in.readString(), in.readVarInt(), in.readVarInt(), in.readSignedLong());
+        in.readVarInt(),
+        in.readString(),
+        in.readVarInt(),
+        in.readVarInt(),
+        in.readSignedLong(),
+        in.readSignedLong());
   }
 }

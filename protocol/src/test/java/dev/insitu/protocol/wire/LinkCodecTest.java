@@ -9,9 +9,12 @@ import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.link.LinkContext;
 import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.protocol.wire.link.LinkEncoder;
+import dev.insitu.protocol.wire.link.RecordObserver;
 import dev.insitu.rules.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,13 +22,15 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class LinkCodecTest {
   private static final int BEAT_MS = 500;
-  private static final Statement CLAIM = new Statement.Claim(1, "+385900012345", 4096, 40);
+  private static final Statement CLAIM =
+      new Statement.Claim(1, "+385900012345", Statement.ALL_RULES, 4096, 40);
 
   @Property(tries = 300)
   void everySequenceOfMessagesSurvives(@ForAll long seed) {
@@ -43,6 +48,68 @@ class LinkCodecTest {
     }
   }
 
+  /** Requests and answers cross each other, some requests are never answered, and some twice. */
+  @Property(tries = 100)
+  void answersThatReferToRequestsSurviveWhateverIsInFlight(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    LinkContext coordinator = new LinkContext();
+    LinkContext site = new LinkContext();
+    LinkEncoder requestsOut = new LinkEncoder(BEAT_MS, coordinator, RecordObserver.NONE);
+    LinkDecoder requestsIn = new LinkDecoder(BEAT_MS, site);
+    LinkEncoder answersOut = new LinkEncoder(BEAT_MS, site, RecordObserver.NONE);
+    LinkDecoder answersIn = new LinkDecoder(BEAT_MS, coordinator);
+    ArrayDeque<byte[]> toSite = new ArrayDeque<>();
+    ArrayDeque<Runnable> toCoordinator = new ArrayDeque<>();
+    List<Request> received = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      int size = random.nextInt(20) == 0 ? 1500 : random.nextInt(1, 4);
+      int action = random.nextInt(4);
+      if (action == 0) {
+        toSite.add(
+            requestsOut.encode(
+                new Message.Requests(
+                    true,
+                    Samples.many(
+                        size,
+                        () ->
+                            new Request.Pull(
+                                random.nextInt(2),
+                                "k" + random.nextInt(2 * size),
+                                random.nextInt(3),
+                                random.nextInt(2),
+                                9,
+                                random.nextInt(2),
+                                0)))));
+      } else if (action == 1 && !toSite.isEmpty()) {
+        received.addAll(((Message.Requests) requestsIn.decode(toSite.remove())).requests());
+      } else if (action == 2 && !received.isEmpty()) {
+        Message answers =
+            reports(
+                Samples.many(
+                    size,
+                    () -> {
+                      Request.Pull pull =
+                          (Request.Pull)
+                              received.get(
+                                  Math.max(0, received.size() - 1 - random.nextInt(2 * size)));
+                      return new Statement.Limit(
+                          pull.lane(),
+                          pull.key(),
+                          pull.rule(),
+                          pull.fromMs(),
+                          9 - random.nextInt(2),
+                          random.nextInt(3));
+                    }));
+        byte[] bytes = answersOut.encode(answers);
+        toCoordinator.add(
+            () -> assertThat(inKeyOrder(answersIn.decode(bytes))).isEqualTo(inKeyOrder(answers)));
+      } else if (!toCoordinator.isEmpty()) {
+        toCoordinator.remove().run();
+      }
+    }
+    toCoordinator.forEach(Runnable::run);
+  }
+
   @Test
   void theLargestBatchSurvives() {
     Message message = reports(Collections.nCopies(LinkDecoder.MAX_BATCH, CLAIM));
@@ -57,7 +124,7 @@ class LinkCodecTest {
         List.of(
             reports(Collections.nCopies(LinkDecoder.MAX_BATCH + 1, CLAIM)),
             reports(Collections.nCopies(3000, wide)),
-            reports(List.of(new Statement.Claim(1, "k", 0, 64))),
+            reports(List.of(new Statement.Claim(1, "k", 0, 0, 64))),
             new Message.KeyQuery(1, "r", "k".repeat(Coder.MAX_TEXT_CHARS + 1)),
             new Message.Relay("a", "b", relay))) {
       assertThatThrownBy(() -> encode(message)).isInstanceOf(WireException.class);
@@ -82,7 +149,7 @@ class LinkCodecTest {
     LinkEncoder alone = new LinkEncoder(BEAT_MS);
     alone.encode(reports(List.of(CLAIM)));
     LinkEncoder mixed = new LinkEncoder(BEAT_MS);
-    byte[] bytes = mixed.encode(reports(List.of(CLAIM, new Statement.Allowance(1, steps))));
+    byte[] bytes = mixed.encode(reports(List.of(CLAIM, new Statement.Allowance(1, 0, steps))));
     assertThat(bytes.length).isGreaterThan(100);
     assertThat(mixed.lastRecordBytes() - alone.lastRecordBytes()).isBetween(0, 2);
   }

@@ -76,7 +76,7 @@ class LinkCostTest {
           String key = site.anyOf(20_000).get();
           long untilMs = fromMs + 160 * Time.GRAIN_MS;
           return new Message.Requests(
-              true, List.of(new Request.Pull(1, key, fromMs, untilMs, Level.NONE, 0)));
+              true, List.of(new Request.Pull(1, key, 0, fromMs, untilMs, Level.NONE, 0)));
         };
     assertThat(bytesPerRecord(300, pull)).isLessThan(3);
   }

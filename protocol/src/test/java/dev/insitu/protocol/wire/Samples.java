@@ -10,6 +10,7 @@ import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.ShardUpdate;
 import dev.insitu.protocol.Shards;
@@ -23,6 +24,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -189,12 +191,12 @@ final class Samples {
 
   Message.Catalog catalog() {
     Supplier<LaneSpec.Member> member =
-        () -> new LaneSpec.Member(text(), integer(), integer(), time());
+        () -> new LaneSpec.Member(integer(), text(), integer(), integer(), time(), time());
     return new Message.Catalog(
         number(),
         time(),
         few(this::stream),
-        few(() -> new LaneSpec(lane(), oneOf(Plan.values()), time(), time(), few(member))));
+        few(() -> new LaneSpec(lane(), oneOf(Plan.values()), few(member))));
   }
 
   private Schema stream() {
@@ -208,13 +210,33 @@ final class Samples {
 
   Statement statement() {
     return switch (random.nextInt(10)) {
-      case 0 -> new Statement.Claim(lane(), text(), time(), level());
-      case 1 -> new Statement.Limit(lane(), text(), time(), time(), level());
-      case 2 -> new Statement.Release(lane(), text(), time(), level());
-      case 3 -> new Statement.Lift(lane(), text(), time(), time());
-      case 4 -> new Statement.Restate(lane(), text(), new Terms(steps(), steps()));
-      case 5 -> new Statement.Allowance(lane(), steps());
-      case 6 -> new Statement.Survey(lane(), few(this::level));
+      case 0 -> new Statement.Claim(lane(), text(), lane() - 1, time(), level());
+      case 1 -> new Statement.Limit(lane(), text(), lane(), time(), time(), level());
+      case 2 ->
+          new Statement.Release(
+              lane(), text(), time(), level(), few(() -> new Statement.RuleLevel(lane(), level())));
+      case 3 -> new Statement.Lift(lane(), text(), lane(), time(), time());
+      case 4 ->
+          new Statement.Restate(
+              lane(),
+              text(),
+              new Terms(steps(), few(() -> new Terms.OfRule(lane(), steps(), steps()))));
+      case 5 -> new Statement.Allowance(lane(), lane(), steps());
+      case 6 -> new Statement.Survey(lane(), lane(), few(this::level));
+      case 7 -> {
+        List<Value> values = values();
+        BitSet all = new BitSet();
+        all.set(0, values.size());
+        yield new Statement.Push(
+            lane(),
+            text(),
+            time(),
+            number(),
+            number(),
+            values,
+            new Projection(all),
+            Projection.of(values));
+      }
       default -> new Statement.Push(lane(), text(), time(), number(), number(), values());
     };
   }
@@ -222,10 +244,11 @@ final class Samples {
   private Request request() {
     return switch (random.nextInt(5)) {
       case 3 -> new Request.Fetch(lane(), text(), time());
-      case 0 -> new Request.Pull(lane(), text(), time(), time(), level(), integer());
+
+      case 0 -> new Request.Pull(lane(), text(), lane(), time(), time(), level(), integer());
       case 1 -> new Request.Shrink(lane(), text(), level());
-      case 2 -> new Request.Rest(lane(), text(), time(), time());
-      default -> new Request.Tally(lane(), integer());
+      case 2 -> new Request.Rest(lane(), text(), lane(), time(), time());
+      default -> new Request.Tally(lane(), lane(), integer());
     };
   }
 
@@ -239,7 +262,7 @@ final class Samples {
               text(), integer(), oneOf(Plan.values()), few(this::stream), texts(), time());
       case 2 -> new Command.PutRule(text(), time());
       case 3 -> new Command.DeleteRule(text(), time());
-      case 4 -> new Command.Refilter(lane(), few(this::integer), time());
+      case 4 -> new Command.Refilter(lane(), lane(), integer(), time());
       case 5 -> {
         Map<String, Long> laggards = new HashMap<>();
         texts().forEach(site -> laggards.put(site, number()));

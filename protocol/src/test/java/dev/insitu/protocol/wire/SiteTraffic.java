@@ -49,7 +49,8 @@ final class SiteTraffic {
   Message claims(double mean, Supplier<String> keys) {
     List<Statement> claims = new ArrayList<>();
     for (double at = random.nextExponential(); at < mean; at += random.nextExponential()) {
-      claims.add(new Statement.Claim(LANE, keys.get(), Time.floor(timeInBeat()), 38));
+      claims.add(
+          new Statement.Claim(LANE, keys.get(), Statement.ALL_RULES, Time.floor(timeInBeat()), 38));
     }
     return report(claims);
   }
@@ -66,7 +67,7 @@ final class SiteTraffic {
     random.longs(events, nowMs - WINDOW_MS, nowMs).sorted().forEach(t -> answer.add(push(key, t)));
     answer.add(
         new Statement.Limit(
-            LANE, key, Time.floor(nowMs - WINDOW_MS), Time.ceil(nowMs + 60_000), 0));
+            LANE, key, 0, Time.floor(nowMs - WINDOW_MS), Time.ceil(nowMs + 60_000), 0));
     return report(answer);
   }
 

@@ -14,6 +14,16 @@ final class AnyEventFilter implements Filter {
   }
 
   @Override
+  public double budget() {
+    return 1;
+  }
+
+  @Override
+  public Object subject() {
+    return AnyEventFilter.class;
+  }
+
+  @Override
   public double heaviest() {
     return 1;
   }

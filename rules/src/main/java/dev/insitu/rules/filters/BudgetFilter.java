@@ -14,11 +14,15 @@ import java.math.MathContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Weighs an event by what it is expected to add to one measure, as a share of that one's budget.
  */
 final class BudgetFilter implements Filter {
+  /** Covers the rounding of a weight that is turned back into a whole number. */
+  private static final double ROUNDING = 1e-6;
+
   private final Rule rule;
   private final Evaluator evaluator;
   private final Threshold threshold;
@@ -26,17 +30,26 @@ final class BudgetFilter implements Filter {
   private final Measure own;
   private final double budget;
 
-  /** Whether weight limits the expected number of unseen events that satisfy the WHERE. */
+  /** Whether the measure is a whole number, and not only a mean. */
+  private final boolean certain;
+
+  /** Whether a site's weight limits the chance that any of its events satisfies the WHERE. */
+  private final boolean limitsPresence;
+
+  /** Whether it also limits how many of them are expected to. */
   private final boolean limitsEvents;
 
   BudgetFilter(Rule rule, int position) {
     this.rule = rule;
     evaluator = Evaluator.of(rule);
-    threshold = Threshold.of(rule);
+    certain = Filter.isCertain(rule);
+    // A certain rule holds or doesn't, whatever threshold it was given.
+    threshold = certain ? new Threshold(1 - Rule.TOLERANCE) : Threshold.of(rule);
     measures = Measure.of(rule);
     own = measures.get(position);
     budget = Budgets.of(own, threshold);
-    limitsEvents = own instanceof Count && rule.body() instanceof Rule.Having;
+    limitsPresence = own instanceof Count && rule.body() instanceof Rule.Having;
+    limitsEvents = limitsPresence && !((Count) own).countsValues();
   }
 
   @Override
@@ -50,13 +63,51 @@ final class BudgetFilter implements Filter {
   }
 
   @Override
+  public double budget() {
+    return budget;
+  }
+
+  @Override
+  public Object subject() {
+    return List.of(
+        rule.sites(),
+        rule.body() instanceof Rule.Having having ? having.where() : rule.body(),
+        own.name());
+  }
+
+  @Override
+  public double lightest() {
+    return certain && own instanceof Count ? heaviest() : 0;
+  }
+
+  @Override
+  public @Nullable Object group(Event event) {
+    return own instanceof Count count ? count.valueOf(event) : null;
+  }
+
+  @Override
+  public double mostAtOneSite() {
+    return countsSites() ? heaviest() : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean countsSites() {
+    return own instanceof Count count && count.countsSites();
+  }
+
+  /** The most that a site's events of this weight are expected to add to the measure. */
+  private double meanOf(double weight) {
+    double mean = Math.min(weight, mostAtOneSite()) * budget;
+    return certain ? Math.floor(mean * (1 + ROUNDING)) : mean;
+  }
+
+  @Override
   public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
     if (unseen.isEmpty()) {
       return evaluator.isHit(known, work);
     }
     double unseenMean = 0;
     for (double weight : unseen.values()) {
-      unseenMean += weight * budget;
+      unseenMean += meanOf(weight);
     }
     if (!mayReach(own, known, unseenMean, work)) {
       return false;
@@ -93,11 +144,11 @@ final class BudgetFilter implements Filter {
   private boolean maySpanSites(
       Count sites, List<Event> known, Map<String, Double> unseen, WorkBudget work) {
     Map<String, Double> chances = new HashMap<>();
-    int certain = 0;
+    int present = 0;
     for (Map.Entry<String, Double> site : unseen.entrySet()) {
       if (rule.covers(site.getKey())) {
-        double chance = limitsEvents ? Math.min(1, site.getValue() * budget) : 1;
-        if (chance == 1 && ++certain == sites.need()) {
+        double chance = limitsPresence ? Math.min(1, meanOf(site.getValue())) : 1;
+        if (chance == 1 && ++present == sites.need()) {
           return true;
         }
         chances.put(site.getKey(), chance);

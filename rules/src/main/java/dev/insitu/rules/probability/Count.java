@@ -11,6 +11,7 @@ import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The number of events that satisfy a predicate, or of groups with such an event. Groups share no
@@ -27,13 +28,15 @@ public final class Count implements Measure {
   private final Odds odds;
   private final Totals total;
   private final Totals totalOfCoins;
-  private final boolean countsSites;
 
-  private Count(String name, Odds odds, Totals total, boolean countsSites) {
+  /** What a COUNT(DISTINCT) counts by; null for other counts. */
+  private final @Nullable Integer column;
+
+  private Count(String name, Odds odds, Totals total, @Nullable Integer column) {
     this.name = name;
     this.odds = odds;
     this.total = total;
-    this.countsSites = countsSites;
+    this.column = column;
     this.totalOfCoins =
         new Totals(
             COINS.name(), HEADS, List.of(new Demand(Aggregate.COUNT, 0, need())), Event::site);
@@ -43,11 +46,11 @@ public final class Count implements Measure {
     Odds odds = new Odds(rule, where);
     Totals total = Totals.of(rule, odds, List.of(demand));
     if (demand.aggregate() == Aggregate.COUNT) {
-      return new Count("COUNT(*)", odds, total, false);
+      return new Count("COUNT(*)", odds, total, null);
     }
     int column = demand.column();
     String name = column == Predicate.SITE ? "site" : rule.stream().columns().get(column).name();
-    return new Count("COUNT(DISTINCT " + name + ")", odds, total, column == Predicate.SITE);
+    return new Count("COUNT(DISTINCT " + name + ")", odds, total, column);
   }
 
   /** Steps with the same predicate need as many different times at which it holds. */
@@ -57,11 +60,21 @@ public final class Count implements Measure {
     Odds odds = new Odds(rule, step.predicate());
     List<Demand> times = List.of(new Demand(Aggregate.COUNT_DISTINCT, 0, alike.size()));
     return new Count(
-        name, odds, new Totals((rule.text() + name).intern(), odds, times, Event::time), false);
+        name, odds, new Totals((rule.text() + name).intern(), odds, times, Event::time), null);
   }
 
   public boolean countsSites() {
-    return countsSites;
+    return column != null && column == Predicate.SITE;
+  }
+
+  /** Whether it is a COUNT(DISTINCT). */
+  public boolean countsValues() {
+    return column != null;
+  }
+
+  /** The value that a COUNT(DISTINCT) counts the event by; null for other counts. */
+  public @Nullable Object valueOf(Event event) {
+    return column == null ? null : countsSites() ? event.site() : event.values().get(column);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.insitu.protocol.wire.link;
 
 import static dev.insitu.protocol.wire.WireException.require;
 
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.wire.Numeral;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
@@ -23,6 +24,13 @@ abstract class BatchModel<T> {
   static final int LANE_CONTEXTS = 4;
 
   private static final int SIZE_CONTEXTS = 4;
+
+  // The contexts of an item's kind: two for a key's first, two if a request gave the key, and one
+  // for
+  // each kind that it may follow.
+  private static final int ANSWERING = 2;
+  private static final int FOLLOWING = 4;
+
   private static final Comparator<@Nullable String> KEY_ORDER =
       Comparator.nullsFirst(Comparator.naturalOrder());
 
@@ -67,7 +75,7 @@ abstract class BatchModel<T> {
     this.sizes = new NumberModel(coder, 2);
     this.sameKey = new FlagModel(coder, blanks.size() * SIZE_CONTEXTS);
     this.lanes = new NumberModel(coder, 2);
-    this.kinds = new VariantModel<>(coder, blanks, 2 + blanks.size());
+    this.kinds = new VariantModel<>(coder, blanks, FOLLOWING + blanks.size());
     this.keys = new TextModel(coder, blanks.size() * LANE_CONTEXTS);
   }
 
@@ -87,6 +95,17 @@ abstract class BatchModel<T> {
    */
   abstract T codeFields(int lane, String key, @Nullable T before, T given);
 
+  /** Is told of each batch that is not empty, before its first item. */
+  void begin(boolean urgent, boolean encoding) {}
+
+  /** And after its last, of the items in the order in which they were coded. */
+  abstract void end(List<T> coded);
+
+  /** May code the lane and the key of the next item by a request that has the same. */
+  Request.@Nullable OfKey codeByRequest(int givenLane, @Nullable String givenKey) {
+    return null;
+  }
+
   final List<T> codeBatch(boolean urgent, List<T> given) {
     double startBits = coder.positionBits();
     int urgency = urgent ? 1 : 0;
@@ -98,9 +117,11 @@ abstract class BatchModel<T> {
     List<Entry<T>> sorted = given.stream().map(this::entryOf).sorted().toList();
     keyless = 0;
     keylessBits = 0;
+    begin(urgent, !given.isEmpty());
     List<T> coded =
         coder.items(size, sorted, blank, entry -> meteredItem(urgency, (int) size, entry));
     previous = null;
+    end(coded);
     // The size and the lanes are charged to the records, but for a batch that has none.
     meter.add(coded.size() - keyless, coder.positionBits() - startBits - keylessBits);
     return coded;
@@ -110,7 +131,7 @@ abstract class BatchModel<T> {
     double startBits = coder.positionBits();
     T coded = item(urgency, size, given);
     if (key != null) {
-      meter.itemize(coded, lane, coder.positionBits() - startBits);
+      meter.itemize(given.item(), lane, coder.positionBits() - startBits);
     }
     return coded;
   }
@@ -121,9 +142,20 @@ abstract class BatchModel<T> {
       int sizeContext = Math.min(NumberModel.width(size) / 3, SIZE_CONTEXTS - 1);
       boolean same = lane == given.lane() && key.equals(given.key());
       if (sameKey.code(kindBefore * SIZE_CONTEXTS + sizeContext, same)) {
-        previous = codeFields(lane, key, previous, kinds.code(2 + kindBefore, given.item()));
+        previous =
+            codeFields(lane, key, previous, kinds.code(FOLLOWING + kindBefore, given.item()));
         return previous;
       }
+    }
+    Request.OfKey request = codeByRequest(given.lane(), given.key());
+    if (request != null) {
+      lane = request.lane();
+      key = request.key();
+      keys.beginRun();
+      T item = kinds.code(ANSWERING + urgency, given.item());
+      require(kinds.kindOf(item) < keyedKinds, "an answer has no key");
+      previous = codeFields(lane, key, null, item);
+      return previous;
     }
     int laneBefore = lane;
     lane =

@@ -24,9 +24,8 @@ final class ColumnModel {
   private final DoubleModel probabilities;
   private final Lazy<TextModel> texts;
 
-  /** The context tells only whether the column is likely to be there. */
-  ColumnModel(Coder coder, int contexts) {
-    this.absent = new FlagModel(coder, contexts);
+  ColumnModel(Coder coder) {
+    this.absent = new FlagModel(coder, 1);
     this.kinds = new VariantModel<>(coder, BLANKS, 2);
     this.integers = new NumberModel(coder, 1);
     this.outcomeCounts = new NumberModel(coder, 1);
@@ -34,9 +33,9 @@ final class ColumnModel {
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
   }
 
-  Value code(int context, Value given) {
+  Value code(Value given) {
     boolean isAbsent = given instanceof Value.Absent;
-    if (absent.code(context, isAbsent)) {
+    if (absent.code(0, isAbsent)) {
       return Value.ABSENT;
     }
     Value value = kinds.code(0, isAbsent ? BLANKS.get(0) : given);

@@ -19,8 +19,8 @@ import java.util.List;
 
 /** Codes the messages that keep a cluster going. Each number is coded against its last value. */
 final class ControlModel {
-  private static final LaneSpec BLANK_LANE = new LaneSpec(0, Plan.ADAPTIVE, 0, 0, List.of());
-  private static final LaneSpec.Member BLANK_MEMBER = new LaneSpec.Member("", 0, 0, 0);
+  private static final LaneSpec BLANK_LANE = new LaneSpec(0, Plan.ADAPTIVE, List.of());
+  private static final LaneSpec.Member BLANK_MEMBER = new LaneSpec.Member(0, "", 0, 0, 0, 0);
 
   private static final Schema BLANK_STREAM = new Schema("", List.of());
 
@@ -38,6 +38,7 @@ final class ControlModel {
     TRUST,
     CATALOG_VERSION,
     LANE,
+    MEMBER,
     RULE_VERSION,
     FILTER
   }
@@ -117,16 +118,16 @@ final class ControlModel {
     return new LaneSpec(
         (int) number(Field.LANE, given.id()),
         constants.code(PLAN, given.plan(), Plan.values()),
-        bound(given.fromMs()),
-        bound(given.untilMs()),
         counts.list(0, given.members(), BLANK_MEMBER, this::member));
   }
 
   private LaneSpec.Member member(LaneSpec.Member given) {
     return new LaneSpec.Member(
+        (int) number(Field.MEMBER, given.id()),
         text(given.text()),
         (int) number(Field.RULE_VERSION, given.version()),
         (int) number(Field.FILTER, given.filter()),
+        bound(given.fromMs()),
         bound(given.untilMs()));
   }
 

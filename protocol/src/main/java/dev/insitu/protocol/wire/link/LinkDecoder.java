@@ -11,8 +11,16 @@ public final class LinkDecoder {
   private final RangeDecoder coder = new RangeDecoder();
   private final MessageModel model;
 
+  /** A decoder for a connection on which no answer refers to a request. */
   public LinkDecoder(int beatMs) {
-    this.model = new MessageModel(coder, new RecordMeter(RecordObserver.NONE), beatMs);
+    this(beatMs, new LinkContext());
+  }
+
+  /** The context is shared with the encoder at the same end, which must run on the same thread. */
+  public LinkDecoder(int beatMs, LinkContext context) {
+    this.model =
+        new MessageModel(
+            coder, new RecordMeter(RecordObserver.NONE), beatMs, context.received, context.sent);
   }
 
   /**

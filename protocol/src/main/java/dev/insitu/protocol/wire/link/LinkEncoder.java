@@ -12,7 +12,7 @@ import dev.insitu.protocol.wire.coding.RangeEncoder;
  */
 public final class LinkEncoder {
   /** The newest version of the link format. It rises whenever any model changes. */
-  public static final int VERSION = 6;
+  public static final int VERSION = 7;
 
   /** A release that changes a model keeps the version before it, and leaves this at that one. */
   public static final int OLDEST_VERSION = VERSION;
@@ -23,12 +23,12 @@ public final class LinkEncoder {
   private int lastBytes;
 
   public LinkEncoder(int beatMs) {
-    this(beatMs, RecordObserver.NONE);
+    this(beatMs, new LinkContext(), RecordObserver.NONE);
   }
 
-  public LinkEncoder(int beatMs, RecordObserver observer) {
+  public LinkEncoder(int beatMs, LinkContext context, RecordObserver observer) {
     this.meter = new RecordMeter(observer);
-    this.model = new MessageModel(coder, meter, beatMs);
+    this.model = new MessageModel(coder, meter, beatMs, context.sent, context.received);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
@@ -68,11 +69,20 @@ final class MessageModel {
   private final Lazy<MirrorModel> mirroring;
   private final Lazy<NumberModel> rates;
 
-  MessageModel(Coder coder, RecordMeter meter, int beatMs) {
+  /**
+   * Takes the open requests that went the same way as the messages, and those that came the other
+   * way.
+   */
+  MessageModel(
+      Coder coder,
+      RecordMeter meter,
+      int beatMs,
+      List<Request.OfKey> sameWay,
+      List<Request.OfKey> otherWay) {
     this.kinds = new VariantModel<>(coder, BLANKS, RELAYED + 1);
     this.urgency = new FlagModel(coder, 1);
-    this.reports = new Lazy<>(() -> new ReportsModel(coder, meter, beatMs));
-    this.requests = new Lazy<>(() -> new RequestModel(coder, meter));
+    this.reports = new Lazy<>(() -> new ReportsModel(coder, meter, beatMs, otherWay));
+    this.requests = new Lazy<>(() -> new RequestModel(coder, meter, sameWay));
     this.control = new Lazy<>(() -> new ControlModel(coder));
     this.heartbeats = new Lazy<>(() -> new HeartbeatModel(coder));
     this.checkpoints = new Lazy<>(() -> new CheckpointModel(coder, meter, beatMs));

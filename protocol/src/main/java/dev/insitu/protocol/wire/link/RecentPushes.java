@@ -1,5 +1,6 @@
 package dev.insitu.protocol.wire.link;
 
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Statement.Push;
 import dev.insitu.rules.Value;
@@ -37,9 +38,7 @@ final class RecentPushes {
 
   /** Whether the push says no more than its key, times, number and values. */
   static boolean isPlain(Push push) {
-    return push.equals(
-        new Push(
-            push.lane(), push.key(), push.timeMs(), push.savedBeat(), push.seq(), push.values()));
+    return push.replaces() == null && push.columns().equals(Projection.of(push.values()));
   }
 
   void clear() {

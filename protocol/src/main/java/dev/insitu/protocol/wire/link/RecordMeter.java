@@ -1,5 +1,8 @@
 package dev.insitu.protocol.wire.link;
 
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
+
 /** Measures the part of a message that concerns keys and events. All the rest is upkeep. */
 final class RecordMeter {
   private final RecordObserver observer;
@@ -11,7 +14,24 @@ final class RecordMeter {
   }
 
   void itemize(Object record, int lane, double itsBits) {
-    observer.encoded(record, lane, RecordObserver.SHARED, itsBits / Byte.SIZE);
+    observer.encoded(record, lane, ruleOf(record), itsBits / Byte.SIZE);
+  }
+
+  private static int ruleOf(Object record) {
+    if (record instanceof RecentPushes.Repeat repeat) {
+      return repeat.push().cause();
+    } else if (record instanceof Statement.Push push) {
+      return push.cause();
+    } else if (record instanceof Statement.Claim claim) {
+      return claim.rule();
+    } else if (record instanceof Statement.Limit limit) {
+      return limit.rule();
+    } else if (record instanceof Statement.Lift lift) {
+      return lift.rule();
+    } else if (record instanceof Request.Pull pull) {
+      return pull.rule();
+    }
+    return record instanceof Request.Rest rest ? rest.rule() : Statement.ALL_RULES;
   }
 
   void reset() {

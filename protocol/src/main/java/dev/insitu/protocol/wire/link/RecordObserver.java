@@ -1,11 +1,11 @@
 package dev.insitu.protocol.wire.link;
 
+import dev.insitu.protocol.Statement;
+
 /** Is told the encoded size of each statement and request that concerns a key. */
 public interface RecordObserver {
   RecordObserver NONE = (record, lane, rule, bytes) -> {};
 
-  /** In place of a rule's id, for a record that serves all rules of its lane. */
-  int SHARED = -1;
-
+  /** The rule is {@link Statement#ALL_RULES} for a record that serves its whole lane. */
   void encoded(Object record, int lane, int rule, double bytes);
 }

@@ -135,10 +135,14 @@ final class RepeatModel {
     }
     Map<Push, Integer> positions = new HashMap<>();
     for (int i = 0; i < sent.size(); i++) {
-      positions.put(sent.get(i).first(), i);
+      positions.put(sent.get(i).first().withoutCause(), i);
     }
     return repeats.stream()
-        .map(one -> new Placed(Objects.requireNonNull(positions.get(one.original())), one.push()))
+        .map(
+            one ->
+                new Placed(
+                    Objects.requireNonNull(positions.get(one.original().withoutCause())),
+                    one.push()))
         .sorted(Comparator.comparingInt(Placed::position))
         .toList();
   }
@@ -170,7 +174,7 @@ final class RepeatModel {
             first.savedBeat(),
             seq,
             Collections.unmodifiableList(values));
-    meter.itemize(new Repeat(first, push), lane, coder.positionBits() - startBits);
+    meter.itemize(new Repeat(first, given.push()), lane, coder.positionBits() - startBits);
     return push;
   }
 
@@ -223,9 +227,9 @@ final class RepeatModel {
         source >= ABSENT && source < FIRST_KEY + keysSent.size(), "a repeat's value is not known");
     if (source == CODED) {
       while (columns.size() <= index) {
-        columns.add(new ColumnModel(coder, 1));
+        columns.add(new ColumnModel(coder));
       }
-      known.set(column, columns.get(index).code(0, given));
+      known.set(column, columns.get(index).code(given));
     }
     return source == ABSENT
         ? Value.ABSENT

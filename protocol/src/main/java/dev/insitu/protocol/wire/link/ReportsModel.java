@@ -3,10 +3,13 @@ package dev.insitu.protocol.wire.link;
 import dev.insitu.protocol.Message.Recover;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Restatements;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
 import dev.insitu.protocol.wire.coding.SteadyModel;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Codes a site's feed. A report that follows the last and says nothing takes a fraction of a bit.
@@ -44,13 +47,13 @@ final class ReportsModel {
   private long closedBeat;
   private long part;
 
-  ReportsModel(Coder coder, RecordMeter meter, int beatMs) {
+  ReportsModel(Coder coder, RecordMeter meter, int beatMs, List<Request.OfKey> unanswered) {
     this.flags = new FlagModel(coder, Flag.values().length);
     this.firsts = new NumberModel(coder, 1);
     this.fields = new SteadyModel(coder, Field.values().length);
-    this.stream = new StatementModel(coder, meter, beatMs);
+    this.stream = new StatementModel(coder, meter, beatMs, unanswered);
     this.repeats = new RepeatModel(coder, meter);
-    this.restated = new Lazy<>(() -> new StatementModel(coder, meter, beatMs));
+    this.restated = new Lazy<>(() -> new StatementModel(coder, meter, beatMs, new ArrayList<>()));
   }
 
   Reports code(Reports given) {

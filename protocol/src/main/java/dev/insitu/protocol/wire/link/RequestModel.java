@@ -1,11 +1,14 @@
 package dev.insitu.protocol.wire.link;
 
+import static dev.insitu.protocol.wire.WireException.require;
+
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Request.Pull;
 import dev.insitu.protocol.Request.Rest;
 import dev.insitu.protocol.Request.Shrink;
 import dev.insitu.protocol.Request.Tally;
 import dev.insitu.protocol.wire.coding.Coder;
+import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
 import dev.insitu.protocol.wire.coding.SteadyModel;
 import dev.insitu.protocol.wire.coding.SymbolModel;
@@ -16,32 +19,54 @@ import org.jspecify.annotations.Nullable;
 final class RequestModel extends BatchModel<Request> {
   private static final List<Request> KEYED =
       List.of(
-          new Pull(0, "", 0, 0, 0, 0),
+          new Pull(0, "", 0, 0, 0, 0, 0),
           new Shrink(0, "", 0),
-          new Rest(0, "", 0, 0),
+          new Rest(0, "", 0, 0, 0),
           new Request.Fetch(0, "", 0));
-  private static final List<Request> UNKEYED = List.of(new Tally(0, 0));
+  private static final List<Request> UNKEYED = List.of(new Tally(0, 0, 0));
 
   private static final int PULL = 0;
   private static final int SHRINK = 1;
   private static final int REST = 2;
   private static final int FETCH = 3;
-  private static final int CONTEXTS = 4;
+  private static final int TALLY = 4;
+  private static final int CONTEXTS = 5;
 
+  private final List<Request.OfKey> unanswered;
+  private final FlagModel remembers;
   private final TimeModel starts;
   private final TimeModel ends;
   private final SymbolModel levels;
   private final SteadyModel quotas;
   private final NumberModel tallies;
+  private final NumberModel rules;
   private long lastStartMs;
 
-  RequestModel(Coder coder, RecordMeter meter) {
+  RequestModel(Coder coder, RecordMeter meter, List<Request.OfKey> unanswered) {
     super(coder, meter, KEYED, UNKEYED);
-    this.starts = new TimeModel(coder, CONTEXTS);
-    this.ends = new TimeModel(coder, CONTEXTS * LANE_CONTEXTS);
+    this.unanswered = unanswered;
+    this.remembers = new FlagModel(coder, 1);
+    this.starts = new TimeModel(coder, CONTEXTS, true);
+    this.ends = new TimeModel(coder, CONTEXTS * LANE_CONTEXTS, true);
     this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, CONTEXTS);
+    this.rules = new NumberModel(coder, 2 * CONTEXTS * LANE_CONTEXTS);
     this.quotas = new SteadyModel(coder, 1);
     this.tallies = new NumberModel(coder, 1);
+  }
+
+  /** The sender's list is never the shorter one, so it decides whether there is room. */
+  @Override
+  void end(List<Request> coded) {
+    List<Request.OfKey> answerable =
+        coded.stream()
+            .filter(request -> request instanceof Pull || request instanceof Shrink)
+            .map(Request.OfKey.class::cast)
+            .toList();
+    boolean fits = unanswered.size() + answerable.size() <= LinkContext.CAPACITY;
+    if (!answerable.isEmpty() && remembers.code(0, fits)) {
+      require(fits, "too many requests are unanswered");
+      unanswered.addAll(answerable);
+    }
   }
 
   @Override
@@ -60,6 +85,7 @@ final class RequestModel extends BatchModel<Request> {
       return new Pull(
           lane,
           key,
+          rule(PULL, lane, before instanceof Pull last ? last.rule() : -1, pull.rule()),
           start(PULL, pull.fromMs()),
           end(PULL, lane, pull.untilMs()),
           levels.code(PULL, pull.level()),
@@ -69,9 +95,25 @@ final class RequestModel extends BatchModel<Request> {
     } else if (given instanceof Request.Fetch fetch) {
       return new Request.Fetch(lane, key, start(FETCH, fetch.fromMs()));
     } else if (given instanceof Rest rest) {
-      return new Rest(lane, key, start(REST, rest.fromMs()), end(REST, lane, rest.untilMs()));
+      return new Rest(
+          lane,
+          key,
+          rule(REST, lane, -1, rest.rule()),
+          start(REST, rest.fromMs()),
+          end(REST, lane, rest.untilMs()));
     }
-    return new Tally(lane, (int) tallies.code(0, ((Tally) given).pulls()));
+    Tally tally = (Tally) given;
+    return new Tally(
+        lane, rule(TALLY, lane, -1, tally.rule()), (int) tallies.code(0, tally.pulls()));
+  }
+
+  /** The pulls of one key go through the rules in order. */
+  private int rule(int kind, int lane, int before, int given) {
+    return (int)
+        rules.near(
+            2 * (kind * LANE_CONTEXTS + contextOf(lane)) + (before < 0 ? 0 : 1),
+            Math.max(0, before),
+            given);
   }
 
   private long start(int context, long givenMs) {

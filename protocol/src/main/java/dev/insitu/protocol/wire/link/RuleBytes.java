@@ -1,11 +1,12 @@
 package dev.insitu.protocol.wire.link;
 
+import dev.insitu.protocol.Statement;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Adds up record bytes by the rule that they were sent for. Safe for concurrent use. */
 public final class RuleBytes implements RecordObserver {
-  /** A rule by its id in its lane, or with {@link RecordObserver#SHARED} all rules of the lane. */
+  /** A rule by its id in its lane, or with {@link Statement#ALL_RULES} all rules of the lane. */
   public record Account(int lane, int rule) {}
 
   private Map<Account, Double> bytes = new HashMap<>();

@@ -2,6 +2,7 @@ package dev.insitu.protocol.wire.link;
 
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.link.RuleBytes.Account;
 import dev.insitu.rules.Script;
@@ -22,10 +23,13 @@ public final class RuleNames {
     }
     version = catalog.version();
     for (LaneSpec lane : catalog.lanes()) {
+      for (LaneSpec.Member member : lane.members()) {
+        names.put(new Account(lane.id(), member.id()), List.of(nameOf(member, catalog)));
+      }
       List<LaneSpec.Member> live =
           lane.members().stream().filter(member -> member.untilMs() == Time.FOREVER).toList();
       names.put(
-          new Account(lane.id(), RecordObserver.SHARED),
+          new Account(lane.id(), Statement.ALL_RULES),
           (live.isEmpty() ? lane.members() : live)
               .stream().map(member -> nameOf(member, catalog)).distinct().toList());
     }

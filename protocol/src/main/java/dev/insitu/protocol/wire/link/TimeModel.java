@@ -9,6 +9,7 @@ import dev.insitu.protocol.wire.coding.SymbolModel;
 final class TimeModel {
   private enum Form {
     GRAINS,
+    COARSE_GRAINS,
     MILLISECONDS,
     DAWN,
     FOREVER
@@ -18,10 +19,21 @@ final class TimeModel {
 
   private final SymbolModel forms;
   private final SteadyModel grains;
+  private final SteadyModel coarseGrains;
+  private final boolean coarse;
   private final SteadyModel milliseconds;
 
   TimeModel(Coder coder, int contexts) {
-    this.forms = new SymbolModel(coder, 2, contexts);
+    this(coder, contexts, false);
+  }
+
+  /**
+   * @param coarse whether instants are often multiples of the coarse grain by more than chance
+   */
+  TimeModel(Coder coder, int contexts, boolean coarse) {
+    this.coarse = coarse;
+    this.coarseGrains = new SteadyModel(coder, contexts);
+    this.forms = new SymbolModel(coder, 3, contexts);
     this.grains = new SteadyModel(coder, contexts);
     this.milliseconds = new SteadyModel(coder, contexts);
   }
@@ -36,17 +48,26 @@ final class TimeModel {
     return switch (forms.code(context, formOf(timeMs), FORMS)) {
       case GRAINS ->
           baseMs + Time.GRAIN_MS * grains.code(context, (timeMs - baseMs) / Time.GRAIN_MS);
+      case COARSE_GRAINS ->
+          Time.COARSE_GRAIN_MS
+              * coarseGrains.near(
+                  context,
+                  Math.floorDiv(nearMs, Time.COARSE_GRAIN_MS),
+                  timeMs / Time.COARSE_GRAIN_MS);
       case MILLISECONDS -> milliseconds.near(context, nearMs, timeMs);
       case DAWN -> Time.DAWN;
       case FOREVER -> Time.FOREVER;
     };
   }
 
-  private static Form formOf(long timeMs) {
+  private Form formOf(long timeMs) {
     if (timeMs == Time.DAWN) {
       return Form.DAWN;
     } else if (timeMs == Time.FOREVER) {
       return Form.FOREVER;
+    }
+    if (coarse && timeMs % Time.COARSE_GRAIN_MS == 0) {
+      return Form.COARSE_GRAINS;
     }
     return Time.floor(timeMs) == timeMs ? Form.GRAINS : Form.MILLISECONDS;
   }

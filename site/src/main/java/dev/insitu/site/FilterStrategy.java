@@ -1,17 +1,16 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
-import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /**
- * Chooses, for one lane at this site, how to keep the filter's invariant at the least measured
+ * Chooses, for one rule at this site, how to keep the filter's invariant at the least measured
  * cost. No choice can lose a match: coordinators go by what the site says, not by how it decides.
  *
  * <p>Each change is made as in renting skis: only once the other way would have saved what the
  * change costs. That bounds the regret, and keeps the choice from flapping.
  */
-final class Tactics {
+final class FilterStrategy {
   enum Mode {
     /** Light keys stay under the allowance, and every pull reaches this site. */
     SILENT,
@@ -30,11 +29,11 @@ final class Tactics {
   /** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
   private static final double EXCHANGE = 210;
 
-  /** A standby gets a copy of what is said. */
+  /** The standby is told of each key that a site claims, at about the price of the claim. */
   private static final double COPIES = 2;
 
   /** Costs are averaged over about this long. */
-  private static final long HORIZON_MS = 600_000;
+  static final long HORIZON_MS = 600_000;
 
   /** Filtering is given up once it has overspent this share of what pushing costs in a horizon. */
   private static final double OVERDRAFT = 0.04;
@@ -61,11 +60,16 @@ final class Tactics {
   /** What filtering has saved against pushing everything, less what its claims may yet cost. */
   private double credit;
 
+  /** What claiming the keys that rely on the allowance would cost, as last estimated. */
+  private double claimsSpared;
+
+  private long estimatedMs = Time.DAWN;
+  private long strayMs = Time.DAWN;
   private double recentIfPushed;
   private double recentSaid;
   private double recentLightClaims;
 
-  Tactics(Mode mode, long nowMs) {
+  FilterStrategy(Mode mode, long nowMs) {
     this.mode = mode;
     this.startedMs = nowMs;
     this.changedMs = nowMs;
@@ -76,28 +80,15 @@ final class Tactics {
     return mode;
   }
 
-  /** What pushing everything would have cost lately. */
-  double recentIfPushed() {
-    return recentIfPushed;
-  }
-
-  /** What one copy of the site's statements has cost lately. */
-  double recentSaid() {
-    return recentSaid;
-  }
-
-  /** Accounts for one report, which covered so many new events and served so many requests. */
-  void record(long events, int requests, List<Note> notes, long nowMs) {
+  /**
+   * Accounts for one report: the new events that it covered, the requests that it served, and what
+   * it said.
+   */
+  void record(long events, int requests, int pushes, double claims, int replies, long nowMs) {
     // Costs are extrapolated from the time that there has been traffic.
     startedMs = recentIfPushed == 0 ? nowMs - 1 : startedMs;
-    double said = 0;
-    double owed = 0;
-    for (Note note : notes) {
-      boolean claim =
-          note instanceof Note.Said spoken && spoken.statement() instanceof Statement.Claim;
-      said += note instanceof Note.Pushed ? EVENT : claim ? CLAIM : REPLY;
-      owed += claim ? REQUEST + REPLY : 0;
-    }
+    double said = pushes * EVENT + claims * CLAIM + replies * REPLY;
+    double owed = claims * (REQUEST + REPLY);
     double fade = Math.max(0, 1 - Math.max(0, nowMs - updatedMs) / (double) HORIZON_MS);
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
@@ -108,6 +99,8 @@ final class Tactics {
 
     if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {
       change(Mode.CLAIMING, nowMs);
+    } else if (mode == Mode.CLAIMING && keysSeldomRecur(nowMs)) {
+      tryAllowance(nowMs);
     } else if (mode != Mode.PUSHING
         && nowMs - startedMs >= SETTLING_MS
         && -credit
@@ -119,6 +112,25 @@ final class Tactics {
   }
 
   /**
+   * Whether a young lane still claims a light key for every third event, when phones that call
+   * often would all have been claimed. It then need not wait for the tallies.
+   */
+  private boolean keysSeldomRecur(long nowMs) {
+    return triedAllowanceMs == Time.DAWN
+        && changedMs <= startedMs
+        && nowMs - startedMs > HORIZON_MS / 5
+        && recentLightClaims > 8 * CLAIM
+        && recentLightClaims / CLAIM > recentIfPushed / EVENT / 3;
+  }
+
+  /** Takes up the allowance, and forgives what claiming has overspent. */
+  void tryAllowance(long nowMs) {
+    triedAllowanceMs = nowMs;
+    credit = 0;
+    change(Mode.SILENT, nowMs);
+  }
+
+  /**
    * If claims on light keys are what costs, as in a flood of new keys, the allowance gets one try
    * first.
    */
@@ -126,9 +138,7 @@ final class Tactics {
     if (mode == Mode.CLAIMING
         && recentLightClaims > recentSaid / 2
         && nowMs - triedAllowanceMs > HORIZON_MS) {
-      triedAllowanceMs = nowMs;
-      credit = 0;
-      change(Mode.SILENT, nowMs);
+      tryAllowance(nowMs);
     } else {
       boolean relapse = nowMs - changedMs < pushingForMs;
       pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
@@ -137,20 +147,25 @@ final class Tactics {
   }
 
   /**
-   * Accounts for one report under the allowance.
+   * Accounts for pulls that reached the site only because of its allowance.
    *
-   * @param strayPulls pulls for keys that the site has no claim on
-   * @param strayExchange whether only those made the report urgent
+   * @param alone whether only those made the report urgent
    * @param unclaimed how many keys would need a claim if the allowance went
    */
-  void recordSilent(
-      int strayPulls, boolean strayExchange, double unclaimed, long elapsedMs, long nowMs) {
-    // A young lane has seen only the first of its keys.
-    double claims =
-        unclaimed * CLAIM * COPIES * Math.max(1, HORIZON_MS / (nowMs - startedMs + 1_000.0));
-    regret += strayPulls * (REQUEST + REPLY * COPIES) + (strayExchange ? EXCHANGE : 0);
-    regret = Math.max(0, regret - claims * elapsedMs / (2.0 * HORIZON_MS));
-    if (mode == Mode.SILENT && regret > claims + EXCHANGE) {
+  void recordStrays(int pulls, boolean alone, DoubleSupplier unclaimed, long nowMs) {
+    if (Math.abs(nowMs - estimatedMs) > SETTLING_MS) {
+      estimatedMs = nowMs;
+      // A young lane has seen only the first of its keys.
+      claimsSpared =
+          unclaimed.getAsDouble()
+              * CLAIM
+              * COPIES
+              * Math.max(1, HORIZON_MS / (nowMs - startedMs + 1_000.0));
+    }
+    regret = Math.max(0, regret - claimsSpared * (nowMs - strayMs) / (2.0 * HORIZON_MS));
+    regret += pulls * (REQUEST + REPLY) + (alone ? EXCHANGE : 0);
+    strayMs = nowMs;
+    if (regret > claimsSpared + EXCHANGE) {
       change(Mode.CLAIMING, nowMs);
     }
   }
@@ -164,7 +179,7 @@ final class Tactics {
   /** Accounts for the pulls that the site was spared, and weighs a return to the allowance. */
   void recordTally(int pulls, long beats, long nowMs) {
     // At first every key is new. Only if claims keep coming is there something to be saved.
-    double broadcasts = pulls * (REQUEST + REPLY * COPIES) + Math.min(pulls, beats) * EXCHANGE;
+    double broadcasts = pulls * (REQUEST + REPLY) + Math.min(pulls, beats) * EXCHANGE;
     if (mode == Mode.CLAIMING) {
       regret = nowMs - changedMs < HORIZON_MS ? 0 : Math.max(0, regret - 2 * broadcasts);
       // One calm tally is no trend, and all sites hear the same one. This takes three or more.
@@ -180,7 +195,7 @@ final class Tactics {
     return recentIfPushed / -StrictMath.expm1(-ageMs / HORIZON_MS);
   }
 
-  private void change(Mode next, long nowMs) {
+  void change(Mode next, long nowMs) {
     credit = mode == Mode.PUSHING ? 0 : credit;
     mode = next;
     changedMs = nowMs;

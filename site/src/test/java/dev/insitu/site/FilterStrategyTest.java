@@ -2,15 +2,14 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A busy site sees forty new light keys a second, and hears every two minutes of the pulls. */
-class TacticsTest {
+class FilterStrategyTest {
   private static final int TALLY_BEATS = 240;
 
-  private final Tactics tactics = new Tactics(Tactics.Mode.CLAIMING, 0);
+  private final FilterStrategy strategy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
   private long nowMs;
 
   @BeforeEach
@@ -23,7 +22,7 @@ class TacticsTest {
   @Test
   void oneCalmTallyDoesNotBringTheAllowanceBack() {
     passUntilTallyOf(0);
-    assertThat(tactics.mode()).isEqualTo(Tactics.Mode.CLAIMING);
+    assertThat(strategy.mode()).isEqualTo(FilterStrategy.Mode.CLAIMING);
   }
 
   @Test
@@ -31,17 +30,17 @@ class TacticsTest {
     for (int tally = 0; tally < 3; tally++) {
       passUntilTallyOf(0);
     }
-    assertThat(tactics.mode()).isEqualTo(Tactics.Mode.SILENT);
+    assertThat(strategy.mode()).isEqualTo(FilterStrategy.Mode.SILENT);
   }
 
   private void passUntilTallyOf(int pulls) {
     for (int beat = 0; beat < TALLY_BEATS; beat++) {
       nowMs += 500;
       for (int claim = 0; claim < 20; claim++) {
-        tactics.recordLightClaim();
+        strategy.recordLightClaim();
       }
-      tactics.record(2_500, 0, List.of(), nowMs);
+      strategy.record(2_500, 0, 0, 0, 0, nowMs);
     }
-    tactics.recordTally(pulls, TALLY_BEATS, nowMs);
+    strategy.recordTally(pulls, TALLY_BEATS, nowMs);
   }
 }

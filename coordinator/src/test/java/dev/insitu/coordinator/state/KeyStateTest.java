@@ -1,0 +1,64 @@
+package dev.insitu.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Projection;
+import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** An event that is sent again with more columns counts once, for every rule that can read it. */
+class KeyStateTest {
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+      CREATE STREAM s (k TEXT, a INT, b INT);
+      CREATE RULE any ON s PARTITION BY k WITHIN 1 MINUTE HAVING COUNT(*) >= 9 WITH PROBABILITY >= 1;
+      CREATE RULE on_a ON s PARTITION BY k WITHIN 1 MINUTE HAVING SUM(a) >= 9 WITH PROBABILITY >= 1;
+      CREATE RULE on_b ON s PARTITION BY k WITHIN 1 MINUTE HAVING SUM(b) >= 9 WITH PROBABILITY >= 1;""");
+  private static final Lane LANE =
+      new Lane(LaneSpec.of(0, Plan.ADAPTIVE, SCRIPT.rules()), SCRIPT.streams());
+  private static final List<Value> VALUES =
+      List.of(new Value.Text("k"), new Value.Int(1), new Value.Int(2));
+  private static final Projection NOTHING = LANE.members().get(0).columns();
+  private static final Projection A = LANE.members().get(1).columns();
+
+  private final KeyState state = new KeyState("k");
+
+  @Test
+  void aRuleCountsOnlyTheEventsThatHaveItsColumns() {
+    push(NOTHING, null);
+    push(A, null);
+    assertThat(counts()).containsExactly(2L, 1L, 0L);
+  }
+
+  @Test
+  void ofTwoEqualEventsOnlyTheOneWithTheNamedColumnsIsReplaced() {
+    push(A, null);
+    push(NOTHING, null);
+    push(LANE.allColumns(), NOTHING);
+    assertThat(counts()).containsExactly(2L, 2L, 1L);
+    push(LANE.allColumns(), A);
+    assertThat(counts()).containsExactly(2L, 2L, 2L);
+  }
+
+  private void push(Projection columns, @Nullable Projection replaces) {
+    state.apply(
+        LANE,
+        new SiteId(0, "s0"),
+        new Statement.Push(
+            0, "k", 5, 1, Statement.Push.NO_SEQ, columns.apply(VALUES), columns, replaces));
+  }
+
+  private List<Long> counts() {
+    return LANE.members().stream()
+        .map(rule -> state.events().stream().filter(event -> event.countsFor(rule)).count())
+        .toList();
+  }
+}

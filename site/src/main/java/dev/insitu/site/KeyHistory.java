@@ -1,0 +1,81 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Projection;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One key in one lane at this site: its terms, and which of its events have been pushed. */
+final class KeyHistory {
+  /** How an event was last pushed. The lane keeps one object for each different way. */
+  record Sent(Projection columns, boolean exhibit) {}
+
+  final String key;
+  Terms terms = Terms.SILENT;
+
+  /** The time of the newest event, even one that has expired. */
+  long lastSeenMs;
+
+  /** Spares reading the key's events for each new one. Only a key with many events has this. */
+  @Nullable KeyLoad load;
+
+  /** No pushed event is older, and none is newer. */
+  long oldestSentMs = Time.FOREVER;
+
+  long newestSentMs = Time.DAWN;
+
+  private @Nullable Long2ObjectMap<Sent> sent;
+
+  KeyHistory(String key, long seenMs) {
+    this.key = key;
+    this.lastSeenMs = seenMs;
+  }
+
+  @Nullable Sent sent(long seq) {
+    return sent == null ? null : sent.get(seq);
+  }
+
+  /** Whether the event was pushed with all the columns that the rule reads. */
+  boolean isKnownTo(LaneRule rule, long seq) {
+    Sent how = sent(seq);
+    return how != null && how.columns().covers(rule.columns());
+  }
+
+  int sentCount() {
+    return sent == null ? 0 : sent.size();
+  }
+
+  /** The numbers of the pushed events, rising. */
+  long[] sentSeqs() {
+    long[] seqs = sent == null ? new long[0] : sent.keySet().toLongArray();
+    Arrays.sort(seqs);
+    return seqs;
+  }
+
+  void markSent(long seq, long timeMs, Sent how) {
+    oldestSentMs = Math.min(oldestSentMs, timeMs);
+    newestSentMs = Math.max(newestSentMs, timeMs);
+    sent = sent == null ? new Long2ObjectOpenHashMap<>(2) : sent;
+    sent.put(seq, how);
+  }
+
+  /** Forgets the events with lower numbers, and the terms before an instant. */
+  void forgetBefore(long seq, long timeMs, Lane lane) {
+    terms = terms.forgetBefore(timeMs, lane);
+    if (sent != null) {
+      sent.keySet().removeIf((long pushed) -> pushed < seq);
+      sent = sent.isEmpty() ? null : sent;
+      oldestSentMs = sent == null ? Time.FOREVER : oldestSentMs;
+      newestSentMs = sent == null ? Time.DAWN : newestSentMs;
+    }
+  }
+
+  boolean isBlank() {
+    return sent == null && load == null && terms.equals(Terms.SILENT);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Chooses the statements with which a site answers a request about a key. Each only sets ceilings:
+ * the {@link KeyFilter} then pushes or claims whatever it takes to keep them, so no choice made
+ * here can lose a match.
+ */
+final class Responder {
+  /** A visitor that has been quiet this long is taken to have left. */
+  private static final long LEFT_AFTER_MS = 2 * Time.EARLIEST_MS;
+
+  /** So many events are always worth pushing to reach a level that was asked for. */
+  private static final int FEW_EVENTS = 16;
+
+  /** A key with more events than this is too dear to read for the sake of tidiness. */
+  private static final int MOST_TIDIED = 1 << 14;
+
+  /** A claim that is cut keeps this much more than it needs. */
+  private static final double MARGIN = 1.15;
+
+  /** Claims under this level are not worth telling apart: it takes dozens of them to matter. */
+  private static final int TRIFLE = Level.atMost(1.0 / 64);
+
+  private final LaneCache cache;
+  private final List<RuleFilter> rules;
+  private final KeyFilter filter;
+  private final int lane;
+  private final String key;
+  private final long nowMs;
+
+  Responder(LaneCache cache, List<RuleFilter> rules, KeyFilter filter, long nowMs) {
+    this.cache = cache;
+    this.rules = rules;
+    this.filter = filter;
+    this.lane = cache.lane().id();
+    this.key = filter.history().key;
+    this.nowMs = nowMs;
+  }
+
+  /** Returns whether the pull would not have come but for the allowance. */
+  boolean pull(RuleFilter rule, Request.Pull pull) {
+    UnsentEvents unsent = filter.unsent(rule.rule(), pull.fromMs());
+    boolean empty = unsent.indexOf(pull.fromMs()) == unsent.size();
+    boolean stray =
+        filter.history().sentCount() <= FEW_EVENTS
+            && rule.allowance().highest(pull.fromMs(), pull.untilMs()) > Level.NONE
+            && empty
+            && filter.terms().of(rule.id()).claimed().highest(pull.fromMs(), Time.FOREVER)
+                == Level.NONE;
+    if (pull.level() == Level.NONE) {
+      long untilMs = withinQuota(pull, unsent);
+      limit(rule, pull.fromMs(), untilMs, Level.NONE);
+      filter.exhibit(rule.rule(), pull.fromMs(), untilMs);
+      filter.markPulled(rule.rule());
+    } else if (stray && pull.untilMs() > pull.fromMs()) {
+      // It costs nothing to promise all, and spares the site the next round.
+      limit(rule, pull.fromMs(), pull.untilMs(), Level.NONE);
+    } else {
+      lower(rule, pull, unsent);
+    }
+    return stray && filter.history().sentCount() == 0;
+  }
+
+  private void lower(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {
+    double need = unsent.peak(pull.fromMs(), Time.FOREVER);
+    if (pull.untilMs() > pull.fromMs()
+        && (need <= Level.weight(pull.level()) || fitsAfterFewPushes(pull, unsent))) {
+      limit(rule, pull.fromMs(), pull.untilMs(), pull.level());
+      if (!rule.rule().countsSites()) {
+        return;
+      }
+    } else {
+      // The site stays free to claim more.
+      limit(
+          rule, pull.fromMs(), pull.fromMs(), need < 0 ? Level.NONE : rule.levelFor(MARGIN * need));
+    }
+    long lastMs = unsent.size() == 0 ? Time.DAWN : unsent.timeMs(unsent.size() - 1);
+    if (lastMs < nowMs - LEFT_AFTER_MS
+        && filter.terms().shared().last() > Level.NONE
+        && isCheapToRead()
+        && hasLeft()) {
+      release();
+    } else if (need >= 0 && lastMs < nowMs - Math.min(LEFT_AFTER_MS, rule.rule().withinMs() / 2)) {
+      limit(rule, Time.ceil(lastMs + 1), Time.ceil(lastMs + 1), Level.NONE);
+    }
+  }
+
+  private static boolean fitsAfterFewPushes(Request.Pull pull, UnsentEvents unsent) {
+    unsent.removeHeaviest(Time.DAWN, Math.max(FEW_EVENTS, unsent.size() / 2));
+    return unsent.peak(pull.fromMs(), Time.FOREVER) <= Level.weight(pull.level());
+  }
+
+  private static long withinQuota(Request.Pull pull, UnsentEvents unsent) {
+    long last = (long) unsent.indexOf(pull.fromMs()) + pull.quota() - 1;
+    return pull.quota() > 0 && last < unsent.size()
+        ? Math.min(pull.untilMs(), unsent.timeMs((int) last) + 1)
+        : pull.untilMs();
+  }
+
+  private void limit(RuleFilter rule, long fromMs, long untilMs, int level) {
+    filter.say(new Statement.Limit(lane, key, rule.id(), fromMs, untilMs, level));
+    filter.recheckFrom(rule, fromMs);
+    rule.chargeReply();
+  }
+
+  /**
+   * Ends the claim of a visitor that has left. Any other is cut to this level, or to what it needs.
+   */
+  void shrink(int level) {
+    if (!isCheapToRead()) {
+      return;
+    }
+    if (hasLeft()) {
+      release();
+    } else {
+      cut(Time.FOREVER, level, 2);
+    }
+  }
+
+  private boolean isCheapToRead() {
+    return cache.index().candidates(key, Time.DAWN, Time.FOREVER).size() <= MOST_TIDIED;
+  }
+
+  /**
+   * Whether the key came once, briefly, and has gone. One that stayed longer is likely to return.
+   */
+  private boolean hasLeft() {
+    List<SavedEvent> events = filter.events().from(Time.DAWN);
+    if (events.isEmpty()) {
+      return true;
+    }
+    long lastMs = events.get(events.size() - 1).event().time();
+    return lastMs < nowMs - LEFT_AFTER_MS
+        && lastMs - events.get(0).event().time() < 5 * LEFT_AFTER_MS;
+  }
+
+  /** Gives up the claims on a key that has no unsent event from now on. */
+  void release() {
+    List<SavedEvent> events = filter.events().from(Time.DAWN);
+    long lastMs = events.isEmpty() ? nowMs : events.get(events.size() - 1).event().time();
+    // A rough end costs fewer bits, and will do unless a window is short.
+    long grainMs =
+        rules.stream().allMatch(rule -> rule.rule().withinMs() > 2 * Time.COARSE_GRAIN_MS)
+            ? Time.COARSE_GRAIN_MS
+            : Time.GRAIN_MS;
+    cut(lastMs + grainMs & -grainMs, Level.NONE, 1);
+  }
+
+  /** Names a level that half of the rules can do with, and lists the others. */
+  private void cut(long endMs, int leastLevel, double margin) {
+    int[] levels = new int[rules.size()];
+    for (int i = 0; i < levels.length; i++) {
+      double need = filter.unsent(rules.get(i).rule(), Time.DAWN).peak(Time.DAWN, Time.FOREVER);
+      levels[i] =
+          Math.max(leastLevel, need < 0 ? Level.NONE : rules.get(i).levelFor(margin * need));
+    }
+
+    int common = Arrays.stream(levels).sorted().toArray()[(levels.length - 1) / 2];
+    common =
+        common == Level.NONE
+            ? common
+            : Math.max(common, endMs == Time.FOREVER ? leastLevel : TRIFLE);
+    List<Statement.RuleLevel> exceptions = new ArrayList<>();
+    for (int i = 0; i < levels.length; i++) {
+      RuleFilter rule = rules.get(i);
+      if (levels[i] > common) {
+        exceptions.add(new Statement.RuleLevel(rule.id(), levels[i]));
+      }
+    }
+    Statement.Release release = new Statement.Release(lane, key, endMs, common, exceptions);
+    if (!filter.terms().after(release).equals(filter.terms())) {
+      filter.say(release);
+      rules.forEach(rule -> filter.recheckFrom(rule, Time.DAWN));
+    }
+  }
+}
