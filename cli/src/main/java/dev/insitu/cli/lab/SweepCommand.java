@@ -39,10 +39,10 @@ public final class SweepCommand implements Callable<Integer> {
   Path out;
 
   @Option(names = "--sites", paramLabel = "N", description = "Where they are not what varies.")
-  int sites = 40;
+  int sites = 24;
 
   @Option(names = "--phones", paramLabel = "N", description = "Each calls every 15 s on average.")
-  int phones = 1_000;
+  int phones = 600;
 
   @Option(names = "--minutes", paramLabel = "N", description = "The last third is measured.")
   int minutes = 90;

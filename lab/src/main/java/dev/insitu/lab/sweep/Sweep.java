@@ -24,7 +24,7 @@ public final class Sweep {
   public enum Axis {
     EVENT_RATE("times the calls a phone, the added ones harmless", 1, 2, 4, 8),
     KEY_RATE("events an hour of one key, at the same total rate", 1, 4, 15, 60, 240, 960),
-    RULES("rules", 1, 2, 4, 8, 16),
+    RULES("rules", 1, 2, 4, 8),
     MATCHES("frauds per 100,000 phones in ten minutes", 5, 50, 500, 5_000, 25_000),
     MOBILITY("per cent of phones that move", 5, 20, 50, 100),
     NOISE("per cent of innocent calls that are doubted", 3, 6, 12, 24, 48),

@@ -71,7 +71,7 @@ class HostileTrafficTest {
   }
 
   @Test
-  void aTraceInEpochMillisecondsIsRefused() {
+  void aTraceThatJumpsToEpochMillisecondsIsRefused() {
     Script script = Script.parse(RULE.formatted(3, ""));
     Replay replay =
         new Replay(
@@ -83,7 +83,9 @@ class HostileTrafficTest {
     Event call =
         new Event(1_799_000_000_000L, "s0", List.of(new Value.Text("+1"), new Value.Chance(1)));
 
-    assertThatIllegalArgumentException().isThrownBy(() -> replay.play(List.of(call).iterator()));
+    List<Event> trace = List.of(new Event(0, "s0", call.values()), call);
+
+    assertThatIllegalArgumentException().isThrownBy(() -> replay.play(trace.iterator()));
   }
 
   private static final class Cluster {
