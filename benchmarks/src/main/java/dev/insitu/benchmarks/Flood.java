@@ -23,7 +23,7 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /**
- * Sends calls to one member at a fixed rate, and times each acknowledgement from when its batch was
+ * Sends calls to one member, or to several in turn, at a fixed rate, and times each acknowledgement from when its batch was
  * due. Unlike {@code insitu bench} it writes its batches beforehand and checks no alerts, so that
  * it can keep up with more than a site can take.
  */
@@ -35,10 +35,11 @@ public final class Flood {
   private Flood() {}
 
   /**
-   * Takes the member's address, the token, the events a second, and how many seconds' worth to
+   * Takes the members' addresses with commas between them, the token, the events a second, and how many seconds' worth to
    * send.
    */
   public static void main(String[] arguments) throws InterruptedException {
+    String[] members = arguments[0].split(",");
     int rate = Integer.parseInt(arguments[2]);
     List<byte[]> bodies = bodies(rate, Integer.parseInt(arguments[3]));
     HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -53,7 +54,7 @@ public final class Flood {
       LockSupport.parkNanos(dueNanos - System.nanoTime());
       slots.acquire();
       HttpRequest request =
-          HttpRequest.newBuilder(URI.create(arguments[0] + Sender.PATH))
+          HttpRequest.newBuilder(URI.create(members[batch % members.length] + Sender.PATH))
               .header("Authorization", "Bearer " + arguments[1])
               .header("Content-Type", "text/csv")
               .header("Idempotency-Key", "flood-" + batch)

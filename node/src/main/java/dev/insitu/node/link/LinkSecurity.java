@@ -9,9 +9,20 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.InvalidKeySpecException;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -30,17 +41,16 @@ public final class LinkSecurity {
   private final SslContext accepting;
 
   public LinkSecurity(TlsFiles files) throws IOException {
-    File certificate = files.certificate().toFile();
-    File key = files.key().toFile();
     try {
-      dialing = build(SslContextBuilder.forClient().keyManager(certificate, key), files);
+      PrivateKey secret = readKey(files.key());
+      X509Certificate[] chain = readCertificates(files.certificate());
+      dialing = build(SslContextBuilder.forClient().keyManager(secret, chain), files);
       accepting =
-          build(
-              SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), files);
-    } catch (SSLException | IllegalArgumentException unusable) {
+          build(SslContextBuilder.forServer(secret, chain).clientAuth(ClientAuth.REQUIRE), files);
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException unusable) {
       throw new IOException(
           "can't use the certificate %s with the key %s: %s"
-              .formatted(certificate, key, unusable.getMessage()),
+              .formatted(files.certificate(), files.key(), unusable.getMessage()),
           unusable);
     }
   }
@@ -60,6 +70,32 @@ public final class LinkSecurity {
       }
     }
     throw new SSLPeerUnverifiedException("the certificate has no common name");
+  }
+
+  /**
+   * Netty would read the file with Bouncy Castle, which takes over two seconds of a core to load.
+   */
+  private static PrivateKey readKey(Path file) throws IOException, GeneralSecurityException {
+    String pem = Files.readString(file, StandardCharsets.ISO_8859_1);
+    String body = pem.replaceFirst("(?s).*-----BEGIN PRIVATE KEY-----(.*?)-----END.*", "$1");
+    var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body));
+    for (String algorithm : List.of("EC", "RSA")) {
+      try {
+        return KeyFactory.getInstance(algorithm).generatePrivate(encoded);
+      } catch (InvalidKeySpecException ofAnotherKind) {
+        // The next algorithm may fit.
+      }
+    }
+    throw new InvalidKeySpecException("it is no EC or RSA key in PKCS #8 form");
+  }
+
+  private static X509Certificate[] readCertificates(Path file)
+      throws IOException, GeneralSecurityException {
+    try (InputStream pem = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509")
+          .generateCertificates(pem)
+          .toArray(X509Certificate[]::new);
+    }
   }
 
   private static SslContext build(SslContextBuilder builder, TlsFiles files) throws SSLException {

@@ -19,6 +19,12 @@ final class SaveQueue {
   static final int MAX_HELD_BYTES = 16 << 20;
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
+  /**
+   * After this much since the last poll, batches wait for the next. An entry costs each member
+   * about as much processor time as indexing a thousand events, so a busy site should write few.
+   */
+  static final int BUSY_BYTES = 24 << 10;
+
   /** Batches are merged up to this size. A larger one is an entry by itself. */
   static final int ENTRY_BYTES = 512 << 10;
 
@@ -38,6 +44,7 @@ final class SaveQueue {
   private final Deque<Waiting> queue = new ArrayDeque<>();
   private int heldBytes;
   private int entriesInFlight;
+  private int bytesSincePoll;
 
   /** {@code append} writes one entry, and gives a receipt for each batch in it. */
   SaveQueue(
@@ -55,13 +62,18 @@ final class SaveQueue {
         new Waiting(batch, repeatable, steadyMs.getAsLong(), new CompletableFuture<>());
     heldBytes += batch.length;
     queue.add(waiting);
-    if (entriesInFlight == 0) {
+    if (mayGoAtOnce()) {
       sendEntry();
     }
     return waiting.receipt;
   }
 
+  private boolean mayGoAtOnce() {
+    return entriesInFlight == 0 && bytesSincePoll < BUSY_BYTES;
+  }
+
   void poll() {
+    bytesSincePoll = 0;
     while (!queue.isEmpty() && steadyMs.getAsLong() - queue.peek().sinceMs > PATIENCE_MS) {
       giveUp(queue.remove());
     }
@@ -85,6 +97,7 @@ final class SaveQueue {
       entry.add(queue.remove());
     } while (!queue.isEmpty() && bytes + queue.peek().batch.length <= ENTRY_BYTES);
     entriesInFlight++;
+    bytesSincePoll += bytes;
     append
         .apply(entry.stream().map(Waiting::batch).toList())
         .whenComplete(
@@ -109,7 +122,7 @@ final class SaveQueue {
       }
     }
     putBack(again);
-    if (entriesInFlight == 0 && again.isEmpty()) {
+    if (mayGoAtOnce() && again.isEmpty()) {
       sendEntry();
     }
   }
