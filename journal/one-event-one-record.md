@@ -39,3 +39,11 @@ changed to suit them. On the filter of that time (dc68004, seed 1):
 
 Of 100 random rulebooks, 67 cost over 1.1 times their rules alone, the median 1.3 times and the worst 10.9.
 `sparse` imitates published findings on mobility, and was not fitted to any real trace.
+
+## Late events
+
+`simulate --late` saves each event some time after its own. On `high_scores` traffic at 12 sites, with events up to an hour late, `adaptive`
+cost 1.42 times `central` (336f859). That is the worst that we could reproduce; the workload that once cost 1.9 times was not kept. A site that had given up
+filtering still held ceilings for the past, and each late event had one more window of them pulled.
+Now such a site answers a pull about the past by sending all that it has of that key, once. On the old filter that gave 1.17. With a ceiling for each rule
+and events almost an hour late, it took two runs from 1.14 to 1.10 and from 1.06 to 0.85. These are one seed each, and count the whole run.

@@ -55,7 +55,12 @@ final class Responder {
             && empty
             && filter.terms().of(rule.id()).claimed().highest(pull.fromMs(), Time.FOREVER)
                 == Level.NONE;
-    if (pull.level() == Level.NONE) {
+    if (rule.pushesAll() && isAboutLateEvents(rule, pull) && isCheapToRead()) {
+      // Ceilings from before the site gave up filtering would be pulled anew for each late event.
+      limit(rule, Time.DAWN, Math.max(pull.untilMs(), Time.ceil(nowMs)), Level.NONE);
+      filter.exhibit(rule.rule(), pull.fromMs(), pull.untilMs());
+      filter.markPulled(rule.rule());
+    } else if (pull.level() == Level.NONE) {
       long untilMs = withinQuota(pull, unsent);
       limit(rule, pull.fromMs(), untilMs, Level.NONE);
       filter.exhibit(rule.rule(), pull.fromMs(), untilMs);
@@ -67,6 +72,10 @@ final class Responder {
       lower(rule, pull, unsent);
     }
     return stray && filter.history().sentCount() == 0;
+  }
+
+  private boolean isAboutLateEvents(RuleFilter rule, Request.Pull pull) {
+    return pull.fromMs() < nowMs - rule.rule().withinMs() - LEFT_AFTER_MS;
   }
 
   private void lower(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {

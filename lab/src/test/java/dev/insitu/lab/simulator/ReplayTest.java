@@ -17,7 +17,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -131,6 +134,27 @@ class ReplayTest {
         TrafficSpec.of(scenario, 4, 12, scenario == Scenario.THIN ? 60 : 400, 20 * MINUTE_MS);
     assertThat((double) recordBytes(Sweep.play(mainRule(), spec, Plan.ADAPTIVE), 0))
         .isLessThan(1.2 * recordBytes(Sweep.play(mainRule(), spec, Plan.CENTRAL), 0));
+  }
+
+  @Test
+  void trafficThatIsAlsoLateCostsLittleMoreThanCentralizing() throws IOException {
+    Traffic traffic = new Traffic(TrafficSpec.of(Scenario.HIGH_SCORES, 8, 6, 150, 25 * MINUTE_MS));
+    Map<Plan, Long> bytes = new EnumMap<>(Plan.class);
+    for (Plan plan : List.of(Plan.ADAPTIVE, Plan.CENTRAL)) {
+      SplittableRandom random = new SplittableRandom(1);
+      Replay replay =
+          new Replay(
+              mainRule(), Traffic.CALLS, traffic.sites(), Replay.Settings.of(plan), record -> {});
+      bytes.put(
+          plan,
+          recordBytes(
+              replay
+                  .delay(() -> random.nextLong(50 * MINUTE_MS, 58 * MINUTE_MS))
+                  .play(traffic.all()),
+              0));
+    }
+
+    assertThat(bytes.get(Plan.ADAPTIVE)).isLessThan(bytes.getOrDefault(Plan.CENTRAL, 0L) * 6 / 5);
   }
 
   @Test
