@@ -15,7 +15,7 @@ public record ClockMemory(long clusterMs, String boot, long bootMs, long wallMs)
         || Math.abs(later.wallMs - wallMs - passedMs) > 2 * Time.CLOCK_NOISE_MS;
   }
 
-  Recollection recall(Moment now) {
+  ClockOffsetEstimate recall(Moment now) {
     long ranMs = now.bootMs() - bootMs;
     if (!boot.isEmpty() && boot.equals(now.boot()) && ranMs >= 0) {
       // An older memory may have drifted too far, or be from an old copy of the disk.
@@ -30,11 +30,11 @@ public record ClockMemory(long clusterMs, String boot, long bootMs, long wallMs)
     // A wall clock that was set back past the memory says nothing, but time did not run backwards.
     return passedMs >= 0
         ? recollection(ClockSourceRank.WALL_MEMORY, passedMs, now)
-        : new Recollection(
+        : new ClockOffsetEstimate(
             ClockSourceRank.WALL, Math.max(clusterMs, now.wallMs()) - now.steadyMs(), 0);
   }
 
-  private Recollection recollection(ClockSourceRank trust, long passedMs, Moment now) {
-    return new Recollection(trust, clusterMs + passedMs - now.steadyMs(), 0);
+  private ClockOffsetEstimate recollection(ClockSourceRank trust, long passedMs, Moment now) {
+    return new ClockOffsetEstimate(trust, clusterMs + passedMs - now.steadyMs(), 0);
   }
 }

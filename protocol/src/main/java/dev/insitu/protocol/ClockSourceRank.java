@@ -2,7 +2,7 @@ package dev.insitu.protocol;
 
 /**
  * What a node's idea of cluster time rests on, from the weakest ground to the strongest. Each kind
- * of recollection is followed by a lead's proposal that was made from such recollections.
+ * of recollection is followed by a lead's proposal that was made from such estimates.
  */
 enum ClockSourceRank {
   /** Only a wall clock. */

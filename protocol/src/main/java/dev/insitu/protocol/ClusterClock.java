@@ -8,9 +8,9 @@ import java.util.Set;
  * One node's view of cluster time: its own steady clock plus an offset learned from its peers.
  *
  * <p>The lead of the active team is the authority. Only when nobody within reach knows cluster time
- * do the nodes go by their {@link Recollections}. A site then makes do with those of its members. A
- * lead proposes the best of all that it has heard, and keeps to that unless it hears of a better
- * before some site has taken it up.
+ * do the nodes go by their {@link ClockOffsetEstimates}. A site then makes do with those of its
+ * members. A lead proposes the best of all that it has heard, and keeps to that unless it hears of
+ * a better before some site has taken it up.
  */
 public final class ClusterClock {
   private static final long RETRY_MS = 250;
@@ -29,7 +29,7 @@ public final class ClusterClock {
   private final boolean atSite;
 
   private final long startedMs;
-  private final Recollections recollections;
+  private final ClockOffsetEstimates estimates;
   private volatile long offsetMs;
   private volatile long doubtMs;
   private volatile boolean set;
@@ -54,11 +54,11 @@ public final class ClusterClock {
     this.startedMs = start.steadyMs();
     this.nextPingMs = startedMs;
     this.offsetMs = start.wallMs() - startedMs;
-    Recollection own =
+    ClockOffsetEstimate own =
         memory
             .map(kept -> kept.recall(start))
-            .orElse(new Recollection(ClockSourceRank.WALL, offsetMs, 0));
-    this.recollections = new Recollections(node, own);
+            .orElse(new ClockOffsetEstimate(ClockSourceRank.WALL, offsetMs, 0));
+    this.estimates = new ClockOffsetEstimates(node, own);
     this.trust = own.trust();
   }
 
@@ -142,7 +142,7 @@ public final class ClusterClock {
         ClockSourceRank theirs = ClockSourceRank.of(pong.trust());
         long theirOffsetMs = pong.clusterMs() + roundTripMs / 2 - steadyMs;
         if (theirs.isRecollection()) {
-          consider(from, new Recollection(theirs, theirOffsetMs, roundTripMs));
+          consider(from, new ClockOffsetEstimate(theirs, theirOffsetMs, roundTripMs));
         } else {
           learn(from, theirs, theirOffsetMs, steadyMs);
         }
@@ -168,16 +168,15 @@ public final class ClusterClock {
 
   /** A guess is not passed on, so that no recollection is counted twice. */
   private Message.Pong answer(Message.Ping ping, long steadyMs) {
-    long clusterMs =
-        trust.isRecollection() ? steadyMs + recollections.own().offsetMs() : now(steadyMs);
+    long clusterMs = trust.isRecollection() ? steadyMs + estimates.own().offsetMs() : now(steadyMs);
     ClockSourceRank shown = leading && trust.isLive() ? ClockSourceRank.AUTHORITY : trust;
     return new Message.Pong(ping.sentMs(), clusterMs, shown.ordinal());
   }
 
-  private void consider(String from, Recollection heard) {
+  private void consider(String from, ClockOffsetEstimate heard) {
     // A new cluster takes its time from the wall clocks of the coordinators alone.
     if (atSite || heard.trust() != ClockSourceRank.WALL || coordinators.contains(from)) {
-      recollections.note(from, heard);
+      estimates.note(from, heard);
     }
     if (atSite && set && trust.isRecollection()) {
       guess();
@@ -187,15 +186,15 @@ public final class ClusterClock {
   }
 
   private void guess() {
-    Recollection best = recollections.best();
-    doubtMs = recollections.areConvincing() ? 0 : GUESS_ERROR_MS;
+    ClockOffsetEstimate best = estimates.best();
+    doubtMs = estimates.areConvincing() ? 0 : GUESS_ERROR_MS;
     offsetMs = best.offsetMs();
     memorable = best.trust() == ClockSourceRank.BOOT_MEMORY;
     set = true;
   }
 
   private void propose() {
-    Recollection best = recollections.best();
+    ClockOffsetEstimate best = estimates.best();
     adopt(best.offsetMs(), best.trust().proposed());
   }
 

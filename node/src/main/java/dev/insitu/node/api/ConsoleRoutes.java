@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.node.console.Asset;
-import dev.insitu.node.console.Observatory;
+import dev.insitu.node.console.OverviewCollector;
 import dev.insitu.node.console.ProbabilityTimeline;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.Reply;
@@ -75,7 +75,7 @@ final class ConsoleRoutes {
             request.thread());
   }
 
-  private static void write(JsonGenerator json, long records, Observatory.View view)
+  private static void write(JsonGenerator json, long records, OverviewCollector.View view)
       throws IOException {
     json.writeStringField("active", view.team());
     json.writeNumberField("records", records);

@@ -3,7 +3,7 @@ package dev.insitu.node.api;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
-import dev.insitu.node.console.Observatory;
+import dev.insitu.node.console.OverviewCollector;
 import dev.insitu.node.health.HealthCollector;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
@@ -22,7 +22,7 @@ public interface CoordinatorApi extends NodeApi {
   record RuleChange(int version, long fromMs) {}
 
   /** How many records the alert log has, and how the sites are doing. */
-  record Standing(long records, Observatory.View view) {}
+  record Standing(long records, OverviewCollector.View view) {}
 
   /**
    * The first matching records of the alert log from an offset on. If there are none, it waits up

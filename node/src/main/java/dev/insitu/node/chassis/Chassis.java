@@ -3,9 +3,9 @@ package dev.insitu.node.chassis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
+import dev.insitu.node.clock.ClockCheckpointer;
 import dev.insitu.node.clock.ClockFile;
 import dev.insitu.node.clock.MachineClocks;
-import dev.insitu.node.clock.Timekeeper;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.ConnectorRunner;
 import dev.insitu.node.health.CertificateCheck;
@@ -51,7 +51,7 @@ public final class Chassis implements AutoCloseable {
 
   private final EventLoopWatchdog watchdog;
   private final ClusterClock clock;
-  private final Timekeeper timekeeper;
+  private final ClockCheckpointer clockCheckpointer;
   private final NodeMetrics metrics = new NodeMetrics();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private final NodeHealth health;
@@ -73,7 +73,7 @@ public final class Chassis implements AutoCloseable {
     ClockFile file = new ClockFile(config.data().resolve("clock"));
     this.clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());
-    this.timekeeper = new Timekeeper(machine, clock, file);
+    this.clockCheckpointer = new ClockCheckpointer(machine, clock, file);
     CertificateCheck certificate = new CertificateCheck(config.name(), config.tls());
     this.health =
         new NodeHealth(
@@ -109,7 +109,7 @@ public final class Chassis implements AutoCloseable {
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
     watchdog.start();
-    timekeeper.start();
+    clockCheckpointer.start();
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
   }
 
@@ -263,7 +263,7 @@ public final class Chassis implements AutoCloseable {
   @Override
   public void close() {
     watchdog.close();
-    timekeeper.close();
+    clockCheckpointer.close();
     if (connectorRunner != null) {
       connectorRunner.close();
     }

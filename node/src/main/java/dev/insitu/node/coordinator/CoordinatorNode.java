@@ -24,7 +24,7 @@ import dev.insitu.node.connect.Connector;
 import dev.insitu.node.connect.KafkaSink;
 import dev.insitu.node.connect.Webhook;
 import dev.insitu.node.console.Explanation;
-import dev.insitu.node.console.Observatory;
+import dev.insitu.node.console.OverviewCollector;
 import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
@@ -64,7 +64,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final Chassis chassis;
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
-  private final Observatory observatory;
+  private final OverviewCollector overviews;
   private final WorkerPool workers;
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
@@ -91,8 +91,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     livenessThread = chassis.newThread("liveness");
     coordinator = newCoordinator();
     ruleChanges = new RuleChanges(chassis, this::alertLog);
-    observatory =
-        new Observatory(
+    overviews =
+        new OverviewCollector(
             chassis.config().name(),
             chassis.config().topology(),
             chassis.links(),
@@ -198,7 +198,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public void receive(String from, Message message) {
     if (message instanceof Message.ForPeople shown) {
-      observatory.receive(from, shown, chassis.nowMs());
+      overviews.receive(from, shown, chassis.nowMs());
     } else if (message instanceof Message.OfLog ofLog) {
       logService.receive(from, ofLog);
     } else {
@@ -226,7 +226,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     chassis.clock().followLead(coordinator.liveness().view().assignment().lead(), steadyMs());
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
-    observatory.poll(chassis.nowMs());
+    overviews.poll(chassis.nowMs());
   }
 
   private void noteRules(RuleSet rules) {
@@ -355,7 +355,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CompletableFuture<Standing> overview(long sinceMs) {
     return askActiveLocation(
         () ->
-            observatory
+            overviews
                 .ask(sinceMs, chassis.nowMs())
                 .thenApply(
                     view -> new Standing(coordinator.alertLog().records().nextOffset(), view)));

@@ -39,13 +39,13 @@ final class JitWarmup {
 
   static void ofSite(NodeConfig config, Script script) {
     try {
-      new JitWarmup().play(new Understudy(config, script));
+      new JitWarmup().play(new WarmupSite(config, script));
     } catch (IOException failure) {
       LOG.warn("The first batches may be slow, as a rehearsal failed: {}", failure.getMessage());
     }
   }
 
-  private void play(Understudy site) throws IOException {
+  private void play(WarmupSite site) throws IOException {
     HttpServer.Settings settings =
         new HttpServer.Settings(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

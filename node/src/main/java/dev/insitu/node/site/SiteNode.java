@@ -11,7 +11,7 @@ import dev.insitu.node.config.KafkaSettings;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.Connector;
 import dev.insitu.node.connect.KafkaSource;
-import dev.insitu.node.console.Stethoscope;
+import dev.insitu.node.console.SiteStatsReporter;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.replication.RaftLog;
@@ -60,7 +60,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final Chassis chassis;
   private final ScratchPages pages;
 
-  private final Stethoscope stethoscope;
+  private final SiteStatsReporter statsReporter;
   private final Site site;
   private final SaveQueue saves;
   private final IngestGate gate;
@@ -75,14 +75,14 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public SiteNode(Chassis chassis) {
     this.chassis = chassis;
     NodeConfig config = chassis.config();
-    stethoscope = new Stethoscope(chassis.links(), chassis.links().distant());
+    statsReporter = new SiteStatsReporter(chassis.links(), chassis.links().distant());
     pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
     site =
         new Site(
             config.name(),
             config.topology(),
             pages,
-            stethoscope,
+            statsReporter,
             entry -> chassis.log().appendAsLeader(entry));
     saves = new SaveQueue(this::append, chassis::steadyMs);
     NodeMetrics metrics = chassis.metrics();
@@ -158,7 +158,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       if (!site.isReady()) {
         catchUp();
       }
-      stethoscope.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
+      statsReporter.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
       summedColumns =
           site.catalog().streams().stream()

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
-import dev.insitu.node.console.Observatory;
+import dev.insitu.node.console.OverviewCollector;
 import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
@@ -106,7 +106,7 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
                 new Overview.Site("s0", true, 300, new Message.Vitals(60, 10, 400, -5)),
                 new Overview.Site("s1", false, Overview.UNKNOWN, Message.Vitals.NONE)),
             List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)));
-    return completedFuture(new Standing(log.size(), new Observatory.View("west", overview)));
+    return completedFuture(new Standing(log.size(), new OverviewCollector.View("west", overview)));
   }
 
   @Override

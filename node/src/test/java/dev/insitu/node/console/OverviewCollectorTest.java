@@ -18,19 +18,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class ObservatoryTest {
+class OverviewCollectorTest {
   private static final Topology TOPOLOGY =
       new Topology(
           List.of(new Group("s0", List.of("s0a")), new Group("s1", List.of("s1a"))),
           List.of(new Group("west", List.of("c0", "c1")), new Group("east", List.of("c2"))),
           Topology.DEFAULT_BEAT_MS);
 
-  private final Map<String, Observatory> nodes = new HashMap<>();
+  private final Map<String, OverviewCollector> nodes = new HashMap<>();
   private final Set<String> active = new HashSet<>(Set.of("c0", "c1"));
   private final List<String> addressees = new ArrayList<>();
   private long nowMs = 10_000;
 
-  ObservatoryTest() {
+  OverviewCollectorTest() {
     add("c0", new Contact("s0", true, OptionalLong.of(9_500)));
     add("c1", new Contact("s1", true, OptionalLong.empty()));
     add("c2");
@@ -43,7 +43,7 @@ class ObservatoryTest {
   void anyCoordinatorJoinsThePartsOfTheActiveTeam() {
     pass(5_000);
 
-    Observatory.View view = nodes.get("c2").ask(10_000, nowMs).getNow(null);
+    OverviewCollector.View view = nodes.get("c2").ask(10_000, nowMs).getNow(null);
 
     assertThat(view.team()).isEqualTo("west");
     assertThat(view.overview().sites())
@@ -66,7 +66,7 @@ class ObservatoryTest {
   void halfAnAnswerIsNone() {
     active.remove("c1");
 
-    CompletableFuture<Observatory.View> view = nodes.get("c2").ask(0, nowMs);
+    CompletableFuture<OverviewCollector.View> view = nodes.get("c2").ask(0, nowMs);
     pass(5_000);
 
     assertThat(view).isCompletedExceptionally();
@@ -93,7 +93,7 @@ class ObservatoryTest {
         };
     nodes.put(
         name,
-        new Observatory(
+        new OverviewCollector(
             name, TOPOLOGY, network, () -> active.contains(name), () -> List.of(sites)));
   }
 }

@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
  * The site of a {@link JitWarmup}. It filters by the first rules and encodes its reports, but its
  * log is a queue, nobody hears it, and its time passes only with each batch.
  */
-final class Understudy implements SiteApi, Network {
+final class WarmupSite implements SiteApi, Network {
   private static final long BATCH_MS = 50;
 
   private final NodeConfig config;
@@ -42,7 +42,7 @@ final class Understudy implements SiteApi, Network {
   private long index;
   private long nowMs = 1_000_000_000_000L;
 
-  Understudy(NodeConfig config, Script script) {
+  WarmupSite(NodeConfig config, Script script) {
     this.config = config;
     this.script = script;
     encoder = new LinkEncoder(config.topology().beatMs());

@@ -6,9 +6,9 @@ package dev.insitu.protocol;
  * @param offsetMs from the steady clock of the node that holds this record
  * @param roundTripMs of the reading that brought it here
  */
-record Recollection(ClockSourceRank trust, long offsetMs, long roundTripMs) {
+record ClockOffsetEstimate(ClockSourceRank trust, long offsetMs, long roundTripMs) {
 
-  boolean agreesWith(Recollection other) {
+  boolean agreesWith(ClockOffsetEstimate other) {
     return trust == other.trust && Math.abs(offsetMs - other.offsetMs) <= Time.CLOCK_TOLERANCE_MS;
   }
 }

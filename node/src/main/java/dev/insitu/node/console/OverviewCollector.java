@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * gateway for, and gathers the parts from the active team when a client asks, and only then. All
  * calls must come from the core thread.
  */
-public final class Observatory {
+public final class OverviewCollector {
   /** A site's new leader also measures this often, so that there is soon something to show. */
   static final long SAMPLE_EVERY_MS = 5_000;
 
@@ -48,7 +48,7 @@ public final class Observatory {
   private long sampledMs;
   private long lastId;
 
-  public Observatory(
+  public OverviewCollector(
       String node,
       Topology topology,
       Network network,
@@ -108,7 +108,7 @@ public final class Observatory {
     long dueMs = nowMs - Math.floorMod(nowMs, SAMPLE_EVERY_MS);
     if (dueMs != sampledMs) {
       sampledMs = dueMs;
-      heard.values().removeIf(last -> nowMs - last.atMs > 3 * Stethoscope.LONGEST_PERIOD_MS);
+      heard.values().removeIf(last -> nowMs - last.atMs > 3 * SiteStatsReporter.LONGEST_PERIOD_MS);
       samples.removeIf(sample -> sample.timeMs() >= dueMs);
       sample(dueMs);
     }

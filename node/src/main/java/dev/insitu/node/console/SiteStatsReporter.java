@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * Takes a site's {@link Message.Vitals} now and then, and sends them right behind the next reports
  * to each team, where they need no packet of their own. All calls must come from the core thread.
  */
-public final class Stethoscope implements Network {
+public final class SiteStatsReporter implements Network {
 
   static final long LONGEST_PERIOD_MS = 60_000;
 
@@ -40,7 +40,7 @@ public final class Stethoscope implements Network {
   private Reading last = new Reading(0, 0, 0);
   private long leadingSinceMs;
 
-  public Stethoscope(Network links, LinkCounters distant) {
+  public SiteStatsReporter(Network links, LinkCounters distant) {
     this.links = links;
     this.distant = distant;
   }
@@ -89,7 +89,7 @@ public final class Stethoscope implements Network {
 
   private double periodMs(long steadyMs) {
     double grownMs = SHARE_OF_TENURE * (steadyMs - leadingSinceMs);
-    return Math.max(Observatory.SAMPLE_EVERY_MS, Math.min(LONGEST_PERIOD_MS, grownMs));
+    return Math.max(OverviewCollector.SAMPLE_EVERY_MS, Math.min(LONGEST_PERIOD_MS, grownMs));
   }
 
   private static double centralBytesPerEvent(Site site, long fromSeq, long untilSeq) {

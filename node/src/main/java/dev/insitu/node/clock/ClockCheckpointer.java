@@ -14,18 +14,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the memory of cluster time up to date, on a thread of its own since a disk may hang. */
-public final class Timekeeper implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
+public final class ClockCheckpointer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClockCheckpointer.class);
 
   private final MachineClocks machine;
   private final ClusterClock clock;
   private final ClockFile file;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("timekeeper", true));
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("clockCheckpointer", true));
   private Optional<ClockMemory> written = Optional.empty();
   private boolean failing;
 
-  public Timekeeper(MachineClocks machine, ClusterClock clock, ClockFile file) {
+  public ClockCheckpointer(MachineClocks machine, ClusterClock clock, ClockFile file) {
     this.machine = machine;
     this.clock = clock;
     this.file = file;

@@ -5,22 +5,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The recollections of a node and its peers, while none of them knows cluster time. */
-final class Recollections {
-  private final Recollection own;
-  private final Map<String, Recollection> byNode = new TreeMap<>();
+/** The estimates of a node and its peers, while none of them knows cluster time. */
+final class ClockOffsetEstimates {
+  private final ClockOffsetEstimate own;
+  private final Map<String, ClockOffsetEstimate> byNode = new TreeMap<>();
 
-  Recollections(String node, Recollection own) {
+  ClockOffsetEstimates(String node, ClockOffsetEstimate own) {
     this.own = own;
     byNode.put(node, own);
   }
 
-  Recollection own() {
+  ClockOffsetEstimate own() {
     return own;
   }
 
   /** Of two readings that say the same, the quicker is the more exact. */
-  void note(String peer, Recollection heard) {
+  void note(String peer, ClockOffsetEstimate heard) {
     byNode.merge(
         peer,
         heard,
@@ -29,24 +29,24 @@ final class Recollections {
   }
 
   /** The median of the best kind. Of two it is the earlier, since being ahead holds up alerts. */
-  Recollection best() {
+  ClockOffsetEstimate best() {
     ClockSourceRank kind =
         byNode.values().stream()
-            .map(Recollection::trust)
+            .map(ClockOffsetEstimate::trust)
             .max(ClockSourceRank::compareTo)
             .orElseThrow();
-    List<Recollection> sorted =
+    List<ClockOffsetEstimate> sorted =
         byNode.values().stream()
             .filter(one -> one.trust() == kind)
-            .sorted(Comparator.comparingLong(Recollection::offsetMs))
+            .sorted(Comparator.comparingLong(ClockOffsetEstimate::offsetMs))
             .toList();
-    Recollection median = sorted.get((sorted.size() - 1) / 2);
+    ClockOffsetEstimate median = sorted.get((sorted.size() - 1) / 2);
     return kind == ClockSourceRank.BOOT_MEMORY && own.agreesWith(median) ? own : median;
   }
 
   /** A wall clock may have been set while its machine was down, so its memory needs a second. */
   boolean areConvincing() {
-    Recollection best = best();
+    ClockOffsetEstimate best = best();
     return best.trust() == ClockSourceRank.BOOT_MEMORY
         || (best.trust() == ClockSourceRank.WALL_MEMORY
             && byNode.values().stream().filter(best::agreesWith).count() > 1);
