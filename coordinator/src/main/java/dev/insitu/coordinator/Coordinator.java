@@ -357,7 +357,9 @@ public final class Coordinator {
     if (output instanceof ShardOutput.ToSite request) {
       router.request(request.site(), request.request(), request.urgent());
     } else if (output instanceof ShardOutput.Owed owed) {
-      gaps.note(owed.site(), owed.fromMs());
+      if (isActive()) {
+        gaps.note(owed.site(), owed.fromMs());
+      }
     } else if (output instanceof ShardOutput.NeedsAllKeys needs) {
       receiver.requestAllKeys(needs.shard(), needs.fromMs());
     } else {

@@ -12,6 +12,12 @@ public sealed interface Message {
   /** The sender leads its site, and would like to be subscribed to by the direct path. */
   record Hello() implements Message {}
 
+  /**
+   * A message of about this size follows. While it fills the site's line nothing else gets through,
+   * and that must not be taken for a cut.
+   */
+  record Announcement(int bytes) implements Message {}
+
   /** Answers a {@link Probe}. */
   record ProbeAck(State state) implements Message {
     /** From the least to the most assuring. */

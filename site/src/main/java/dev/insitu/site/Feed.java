@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,11 +11,14 @@ import java.util.function.Consumer;
 
 /** Sends the site's committed reports to one gateway by one path, and then any restatements. */
 final class Feed {
-  /** Even of bulky events, so many cross a slow line before its site is thought silent. */
+  /** A message holds at most about so many notes, unless one report or one key has more. */
   static final int NOTES_PER_MESSAGE = 512;
 
   /** The first answer to a subscription is short, as the subscriber waits for a sign of life. */
   private static final int NOTES_PER_GREETING = 128;
+
+  /** A 1 Mbit/s line takes about 30 ms for this much. */
+  private static final int ANNOUNCED_BYTES = 4096;
 
   /** Merged reports share one time, so that time is only so rough. */
   private static final int MOST_MERGED = 64;
@@ -47,8 +51,22 @@ final class Feed {
   void pump(long beat) {
     while ((isBehind() || restater.isDue(beat)) && !congested.getAsBoolean()) {
       // A restatement shows the state after the latest report, so it must not pass any.
-      send.accept(isBehind() ? nextStretch() : restater.next(beat));
+      if (isBehind()) {
+        Message.Reports reports = nextStretch();
+        send(reports, reports.statements());
+      } else {
+        Message.Restatements restated = restater.next(beat);
+        send(restated, restated.statements());
+      }
     }
+  }
+
+  private void send(Message message, List<Statement> statements) {
+    int bytes = Notes.guessBytes(statements);
+    if (bytes >= ANNOUNCED_BYTES) {
+      send.accept(new Message.Announcement(bytes));
+    }
+    send.accept(message);
   }
 
   private boolean isBehind() {

@@ -1,6 +1,7 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -49,6 +50,20 @@ final class Notes {
         pushed.columns(),
         pushed.replaces(),
         pushed.cause());
+  }
+
+  /** Seldom less than what these statements take on a link. */
+  static int guessBytes(List<Statement> statements) {
+    int bytes = 8 * statements.size();
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Push push) {
+        ByteWriter values = new ByteWriter();
+        push.values().forEach(values::writeValue);
+        bytes += values.size();
+      }
+      bytes += statement instanceof Statement.OfKey ofKey ? ofKey.key().length() / 2 : 0;
+    }
+    return bytes;
   }
 
   static int lateMinutes(SiteState state, long closedBeat, long oldestMs) {

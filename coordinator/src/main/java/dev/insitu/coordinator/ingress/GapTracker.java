@@ -64,6 +64,8 @@ public final class GapTracker {
   /** Drops the debts, because another location now keeps them. */
   public void clear() {
     debts.clear();
+    oldestMs = Time.FOREVER;
+    oldestBeforeMs = Time.FOREVER;
   }
 
   /**

@@ -97,10 +97,8 @@ public final class SiteGateway {
     if (before != later.assignment()) {
       resubscribe(before.epoch() != later.assignment().epoch());
     }
-    if (later.assignment().isServing()) {
-      unreachable.removeIf(site -> !isOwn(site) && !later.unreachable().contains(site));
-      later.unreachable().stream().filter(site -> !isOwn(site)).forEach(unreachable::add);
-    }
+    unreachable.removeIf(site -> !isOwn(site) && !later.unreachable().contains(site));
+    later.unreachable().stream().filter(site -> !isOwn(site)).forEach(unreachable::add);
   }
 
   /** Takes a message from a site's member, which came by way of this or another coordinator. */
@@ -119,6 +117,8 @@ public final class SiteGateway {
         deal(site, member, Shards.ALL, next.statements(), next::share);
         checkCatalog(subscription, next.catalog());
       }
+    } else if (message instanceof Message.Announcement large) {
+      subscription.onAnnouncement(large.bytes(), clock.awakeMs());
     } else if (message instanceof Message.Catalog catalog) {
       subscription.onCatalog();
       bootstrap.receive(site.name(), catalog, nowMs);

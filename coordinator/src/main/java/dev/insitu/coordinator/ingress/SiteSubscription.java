@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SiteSubscription {
   private static final int REQUESTS_PER_MESSAGE = 8192;
+  private static final int LINE_BYTES_PER_MILLISECOND = 125;
 
   final SiteId site;
   final int position;
@@ -48,6 +49,9 @@ final class SiteSubscription {
 
   /** When the oldest urgent request was sent that has no answer yet. */
   private long askedMs = Time.FOREVER;
+
+  /** Until when the site's line may be taken up by a message that it has announced. */
+  private long busyUntilMs = Time.DAWN;
 
   private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
@@ -119,6 +123,7 @@ final class SiteSubscription {
         reports.greeting() && (!confirmed || via.equals(node) && from.equals(leader))
             || !from.equals(leader)
                 && (progress || reports.greeting() && reports.closedBeat() >= closedBeat);
+    busyUntilMs = Time.DAWN;
     if (confirmed && !confirms) {
       measure(reports, progress, sinceBeatMs, nowMs);
     }
@@ -153,8 +158,17 @@ final class SiteSubscription {
         : null;
   }
 
+  /** Allows the time that the slowest line which is planned for needs for a large message. */
+  void onAnnouncement(int bytes, long nowMs) {
+    busyUntilMs =
+        nowMs + Math.min(bytes / LINE_BYTES_PER_MILLISECOND, 4 * Timeouts.ALERT_DEADLINE_MS);
+    reportDueMs = Math.max(reportDueMs, busyUntilMs);
+    askedMs = askedMs == Time.FOREVER ? askedMs : Math.max(askedMs, busyUntilMs);
+  }
+
   /** Restatements come only when the feed is up to date, and answer whatever was asked before. */
   void onRestatements(long nowMs) {
+    busyUntilMs = Time.DAWN;
     askedMs = Time.FOREVER;
     reportDueMs = Math.max(reportDueMs, nowMs);
   }
@@ -165,7 +179,7 @@ final class SiteSubscription {
 
   /** Sends a message to the leader, or to every member while the leader is not known. */
   void send(Message message, boolean needsAnswer, long nowMs) {
-    askedMs = needsAnswer ? Math.min(askedMs, nowMs) : askedMs;
+    askedMs = needsAnswer && askedMs == Time.FOREVER ? Math.max(nowMs, busyUntilMs) : askedMs;
     (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
   }
 
@@ -208,7 +222,9 @@ final class SiteSubscription {
   }
 
   private void measure(Reports reports, boolean progress, long sinceBeatMs, long nowMs) {
-    if (progress && reports.closedBeat() > closedBeat) {
+    if (progress
+        && reports.closedBeat() > closedBeat
+        && reports.statements().size() < Reports.BULK) {
       reportTimeout.note(sinceBeatMs);
     }
     if (askedMs != Time.FOREVER && progress && reports.answers()) {

@@ -52,6 +52,11 @@ final class ActiveLocationElector {
     }
   }
 
+  /** Forgets that this location is active, unless its other members say so again. */
+  void resign() {
+    active = active == own ? MemberStatus.NONE : active;
+  }
+
   /** Whether the active location is alive and can serve, by these locations' heartbeats. */
   boolean isServing(List<Location> locations) {
     return active != MemberStatus.NONE

@@ -6,8 +6,10 @@ import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -38,6 +40,9 @@ public final class LivenessTracker {
 
   private MemberStatus own;
   private boolean healthy;
+  private boolean settled;
+  private long fitSinceMs = Time.FOREVER;
+  private long joinedMs;
   private long clusterMs;
 
   /**
@@ -118,7 +123,19 @@ public final class LivenessTracker {
   public void poll(boolean isHealthy, long monotonicMs, long nowMs) {
     healthy = isHealthy;
     clusterMs = nowMs;
-    clock.tick(monotonicMs);
+    if (clock.tick(monotonicMs)) {
+      // All that it believed is stale, so it joins anew like a member that has just started.
+      joinedMs = clock.awakeMs();
+      elector.resign();
+      view =
+          views.next(
+              null,
+              locations(Collections.nCopies(topology.teams().size(), List.of())),
+              elector,
+              Shards.NONE);
+      own = MemberStatus.blank(node);
+      known = List.of();
+    }
     table.setTime(clock.awakeMs(), clock.slackMs());
     update();
   }
@@ -126,10 +143,14 @@ public final class LivenessTracker {
   private void update() {
     long awakeMs = clock.awakeMs();
     // A member that has just started listens first, so that it knows what the others know.
-    fit = healthy && awakeMs > Timeouts.SESSION_TIMEOUT_MS;
+    fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS;
+    fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.FOREVER;
+    // Nor does it take over before it can have heard of others that became fit at the same time.
+    boolean wasSettled = settled;
+    settled = awakeMs - fitSinceMs > Timeouts.ROUND_TRIP_MS;
     own = status(own.owned(), own.ownedSinceMs(), own.silent());
     List<List<MemberStatus>> heard = heard();
-    if (!heard.equals(known)) {
+    if (!heard.equals(known) || settled != wasSettled) {
       decide(heard);
       known = heard();
     }
@@ -145,7 +166,7 @@ public final class LivenessTracker {
   private void decide(List<List<MemberStatus>> heard) {
     List<Location> locations = locations(heard);
     Location here = locations.get(location);
-    if (here.isAlive() && here.members().get(0).node().equals(node)) {
+    if (settled && here.isAlive() && here.members().get(0).node().equals(node)) {
       elector.takeOverIfDue(locations, clusterMs);
     }
     boolean active = elector.active() == location && elector.isServing(locations);

@@ -21,9 +21,13 @@ public final class PauseMonitor {
   private long awakeMs;
   private double pausedMs;
 
-  /** Call it every few milliseconds, with any clock. A step of that clock counts as a pause. */
-  public void tick(long nowMs) {
+  /**
+   * Call it every few milliseconds, with any clock. A step of that clock counts as a pause. Returns
+   * whether the thread was paused for so long that others have taken it for dead.
+   */
+  public boolean tick(long nowMs) {
     long elapsedMs = Math.max(0, nowMs - lastMs);
+    boolean expired = elapsedMs > Timeouts.SESSION_TIMEOUT_MS + Timeouts.ROUND_TRIP_MS + slackMs();
     lastMs = nowMs;
     awakeMs += Math.min(elapsedMs, Timeouts.HEARTBEAT_INTERVAL_MS / 2);
     pausedMs = Math.max(0, pausedMs - (double) elapsedMs / TOLERATED);
@@ -34,6 +38,7 @@ public final class PauseMonitor {
               (1 + MOST_SLACK) * Timeouts.SESSION_TIMEOUT_MS,
               pausedMs + Math.min(elapsedMs, Timeouts.SESSION_TIMEOUT_MS));
     }
+    return expired;
   }
 
   /** For how long the thread has been running. */

@@ -1,6 +1,7 @@
 package dev.insitu.protocol.wire.link;
 
 import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message.Announcement;
 import dev.insitu.protocol.Message.Catalog;
 import dev.insitu.protocol.Message.CheckpointRequest;
 import dev.insitu.protocol.Message.Ping;
@@ -28,6 +29,7 @@ final class ControlModel {
     NEXT_REPORT,
     SETTLED_BEAT,
     EPOCH,
+    ANNOUNCED_BYTES,
     RECOVERY,
     SHARDS,
     RECOVER_FROM,
@@ -80,6 +82,10 @@ final class ControlModel {
         constants.code(SCOPE, given.scope(), Recover.Scope.values()),
         number(Field.RECOVER_FROM, given.from()),
         number(Field.SETTLED_BEAT, given.settledBeat()));
+  }
+
+  Announcement code(Announcement given) {
+    return new Announcement((int) number(Field.ANNOUNCED_BYTES, given.bytes()));
   }
 
   ProbeAck code(ProbeAck given) {

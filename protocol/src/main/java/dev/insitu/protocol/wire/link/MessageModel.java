@@ -29,6 +29,7 @@ final class MessageModel {
           new Message.Checkpoint(0, false, 0, 0, 0, List.of(), List.of()),
           new Message.CheckpointRequest(0),
           new Message.Probe(),
+          new Message.Announcement(0),
           new Message.ProbeAck(Message.ProbeAck.State.FOLLOWING),
           new Message.Recover(0, 0, Message.Recover.Scope.MISSED, 0, 0),
           new Message.Subscribe(Message.Subscribe.Action.STOP, 0, 0),
@@ -124,6 +125,8 @@ final class MessageModel {
       return control.get().code(request);
     } else if (given instanceof Message.Recover recover) {
       return control.get().code(recover);
+    } else if (given instanceof Message.Announcement large) {
+      return control.get().code(large);
     } else if (given instanceof Message.ProbeAck ack) {
       return control.get().code(ack);
     } else if (given instanceof Message.Subscribe subscribe) {
