@@ -74,6 +74,7 @@ public final class Coordinator {
   private final Queue<ShardOutput> outputs = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
 
+  private final SiteIds sites;
   private final LivenessTracker liveness;
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
@@ -109,7 +110,7 @@ public final class Coordinator {
     this.network = network;
     this.alertLog = alertLog;
     this.proposer = proposer;
-    SiteIds sites = new SiteIds(topology);
+    sites = new SiteIds(topology);
     liveness = new LivenessTracker(node, topology, network);
     view = liveness.view();
     streams = new SiteStreams(sites);
@@ -300,9 +301,14 @@ public final class Coordinator {
     if (latest == view) {
       return;
     }
-    boolean reassigned = latest.assignment() != view.assignment();
+    Assignment before = view.assignment();
     view = latest;
-    if (reassigned) {
+    if (latest.assignment() != before) {
+      for (int position = 0; position < sites.all().size(); position++) {
+        if (!latest.assignment().gatewayOf(position).equals(before.gatewayOf(position))) {
+          receiver.onReconnected(sites.all().get(position));
+        }
+      }
       followAssignment(latest.assignment(), nowMs);
     }
     gateway.follow(latest);

@@ -106,6 +106,15 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
   }
 
+  /** The site has a new gateway, leader or path, so whatever it was asked may be lost. */
+  public void onReconnected(SiteId site) {
+    SiteStream stream = streams.of(site);
+    stream.reconnectedMs = nowMs;
+    stream.missed.onReconnected();
+    stream.allKeys.onReconnected();
+    dispatcher.onMoved();
+  }
+
   public void requestAllKeys(int shard, long fromMs) {
     for (SiteStream stream : streams.all()) {
       stream.allKeys.add(Shards.only(shard) & dispatcher.owned(), fromMs);
@@ -201,10 +210,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   private void take(SiteStream stream, Reports reports) {
     if (reports.greeting()) {
-      stream.reconnectedMs = nowMs;
-      stream.missed.onReconnected();
-      stream.allKeys.onReconnected();
-      dispatcher.onMoved();
+      onReconnected(stream.site);
     }
     boolean started = stream.cursor != Message.Subscribe.LATEST;
     if (started

@@ -13,6 +13,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,12 @@ public final class SiteGateway {
   private final PauseMonitor clock = new PauseMonitor();
   private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
   private final Set<SiteSubscription> urgent = new LinkedHashSet<>();
+
+  /**
+   * The sites for which an owner took this coordinator to be the gateway before it knew so itself.
+   */
+  private final Set<SiteId> dropped = new HashSet<>();
+
   private final Set<String> unreachable = new TreeSet<>();
 
   private ClusterView view;
@@ -132,6 +139,7 @@ public final class SiteGateway {
   public void toSite(SiteId site, Message message) {
     SiteSubscription subscription = subscriptions.get(site);
     if (subscription == null) {
+      dropped.add(site);
       return;
     }
     if (message instanceof Message.Requests requests) {
@@ -202,7 +210,8 @@ public final class SiteGateway {
                 topology.sites().get(position).members(),
                 network,
                 assignment.epoch(),
-                owner.cursorOf(site));
+                owner.cursorOf(site),
+                dropped.remove(site) || subscriptions.containsKey(site));
         subscriptions.put(site, fresh);
         fresh.tryAllPaths(carriersOf(position), 0, clock.awakeMs());
       }

@@ -7,10 +7,10 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Topology;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +27,7 @@ public final class SiteRouter {
   private final List<String> neighbours;
   private final Set<String> peers;
   private final Map<SiteId, Integer> positions = new HashMap<>();
-  private final Map<SiteId, List<Request>> requests = new LinkedHashMap<>();
+  private final Map<SiteId, Set<Request>> requests = new LinkedHashMap<>();
   private final Set<SiteId> urgent = new HashSet<>();
 
   private final SiteGateway gateway;
@@ -81,7 +81,7 @@ public final class SiteRouter {
 
   /** Gathers a request for the next {@link #flush}. */
   public void request(SiteId site, Request request, boolean isUrgent) {
-    requests.computeIfAbsent(site, unused -> new ArrayList<>()).add(request);
+    requests.computeIfAbsent(site, unused -> new LinkedHashSet<>()).add(request);
     if (isUrgent) {
       urgent.add(site);
     }
@@ -89,7 +89,8 @@ public final class SiteRouter {
 
   public void flush() {
     requests.forEach(
-        (site, gathered) -> send(site, new Message.Requests(urgent.contains(site), gathered)));
+        (site, gathered) ->
+            send(site, new Message.Requests(urgent.contains(site), List.copyOf(gathered))));
     requests.clear();
     urgent.clear();
     gateway.flush();

@@ -44,6 +44,12 @@ final class SiteSubscription {
   private String path;
 
   private boolean confirmed;
+
+  /**
+   * Whether every request so far has followed the first subscription, and so can't have been lost.
+   */
+  private boolean firstTry;
+
   private long subscribedMs = Time.DAWN;
   private long reportDueMs = Time.DAWN;
 
@@ -64,7 +70,8 @@ final class SiteSubscription {
       List<String> members,
       Network network,
       long epoch,
-      long cursor) {
+      long cursor,
+      boolean droppedRequests) {
     this.node = node;
     this.site = site;
     this.position = position;
@@ -73,6 +80,7 @@ final class SiteSubscription {
     this.epoch = epoch;
     this.cursor = cursor;
     this.path = node;
+    this.firstTry = !droppedRequests;
   }
 
   long closedBeat() {
@@ -93,6 +101,7 @@ final class SiteSubscription {
   void tryAllPaths(List<String> carriers, long slackMs, long nowMs) {
     if (nowMs - subscribedMs >= 2 * Timeouts.ROUND_TRIP_MS + slackMs
         || confirmed && nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS) {
+      firstTry &= subscribedMs == Time.DAWN;
       confirmed = false;
       subscribedMs = nowMs;
       members.forEach(member -> subscribe(Subscribe.Action.TRY, node, member));
@@ -103,6 +112,7 @@ final class SiteSubscription {
 
   /** A leader is new, or has found that the direct path works again. */
   void onHello(String from, String via) {
+    firstTry = false;
     if (via.equals(node) || !confirmed || !from.equals(leader)) {
       subscribe(Subscribe.Action.TRY, via, from);
     }
@@ -137,7 +147,9 @@ final class SiteSubscription {
       heardBeat =
           Math.max(heardBeat, closedBeat + (progress ? Math.floorDiv(sinceBeatMs, beatMs) : 0));
     }
+    boolean reconnected = confirms && !(firstTry && via.equals(node));
     if (confirms) {
+      firstTry = false;
       confirm(from, via);
     } else if (nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS
         && (known ? !fits && reports.next() > cursor : confirmed && from.equals(leader))) {
@@ -150,9 +162,9 @@ final class SiteSubscription {
       flush(false, nowMs);
     }
     if (fits) {
-      return reports.withGreeting(confirms);
+      return reports.withGreeting(reconnected);
     }
-    return confirms
+    return reconnected
         ? new Reports(
             Shards.ALL, true, cursor, cursor, closedBeat, 0, reports.catalog(), true, List.of())
         : null;

@@ -5,6 +5,7 @@ import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -36,9 +37,9 @@ final class LaneEvaluator {
   /** What it costs to unpack a key, look at its weight and pack it again. */
   private static final long UNITS_PER_KEY = 4_000;
 
-  private static final long UNITS_PER_RULE = 200;
+private static final long UNITS_PER_RULE = 200;
 
-  private record Proposal(AlertProposer.Ticket ticket, OpenKey key) {}
+private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
 
   final LaneState state;
 
@@ -283,17 +284,37 @@ final class LaneEvaluator {
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
     proposals
         .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
-        .add(new Proposal(ticket, key));
+        .add(new Proposal(alert, ticket, key));
   }
 
   /**
-   * Wakes the keys whose alerts have reached the log or were lost. Returns whether none is left.
+   * Wakes the keys whose alerts have reached the log or were lost, and returns whether none is
+   * left. A lost alert that can still be on time is proposed again as it is, since it is still
+   * true, and working it out anew could take further round trips.
    */
   private boolean wakeAnswered(ArrayDeque<Proposal> queue) {
     while (!queue.isEmpty() && queue.element().ticket().isDone()) {
-      state.wake(queue.remove().key());
+      Proposal done = queue.remove();
+      Command.Alert alert = done.alert();
+      if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
+          && !isStoodFor(alert)
+          && state.openKey(alert.key()) == done.key()) {
+        propose(done.key(), alert);
+      } else {
+        state.wake(done.key());
+      }
     }
     return queue.isEmpty();
+  }
+
+  private boolean isStoodFor(Command.Alert alert) {
+    long quietMs = environment.alertLog().ruleOf(alert).quietMs();
+    Long near =
+        environment
+            .alertLog()
+            .alertedEnds(alert.rule(), alert.key())
+            .higher(alert.endMs() - quietMs);
+    return near != null && near - alert.endMs() < quietMs;
   }
 
   private boolean takeRecheckIfDue(OpenKey key) {
