@@ -44,11 +44,19 @@ final class ClockOffsetEstimates {
     return kind == ClockSourceRank.BOOT_MEMORY && own.agreesWith(median) ? own : median;
   }
 
-  /** A wall clock may have been set while its machine was down, so its memory needs a second. */
+  /**
+   * A wall clock may have been set while its machine was down, so its memory needs a second. That
+   * must be close, or two clocks that were both set would often agree by chance.
+   */
   boolean areConvincing() {
     ClockOffsetEstimate best = best();
     return best.trust() == ClockSourceRank.BOOT_MEMORY
         || (best.trust() == ClockSourceRank.WALL_MEMORY
-            && byNode.values().stream().filter(best::agreesWith).count() > 1);
+            && byNode.values().stream()
+                    .filter(
+                        other ->
+                            Math.abs(other.offsetMs() - best.offsetMs()) <= 3 * Time.CLOCK_NOISE_MS)
+                    .count()
+                > 1);
   }
 }

@@ -23,8 +23,11 @@ public sealed interface Request {
   record Pull(int lane, String key, int rule, long fromMs, long untilMs, int level, int quota)
       implements OfKey {}
 
-  /** Say again the key's terms, and its pushed events from this instant on. */
-  record Fetch(int lane, String key, long fromMs) implements OfKey {}
+  /**
+   * Say again the key's terms, and its pushed events from this instant on. It is urgent if an alert
+   * or a client waits for it.
+   */
+  record Fetch(int lane, String key, long fromMs, boolean urgent) implements OfKey {}
 
   /**
    * The key has many claimants: release the claim, or make do with this level if that is enough.

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /** Sends the site's committed reports to one gateway by one path, and then any restatements. */
 final class Feed {
   /** A message holds at most about so many notes, unless one report or one key has more. */
-  static final int NOTES_PER_MESSAGE = 512;
+  private static final int NOTES_PER_MESSAGE = 512;
 
   /** The first answer to a subscription is short, as the subscriber waits for a sign of life. */
   private static final int NOTES_PER_GREETING = 128;

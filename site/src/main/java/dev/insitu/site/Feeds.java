@@ -41,15 +41,18 @@ final class Feeds {
 
   void subscribe(SiteState state, Path path, Message.Subscribe subscription, long nowMs) {
     Message.Subscribe.Action action = subscription.action();
-    feeds.values().removeIf(feed -> feed.epoch < subscription.epoch());
-    if (action != Message.Subscribe.Action.TRY) {
-      feeds
-          .keySet()
-          .removeIf(
-              other ->
-                  other.gateway().equals(path.gateway())
-                      && (action == Message.Subscribe.Action.STOP || !other.equals(path)));
-    }
+    feeds
+        .entrySet()
+        .removeIf(
+            feed ->
+                feed.getValue().epoch < subscription.epoch()
+                    || switch (action) {
+                      case TRY -> false;
+                      case KEEP ->
+                          feed.getValue().epoch == subscription.epoch()
+                              && !feed.getKey().equals(path);
+                      case STOP -> feed.getKey().gateway().equals(path.gateway());
+                    });
     if (action == Message.Subscribe.Action.TRY
         || action == Message.Subscribe.Action.KEEP && !feeds.containsKey(path)) {
       feeds

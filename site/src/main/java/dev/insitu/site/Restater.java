@@ -14,7 +14,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * have missed reports. This is why a standby needs no copy of the reports. It only reads the site's
  * state, so nothing of it goes into the log.
  *
- * <p>Fetches come first, then the recoveries that verdicts wait for, in turn. The other recoveries
- * get a few notes in each beat.
+ * <p>Urgent fetches come first, then the recoveries that verdicts wait for, in turn. All else gets
+ * a few notes in each beat.
  */
 final class Restater {
-  /** About a quarter of a 1 Mbit/s line. */
-  private static final int ALL_NOTES_PER_BEAT = 4 * Feed.NOTES_PER_MESSAGE;
+  /** Reports and urgent answers wait behind a message, so it is short. */
+  private static final int NOTES_PER_MESSAGE = 128;
+
+  /** About a tenth of a 1 Mbit/s line. */
+  private static final int SLOW_NOTES_PER_BEAT = 4 * NOTES_PER_MESSAGE;
 
   /** About as much as the site says on an ordinary day. */
   private static final int RECENT_NOTES_PER_BEAT = 16;
@@ -56,23 +58,28 @@ final class Restater {
     }
 
     int notesPerBeat() {
-      return request.scope() == Recover.Scope.RECENT ? RECENT_NOTES_PER_BEAT : ALL_NOTES_PER_BEAT;
+      return request.scope() == Recover.Scope.RECENT ? RECENT_NOTES_PER_BEAT : SLOW_NOTES_PER_BEAT;
     }
   }
 
   private final SiteState state;
   private final Map<LaneKey, Long> fetches = new LinkedHashMap<>();
+  private final Map<LaneKey, Long> slowFetches = new LinkedHashMap<>();
   private final ArrayDeque<Recovery> recoveries = new ArrayDeque<>();
 
   /** The latest request for each scope and set of shards. */
   private final List<Recover> taken = new ArrayList<>();
+
+  private long slowBeat;
+  private int slowNotesInBeat;
 
   Restater(SiteState state) {
     this.state = state;
   }
 
   void add(Request.Fetch fetch) {
-    fetches.merge(new LaneKey(fetch.lane(), fetch.key()), fetch.fromMs(), Math::min);
+    (fetch.urgent() ? fetches : slowFetches)
+        .merge(new LaneKey(fetch.lane(), fetch.key()), fetch.fromMs(), Math::min);
   }
 
   void add(Recover request) {
@@ -93,23 +100,39 @@ final class Restater {
   }
 
   boolean isDue(long beat) {
-    return !fetches.isEmpty() || !recoveries.isEmpty() && nextRecovery(beat) != null;
+    return !fetches.isEmpty()
+        || areSlowFetchesDue(beat)
+        || !recoveries.isEmpty() && nextRecovery(beat) != null;
   }
 
   Message.Restatements next(long beat) {
     List<Note> notes = new ArrayList<>();
     Recover.Part part = Recover.Part.NONE;
-    if (fetches.isEmpty()) {
-      part = advance(Objects.requireNonNull(nextRecovery(beat)), beat, notes);
+    Recovery recovery = nextRecovery(beat);
+    if (!fetches.isEmpty()) {
+      serve(fetches, notes);
+    } else if (recovery != null) {
+      part = advance(recovery, beat, notes);
+    } else {
+      serve(slowFetches, notes);
+      slowNotesInBeat = notes.size() + (beat == slowBeat ? slowNotesInBeat : 0);
+      slowBeat = beat;
     }
-    for (var each = fetches.entrySet().iterator();
-        each.hasNext() && notes.size() < Feed.NOTES_PER_MESSAGE;
+    return new Message.Restatements(
+        state.backlog().next(), state.catalogVersion(), part, Notes.toStatements(state, notes));
+  }
+
+  private boolean areSlowFetchesDue(long beat) {
+    return !slowFetches.isEmpty() && (beat != slowBeat || slowNotesInBeat < SLOW_NOTES_PER_BEAT);
+  }
+
+  private void serve(Map<LaneKey, Long> queue, List<Note> notes) {
+    for (var each = queue.entrySet().iterator();
+        each.hasNext() && notes.size() < NOTES_PER_MESSAGE;
         each.remove()) {
       Map.Entry<LaneKey, Long> fetch = each.next();
       restate(fetch.getKey(), fetch.getValue(), Time.FOREVER, notes);
     }
-    return new Message.Restatements(
-        state.backlog().next(), state.catalogVersion(), part, Notes.toStatements(state, notes));
   }
 
   private @Nullable Recovery nextRecovery(long beat) {
@@ -124,7 +147,7 @@ final class Restater {
     if (recovery.keys == null) {
       recovery.keys = keysOf(recovery).entrySet().iterator();
     }
-    int most = Math.min(Feed.NOTES_PER_MESSAGE, recovery.notesPerBeat());
+    int most = Math.min(NOTES_PER_MESSAGE, recovery.notesPerBeat());
     while (recovery.keys.hasNext() && notes.size() < most) {
       Map.Entry<LaneKey, Long> next = recovery.keys.next();
       LaneCache cache = state.lane(next.getKey().lane());

@@ -9,6 +9,12 @@ import dev.insitu.protocol.Shards;
  * @param recovering the {@link Shards} that have missed some of its reports
  * @param changedMs when it last became heard or unheard
  * @param reconnectedMs when it last had a new leader or path. Requests from before may be lost.
+ * @param busyMs when it last sent something in bulk
  */
 public record SitePosition(
-    boolean heard, long closedBeat, long recovering, long changedMs, long reconnectedMs) {}
+    boolean heard,
+    long closedBeat,
+    long recovering,
+    long changedMs,
+    long reconnectedMs,
+    long busyMs) {}

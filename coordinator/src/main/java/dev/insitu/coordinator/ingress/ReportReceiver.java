@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message;
@@ -127,7 +128,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
     for (SiteStream stream : busy.isEmpty() ? List.<SiteStream>of() : List.copyOf(busy)) {
       drain(stream);
       long settledBeat = alertLog.settledBeat(stream.site.name());
-      boolean answering = stream.early.isEmpty() && isCurrent(stream);
+      boolean answering =
+          stream.early.isEmpty()
+              && isCurrent(stream)
+              && Math.abs(nowMs - stream.busyMs) > 2 * Timeouts.ROUND_TRIP_MS;
       for (SiteRecovery recovery : List.of(stream.missed, stream.allKeys)) {
         Recover request = recovery.poll(answering, this::newId, settledBeat, nowMs);
         if (request != null) {
@@ -243,7 +247,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     dispatcher.onReports();
     gaps.note(stream, reports.lateMinutes(), nowMs);
     if (!isCurrent(stream) || reports.statements().size() >= Reports.BULK) {
-      stream.missed.onBacklog(nowMs);
+      stream.busyMs = nowMs;
     }
   }
 
@@ -252,7 +256,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
     Recover.Part part = restated.part();
     if (inPlace) {
       dispatch(stream.site, restated.statements(), Shards.ALL, ShardBatch.Kind.RESTATED);
-      stream.missed.onBacklog(nowMs);
+      stream.busyMs =
+          part.id() != Recover.Part.NONE.id() || restated.statements().size() >= Reports.BULK / 4
+              ? nowMs
+              : stream.busyMs;
     }
     long missed = stream.missed.shards();
     long all = stream.allKeys.shards();

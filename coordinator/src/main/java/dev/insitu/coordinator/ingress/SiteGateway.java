@@ -129,8 +129,8 @@ public final class SiteGateway {
     } else if (message instanceof Message.Catalog catalog) {
       subscription.onCatalog();
       bootstrap.receive(site.name(), catalog, nowMs);
-    } else if (message instanceof Message.Restatements restated) {
-      subscription.onRestatements(clock.awakeMs());
+    } else if (message instanceof Message.Restatements restated
+        && subscription.onRestatements(restated.next(), clock.awakeMs())) {
       deal(site, member, restated.part().shards(), restated.statements(), restated::share);
     }
   }

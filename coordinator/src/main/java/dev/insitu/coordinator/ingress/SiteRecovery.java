@@ -60,11 +60,6 @@ final class SiteRecovery {
     repeat = true;
   }
 
-  /** Parts wait for the site's backlog, so the time for the next one starts anew. */
-  void onBacklog(long nowMs) {
-    progressMs = nowMs;
-  }
-
   /** Counts a part, and returns whether it completes the recovery. A lost part starts it anew. */
   boolean receive(Recover.Part part, boolean taken, long nowMs) {
     if (request == null || part.id() != request.id()) {

@@ -24,6 +24,7 @@ final class SiteStream {
   boolean heard = true;
   long changedMs = Time.DAWN;
   long reconnectedMs = Time.DAWN;
+  long busyMs = Time.DAWN;
 
   /** The shards that came with only a directory, whose recent events are yet to be asked for. */
   long withoutRecent;
@@ -45,6 +46,6 @@ final class SiteStream {
   }
 
   SitePosition position() {
-    return new SitePosition(heard, closedBeat, missed.shards(), changedMs, reconnectedMs);
+    return new SitePosition(heard, closedBeat, missed.shards(), changedMs, reconnectedMs, busyMs);
   }
 }

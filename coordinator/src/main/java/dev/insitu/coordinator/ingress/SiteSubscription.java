@@ -178,11 +178,18 @@ final class SiteSubscription {
     askedMs = askedMs == Time.FOREVER ? askedMs : Math.max(askedMs, busyUntilMs);
   }
 
-  /** Restatements come only when the feed is up to date, and answer whatever was asked before. */
-  void onRestatements(long nowMs) {
+  /**
+   * Restatements come only when the feed is up to date, and answer whatever was asked before.
+   * Returns whether they are in their place, just after the last report.
+   */
+  boolean onRestatements(long next, long nowMs) {
+    if (next != cursor) {
+      return false;
+    }
     busyUntilMs = Time.DAWN;
     askedMs = Time.FOREVER;
     reportDueMs = Math.max(reportDueMs, nowMs);
+    return true;
   }
 
   void onCatalog() {

@@ -107,7 +107,9 @@ public final class LivenessTracker {
       return;
     }
     table.put(origin, heartbeat.members());
+    long epoch = elector.epoch();
     heartbeat.members().forEach(status -> elector.follow(origin, status));
+    fitSinceMs = elector.epoch() == epoch ? fitSinceMs : Time.FOREVER;
     if (origin != location && !neighbours.contains(from)) {
       neighbours.forEach(neighbour -> network.send(neighbour, heartbeat));
     }
@@ -145,7 +147,8 @@ public final class LivenessTracker {
     // A member that has just started listens first, so that it knows what the others know.
     fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS;
     fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.FOREVER;
-    // Nor does it take over before it can have heard of others that became fit at the same time.
+    // It does not take over before it can have heard from others that became fit at the same time,
+    // or from a new active location of which it has only been told.
     boolean wasSettled = settled;
     settled = awakeMs - fitSinceMs > Timeouts.ROUND_TRIP_MS;
     own = status(own.owned(), own.ownedSinceMs(), own.silent());

@@ -132,7 +132,7 @@ private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKe
       long withinMs = doubted.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
       key.fetch =
           RequestRound.fetch(
-              key.fetch, key.state, ends.events(withinMs).firstMs(), context, environment.output());
+              key.fetch, key.state, ends.events(withinMs).firstMs(), true, context, environment.output());
       if (key.fetch == null) {
         units += evaluate(key, ends, fresh, doubted);
       } else {

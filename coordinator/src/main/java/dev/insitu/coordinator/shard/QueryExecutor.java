@@ -113,7 +113,7 @@ final class QueryExecutor {
       return;
     }
     question.begun = true;
-    WindowFetch.Finding finding = question.window.advance(context, any -> true);
+    WindowFetch.Finding finding = question.window.advance(context, true, any -> true);
     if (finding != null && finding.context().asOfMs() >= question.askedMs) {
       question.answer.complete(status(question.window, finding));
     } else if (question.window.isEvaluating()

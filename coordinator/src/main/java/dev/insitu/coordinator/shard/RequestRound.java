@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests about one key to some sites, until each has answered or is unheard. */
 final class RequestRound {
+  private static final int MOST_DOUBLINGS = 3;
+
   private final Set<SiteId> unanswered = new HashSet<>();
   private final long askedMs;
   private final long timeoutMs;
@@ -30,7 +33,10 @@ final class RequestRound {
       Consumer<ShardOutput> output) {
     this.askedMs = nowMs;
     this.timeoutMs =
-        2 * (urgent ? Timeouts.ROUND_TRIP_MS << Math.min(earlierTries, 3) : Request.LINGER_MS);
+        2
+            * (urgent
+                ? Timeouts.ROUND_TRIP_MS << Math.min(earlierTries, MOST_DOUBLINGS)
+                : Request.LINGER_MS);
     unanswered.addAll(requests.keySet());
     requests.forEach(
         (site, request) -> output.accept(new ShardOutput.ToSite(site, request, urgent)));
@@ -44,19 +50,21 @@ final class RequestRound {
       @Nullable RequestRound last,
       KeyState state,
       long fromMs,
+      boolean urgent,
       EvaluationContext context,
       Consumer<ShardOutput> output) {
     Map<SiteId, Request> fetches = new LinkedHashMap<>(0);
     for (KeyState.Party party : state.parties()) {
       if (party.isMissing(fromMs) && context.hears(party.site)) {
         fetches.put(
-            party.site, new Request.Fetch(context.lane().id(), state.key, Time.floor(fromMs)));
+            party.site,
+            new Request.Fetch(context.lane().id(), state.key, Time.floor(fromMs), urgent));
       }
     }
     if (fetches.isEmpty()) {
       return null;
     } else if (last == null) {
-      return new RequestRound(fetches, true, 0, context.nowMs(), output);
+      return new RequestRound(fetches, true, urgent ? 0 : MOST_DOUBLINGS, context.nowMs(), output);
     }
     last.unanswered.retainAll(fetches.keySet());
     return last.isUnderWay(context)
@@ -81,8 +89,16 @@ final class RequestRound {
   boolean isUnderWay(EvaluationContext context) {
     unanswered.removeIf(site -> !context.hears(site));
     return !unanswered.isEmpty()
-        && Math.abs(context.nowMs() - askedMs) <= timeoutMs
         && unanswered.stream()
-            .noneMatch(site -> context.positionOf(site).reconnectedMs() > askedMs);
+            .noneMatch(site -> mayBeLost(context.positionOf(site), context.nowMs()));
+  }
+
+  /**
+   * While a site is sending in bulk the answer is likely queued, and asking again would add to
+   * that.
+   */
+  private boolean mayBeLost(SitePosition site, long nowMs) {
+    long sinceMs = Math.min(Math.max(askedMs, site.busyMs()), askedMs + Timeouts.ALERT_DEADLINE_MS);
+    return site.reconnectedMs() > askedMs || Math.abs(nowMs - sinceMs) > timeoutMs;
   }
 }

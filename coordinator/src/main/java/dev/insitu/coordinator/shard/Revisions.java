@@ -128,7 +128,7 @@ final class Revisions {
     Task task = due.iterator().next();
     due.remove(task);
     // A site that took part may be cut off too before the unheard one returns.
-    task.prefetched = task.prefetched || task.window.prefetch();
+    task.prefetched = task.prefetched || task.window.prefetch(false);
     EvaluationContext context = task.window.context();
     advance(task, context);
     if (task.unheard.isEmpty()
@@ -225,7 +225,7 @@ final class Revisions {
 
   private void revise(Task task, Set<SiteId> back, EvaluationContext context) {
     WindowFetch.Finding finding =
-        task.window.advance(context, event -> back.contains(event.site()));
+        task.window.advance(context, false, event -> back.contains(event.site()));
     if (finding == null
         || !finding.context().unheard().equals(context.unheard())
         || finding.missesKnownEvent()

@@ -122,10 +122,10 @@ final class WindowFetch {
   }
 
   /** Fetches what heard sites have already said of the window, and returns whether all is here. */
-  boolean prefetch() {
+  boolean prefetch(boolean urgent) {
     fetch =
         RequestRound.fetch(
-            fetch, lane.peek(key), span.firstMs(), lane.context(), environment.output());
+            fetch, lane.peek(key), span.firstMs(), urgent, lane.context(), environment.output());
     return fetch == null;
   }
 
@@ -133,8 +133,9 @@ final class WindowFetch {
    * The finding, or null while events are still being gathered or evaluated. A part of the window
    * is enough if it makes the hit certain and has an event that is sought.
    */
-  @Nullable Finding advance(EvaluationContext context, Predicate<PushedEvent> sought) {
-    if (background != null || !prefetch()) {
+  @Nullable Finding advance(
+      EvaluationContext context, boolean urgent, Predicate<PushedEvent> sought) {
+    if (background != null || !prefetch(urgent)) {
       return null;
     }
     Set<SiteId> unseen = ceilings().keySet();

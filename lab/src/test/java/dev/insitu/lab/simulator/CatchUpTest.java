@@ -20,7 +20,7 @@ class CatchUpTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @ParameterizedTest
-  @CsvSource({"2000, 1500", "5000, 2000", "35000, 200", "35000, 400", "70000, 400"})
+  @CsvSource({"2000, 2500", "5000, 2000", "35000, 200", "35000, 400", "70000, 400"})
   void afterAnOutageItHoldsUpNoAlertsAndIsUnheardOnlyUntilItHasCaughtUp(
       long cutMs, int strangersPerBeat) {
     stage.cut("s0");

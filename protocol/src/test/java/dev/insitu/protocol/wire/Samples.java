@@ -243,7 +243,7 @@ final class Samples {
 
   private Request request() {
     return switch (random.nextInt(5)) {
-      case 3 -> new Request.Fetch(lane(), text(), time());
+      case 3 -> new Request.Fetch(lane(), text(), time(), flag());
 
       case 0 -> new Request.Pull(lane(), text(), lane(), time(), time(), level(), integer());
       case 1 -> new Request.Shrink(lane(), text(), level());

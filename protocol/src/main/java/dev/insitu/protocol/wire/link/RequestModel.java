@@ -22,7 +22,7 @@ final class RequestModel extends BatchModel<Request> {
           new Pull(0, "", 0, 0, 0, 0, 0),
           new Shrink(0, "", 0),
           new Rest(0, "", 0, 0, 0),
-          new Request.Fetch(0, "", 0));
+          new Request.Fetch(0, "", 0, false));
   private static final List<Request> UNKEYED = List.of(new Tally(0, 0, 0));
 
   private static final int PULL = 0;
@@ -40,6 +40,7 @@ final class RequestModel extends BatchModel<Request> {
   private final SteadyModel quotas;
   private final NumberModel tallies;
   private final NumberModel rules;
+  private final FlagModel urgency;
   private long lastStartMs;
 
   RequestModel(Coder coder, RecordMeter meter, List<Request.OfKey> unanswered) {
@@ -51,6 +52,7 @@ final class RequestModel extends BatchModel<Request> {
     this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, CONTEXTS);
     this.rules = new NumberModel(coder, 2 * CONTEXTS * LANE_CONTEXTS);
     this.quotas = new SteadyModel(coder, 1);
+    this.urgency = new FlagModel(coder, 1);
     this.tallies = new NumberModel(coder, 1);
   }
 
@@ -93,7 +95,8 @@ final class RequestModel extends BatchModel<Request> {
     } else if (given instanceof Shrink shrink) {
       return new Shrink(lane, key, levels.code(SHRINK, shrink.level()));
     } else if (given instanceof Request.Fetch fetch) {
-      return new Request.Fetch(lane, key, start(FETCH, fetch.fromMs()));
+      return new Request.Fetch(
+          lane, key, start(FETCH, fetch.fromMs()), urgency.code(0, fetch.urgent()));
     } else if (given instanceof Rest rest) {
       return new Rest(
           lane,
