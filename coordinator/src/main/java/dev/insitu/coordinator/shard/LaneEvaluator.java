@@ -37,9 +37,9 @@ final class LaneEvaluator {
   /** What it costs to unpack a key, look at its weight and pack it again. */
   private static final long UNITS_PER_KEY = 4_000;
 
-private static final long UNITS_PER_RULE = 200;
+  private static final long UNITS_PER_RULE = 200;
 
-private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
+  private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
 
   final LaneState state;
 
@@ -132,7 +132,12 @@ private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKe
       long withinMs = doubted.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
       key.fetch =
           RequestRound.fetch(
-              key.fetch, key.state, ends.events(withinMs).firstMs(), true, context, environment.output());
+              key.fetch,
+              key.state,
+              ends.events(withinMs).firstMs(),
+              true,
+              context,
+              environment.output());
       if (key.fetch == null) {
         units += evaluate(key, ends, fresh, doubted);
       } else {
