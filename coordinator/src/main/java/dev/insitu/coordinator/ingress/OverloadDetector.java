@@ -86,17 +86,15 @@ public final class OverloadDetector {
     roundStartMs = nowMs;
   }
 
-  /** Each round halves at most what the sites send, starting with those above the mean. */
+  /** A delay that all sites share is laid on those that send over half the mean. */
   private void addDelayed(boolean behind, double toRate, Map<SiteId, Integer> leastRates) {
     double meanRate =
         toRate * traffic.values().stream().mapToLong(sent -> sent.statements).average().orElse(0);
     traffic.forEach(
         (site, sent) -> {
           double rate = toRate * sent.statements;
-          int leastRate =
-              (int) Math.max(LIGHT_RATE, (behind ? Math.min(meanRate, rate) : rate) / 2);
           if (rate > LIGHT_RATE && (sent.late || behind && rate > meanRate / 2)) {
-            leastRates.put(site, leastRate);
+            leastRates.put(site, LIGHT_RATE);
           } else if (rate > HEAVY_RATE && !behind) {
             leastRates.put(site, Message.Backpressure.NONE.leastRate());
           }
