@@ -237,6 +237,8 @@ public final class ShardDispatcher {
 
   void add(SiteId site, List<Statement> statements, long wanted, ShardBatch.Kind kind) {
     long begun = Shards.NONE;
+    boolean inBulk =
+        statements.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned);
     for (Statement statement : statements) {
       if (statement instanceof Statement.Allowance allowance) {
         take(site, allowance, kind == ShardBatch.Kind.RESTATED);
@@ -246,7 +248,7 @@ public final class ShardDispatcher {
         List<ShardBatch.Statements> list = gathered.get(id);
         if (!Shards.contains(begun, id)) {
           begun |= Shards.only(id);
-          list.add(new ShardBatch.Statements(site, kind, new ArrayList<>()));
+          list.add(new ShardBatch.Statements(site, kind, inBulk, new ArrayList<>()));
         }
         list.get(list.size() - 1).list().add(ofKey);
       }
@@ -267,7 +269,9 @@ public final class ShardDispatcher {
         id ->
             gathered
                 .get(id)
-                .add(new ShardBatch.Statements(site, ShardBatch.Kind.ALL_RESTATED, List.of())));
+                .add(
+                    new ShardBatch.Statements(
+                        site, ShardBatch.Kind.ALL_RESTATED, false, List.of())));
     withStatements |= some;
   }
 

@@ -13,10 +13,8 @@ import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One lane in one shard: what is known of each key, which keys are open, and which are due. */
@@ -33,8 +31,7 @@ final class LaneState {
   private final Collection<? extends Listener> listeners;
   private final Map<String, OpenKey> open = new LinkedHashMap<>();
 
-  /** In the order of their deadlines, which is the order in which they became due. */
-  private final Set<OpenKey> due = new LinkedHashSet<>();
+  private final DueKeys due = new DueKeys();
 
   private EvaluationContext context;
 
@@ -98,8 +95,9 @@ final class LaneState {
     store.addHeldBytes(bySeat);
   }
 
-  void apply(SiteId site, Statement.OfKey statement, ShardBatch.Kind kind) {
+  void apply(SiteId site, Statement.OfKey statement, ShardBatch.Kind kind, boolean inBulk) {
     OpenKey key = open(statement.key());
+    key.onlyInBulk &= inBulk || kind != ShardBatch.Kind.NEWS;
     boolean contributor = key.state.apply(lane(), site, statement);
     for (Listener listener : listeners) {
       listener.onChange(id(), statement.key());
@@ -181,20 +179,17 @@ final class LaneState {
   }
 
   long delayMs() {
-    return due.isEmpty() ? 0 : context.nowMs() - due.iterator().next().dueSinceMs;
+    return due.delayMs(context.nowMs());
   }
 
   void wake(OpenKey key) {
-    if (open.get(key.state.key) == key && due.add(key)) {
-      key.dueSinceMs = context.nowMs();
+    if (open.get(key.state.key) == key) {
+      due.add(key, context.nowMs());
     }
   }
 
-  /** The key that has waited longest. */
   OpenKey takeDue() {
-    OpenKey next = due.iterator().next();
-    due.remove(next);
-    return next;
+    return due.take();
   }
 
   void close(OpenKey decided) {

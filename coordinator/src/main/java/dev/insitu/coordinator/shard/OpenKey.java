@@ -60,6 +60,9 @@ final class OpenKey {
   /** When it last joined the queue of due keys. */
   long dueSinceMs;
 
+  /** Whether all news of the key since it was opened has come in long reports. */
+  boolean onlyInBulk = true;
+
   /** When it last waited for nothing that was up to this coordinator. */
   long unblockedMs;
 

@@ -25,5 +25,6 @@ public record ShardBatch(
     ALL_RESTATED
   }
 
-  public record Statements(SiteId site, Kind kind, List<Statement.OfKey> list) {}
+  /** They are in bulk if they are the shard's part of a long report. */
+  public record Statements(SiteId site, Kind kind, boolean inBulk, List<Statement.OfKey> list) {}
 }

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * with the lanes taking turns, and only then revisions, clients' questions and scans.
  */
 final class ShardProcessor {
-  private static final long TURN_UNITS = 2 * BackgroundWork.INLINE_UNITS;
+  /** An urgent key waits for a turn of every other busy shard, so turns are a few keys long. */
+  private static final long TURN_UNITS = BackgroundWork.INLINE_UNITS / 16;
 
   /** A turn takes so many steps of revisions and of questions, and scans so many keys. */
   private static final int STEPS_PER_TURN = 8;
@@ -106,7 +107,7 @@ final class ShardProcessor {
       for (Statement.OfKey statement : statements.list()) {
         LaneState lane = lanes.get(statement.lane());
         if (lane != null && lane.lane().covers(statements.site().name())) {
-          lane.apply(statements.site(), statement, statements.kind());
+          lane.apply(statements.site(), statement, statements.kind(), statements.inBulk());
         }
       }
     }
