@@ -6,6 +6,7 @@ public final class RuleException extends RuntimeException {
   private final int column;
   private final String reason;
   private final String hint;
+  private boolean tooCostly;
 
   public RuleException(int line, int column, String reason, String hint) {
     super("line %d, column %d: %s (%s)".formatted(line, column, reason, hint));
@@ -13,6 +14,16 @@ public final class RuleException extends RuntimeException {
     this.column = column;
     this.reason = reason;
     this.hint = hint;
+  }
+
+  /** Marks a rule that is well formed, but can't be evaluated in bounded time. */
+  public RuleException asTooCostly() {
+    tooCostly = true;
+    return this;
+  }
+
+  public boolean isTooCostly() {
+    return tooCostly;
   }
 
   public int line() {

@@ -19,11 +19,8 @@ import java.util.function.Function;
  * promised.
  */
 final class AllowanceRescan {
-  /** One report's share of the work, in events read: a few tens of milliseconds. */
-  private static final int WORK_PER_REPORT = 16_384;
-
-  /** Weighing an event for this many rules takes about as long as reading it. */
-  private static final int RULES_PER_READ = 4;
+  /** A report holds at most so many keys of a rescan, as each may have events to push. */
+  private static final int KEYS_PER_REPORT = 512;
 
   private final EventStore store;
   private final LaneCache cache;
@@ -31,6 +28,7 @@ final class AllowanceRescan {
   /** For each rule, the first instant that is checked. */
   private final Map<RuleFilter, Long> fromMs = new LinkedHashMap<>();
 
+  private final List<RuleState> states;
   private final long earliestMs;
   private final long firstSeq;
   private final long untilSeq;
@@ -39,7 +37,7 @@ final class AllowanceRescan {
   private final BitSet checked = new BitSet();
 
   private long nextSeq;
-  private long work;
+  private int keysInReport;
 
   AllowanceRescan(SiteState state, LaneCache cache, List<RuleFilter> rules) {
     this.store = state.store();
@@ -47,6 +45,7 @@ final class AllowanceRescan {
     rules.forEach(
         rule ->
             fromMs.put(rule, rule.beginRescan(state.closedMs(), cache.floorMs(state.closedMs()))));
+    this.states = rules.stream().map(RuleFilter::state).toList();
     this.earliestMs = Collections.min(fromMs.values());
     this.untilSeq = state.closedSeq();
     this.firstSeq =
@@ -64,30 +63,30 @@ final class AllowanceRescan {
   }
 
   /** Hands over one report's share of the keys, and returns whether none are left. */
-  boolean advance(Function<String, KeyFilter> filterOf) {
+  boolean advance(Function<String, KeyFilter> filterOf, WorkSlice slice) {
     long fromSeq = nextSeq;
     nextSeq = untilSeq;
-    work = 0;
+    keysInReport = 0;
     store.scan(
         cache.lane().stream(),
         fromSeq,
         untilSeq,
         saved -> {
-          if (work++ >= WORK_PER_REPORT) {
+          if (slice.isOver() || keysInReport == KEYS_PER_REPORT) {
             nextSeq = saved.seq();
             return false;
           }
+          slice.charge(saved.event(), states);
           if (cache.lane().hasKey(saved.event()) && !checked.get((int) (saved.seq() - firstSeq))) {
-            check(saved.event(), filterOf);
+            check(saved.event(), filterOf, slice);
           }
           return true;
         });
     return nextSeq >= untilSeq;
   }
 
-  private void check(Event event, Function<String, KeyFilter> filterOf) {
+  private void check(Event event, Function<String, KeyFilter> filterOf, WorkSlice slice) {
     String key = cache.lane().keyOf(event);
-    work += fromMs.size() / RULES_PER_READ;
     if (fromMs.entrySet().stream()
         .noneMatch(
             rule -> event.time() >= rule.getValue() && isInDoubt(rule.getKey(), key, event))) {
@@ -95,8 +94,9 @@ final class AllowanceRescan {
     }
     KeyFilter filter = filterOf.apply(key);
     List<SavedEvent> events = filter.events().from(earliestMs);
-    work += 4 + events.size() * (1L + fromMs.size() / RULES_PER_READ);
+    keysInReport++;
     for (SavedEvent saved : events) {
+      slice.charge(saved.event(), states);
       if (saved.seq() >= firstSeq && saved.seq() < untilSeq) {
         checked.set((int) (saved.seq() - firstSeq));
       }

@@ -6,11 +6,12 @@ import java.util.List;
 
 /** Brings the lanes' indexes up to the closed events, in steps too short to hold up saving. */
 final class Indexer {
-  /** Ten to forty milliseconds of indexing. */
+  /** Ten to forty milliseconds of indexing for cheap rules. */
   private static final int CATCH_UP_EVENTS = 16_384;
 
   private final SiteState state;
   private boolean mayExtend;
+  private boolean hasRoom = true;
 
   Indexer(SiteState state) {
     this.state = state;
@@ -19,6 +20,11 @@ final class Indexer {
   /** Notes that rules may have joined whose windows reach before their lane's index. */
   void onNewRules() {
     mayExtend = true;
+  }
+
+  /** Without room in memory, no index grows for a rule that has yet to be opened. */
+  void setRoom(boolean forNewRules) {
+    hasRoom = forNewRules;
   }
 
   /** Takes one step for the lanes that are built. */
@@ -33,21 +39,30 @@ final class Indexer {
    * or after a large beat. Returns whether any still is. Each member does this at its own pace.
    */
   boolean catchUp() {
-    if (isCurrent()) {
-      mayExtend =
-          mayExtend
-              && state.lanes().stream()
-                  .anyMatch(cache -> cache.index().extendBack(CATCH_UP_EVENTS));
-      return mayExtend;
+    if (!mayExtend && isCurrent()) {
+      return false;
     }
     advance();
     if (isBehind()) {
       return true;
     }
     List<LaneCache> unbuilt = lanes(false);
-    indexSome(unbuilt);
-    unbuilt.forEach(cache -> cache.index().sweep(state.closedMs()));
-    return mayExtend || !isCurrent();
+    unbuilt.removeIf(cache -> !mayGrow(cache));
+    if (!unbuilt.isEmpty()) {
+      indexSome(unbuilt);
+      unbuilt.forEach(cache -> cache.index().sweep(state.closedMs()));
+      return true;
+    }
+    boolean extended =
+        mayExtend
+            && lanes(true).stream()
+                .anyMatch(cache -> mayGrow(cache) && cache.index().extendBack(CATCH_UP_EVENTS));
+    mayExtend &= extended || !hasRoom;
+    return extended;
+  }
+
+  private boolean mayGrow(LaneCache cache) {
+    return hasRoom || cache.owesIndex();
   }
 
   /** Whether a report would have to wait for the index. A new lane's can be left out of it. */
@@ -59,7 +74,7 @@ final class Indexer {
   /** Indexes every closed event for the lanes that are built. */
   void finish() {
     if (isBehind()) {
-      index(lanes(true), state.closedSeq());
+      index(lanes(true), state.closedSeq(), false);
     }
   }
 
@@ -90,7 +105,7 @@ final class Indexer {
 
   private void indexSome(List<LaneCache> caches) {
     long fromSeq = Math.max(state.store().firstSeq(), resumeSeq(caches));
-    index(caches, fromSeq + Math.min(CATCH_UP_EVENTS, state.closedSeq() - fromSeq));
+    index(caches, fromSeq + Math.min(CATCH_UP_EVENTS, state.closedSeq() - fromSeq), true);
   }
 
   private long resumeSeq(List<LaneCache> caches) {
@@ -101,13 +116,20 @@ final class Indexer {
     return seq;
   }
 
-  private void index(List<LaneCache> caches, long untilSeq) {
+  private void index(List<LaneCache> caches, long untilSeq, boolean sliced) {
     for (Schema stream : state.catalog().streams()) {
       List<LaneCache> readers = new ArrayList<>(caches);
-      readers.removeIf(
-          cache ->
-              cache.index().resumeSeq() >= untilSeq
-                  || !cache.lane().stream().name().equals(stream.name()));
+      readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
+      long reachedSeq = index(stream, readers, untilSeq, sliced);
+      readers.forEach(cache -> cache.index().markIndexed(reachedSeq, state.closedSeq()));
+    }
+  }
+
+  /** Returns the number of the first event that it has left out. */
+  private long index(Schema stream, List<LaneCache> readers, long untilSeq, boolean sliced) {
+    WorkSlice slice = new WorkSlice();
+    long[] reachedSeq = {untilSeq};
+    if (resumeSeq(readers) < untilSeq) {
       state
           .store()
           .scan(
@@ -115,14 +137,19 @@ final class Indexer {
               resumeSeq(readers),
               untilSeq,
               saved -> {
+                if (sliced && slice.isOver()) {
+                  reachedSeq[0] = saved.seq();
+                  return false;
+                }
                 for (LaneCache cache : readers) {
                   if (saved.seq() >= cache.index().resumeSeq()) {
+                    slice.charge(saved.event(), cache.rules());
                     cache.index(saved, state.reportedSeq());
                   }
                 }
                 return true;
               });
     }
-    caches.forEach(cache -> cache.index().markIndexed(untilSeq, state.closedSeq()));
+    return reachedSeq[0];
   }
 }

@@ -8,6 +8,7 @@ import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.site.admission.AdmissionControl;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class LaneFilter {
 
   private final SiteState state;
   private final LaneCache cache;
+  private final AdmissionControl admission;
   private final Map<Integer, RuleFilter> rules = new TreeMap<>();
   private final Map<String, KeyFilter> keys = new LinkedHashMap<>();
 
@@ -46,7 +48,8 @@ final class LaneFilter {
   private List<RuleFilter> enforced = List.of();
   private long accounted;
 
-  LaneFilter(SiteState state, LaneCache cache) {
+  LaneFilter(SiteState state, LaneCache cache, AdmissionControl admission) {
+    this.admission = admission;
     this.state = state;
     this.cache = cache;
     this.together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
@@ -58,7 +61,8 @@ final class LaneFilter {
    *
    * @param visited keys whose turn it is to be looked at for idle claims
    */
-  List<Note> report(List<Request> requests, boolean urgent, List<KeyHistory> visited) {
+  List<Note> report(
+      List<Request> requests, boolean urgent, List<KeyHistory> visited, WorkSlice rescans) {
     long nowMs = state.closedMs();
     prepare();
     doubtNewEvents();
@@ -69,11 +73,16 @@ final class LaneFilter {
         responder(history.key).release();
       }
     }
-    boolean opened = opening != null && opening.advance(this::filterOf);
-    boolean withdrawn = withdrawal != null && withdrawal.advance(this::filterOf);
+    int notRescanned = keys.size();
+    boolean opened = opening != null && opening.advance(this::filterOf, rescans);
+    boolean withdrawn = withdrawal != null && withdrawal.advance(this::filterOf, rescans);
     List<Note> notes = new ArrayList<>();
     for (KeyFilter key : keys.values()) {
+      int before = notes.size();
       key.finish(notes);
+      if (notRescanned-- <= 0) {
+        admission.chargeRescan(notes.size() - before);
+      }
       if (key.claimedLightly()) {
         together.recordLightClaim();
       }

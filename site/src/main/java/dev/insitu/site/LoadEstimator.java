@@ -5,12 +5,9 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.Cost;
 import dev.insitu.site.admission.Load;
 import dev.insitu.site.admission.LoadEstimate;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -28,16 +25,11 @@ final class LoadEstimator {
   private static final double BYTES_PER_PUSH = 32;
 
   private final SplittableRandom random = new SplittableRandom(0);
-  private final Map<String, Cost> costsByText = new HashMap<>();
 
   LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
     List<Event> events = batch.events();
     List<LaneCache> lanes =
         state.lanes().stream().filter(cache -> reads(cache.lane(), batch)).toList();
-    if (costsByText.size()
-        > 2 * state.lanes().stream().mapToInt(cache -> cache.lane().members().size()).sum()) {
-      costsByText.clear();
-    }
     int wanted =
         Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
     Map<String, Long> unitsByRule = new TreeMap<>();
@@ -48,7 +40,7 @@ final class LoadEstimator {
       Event event = events.get(random.nextInt(events.size()));
       units += EVENT_UNITS;
       for (LaneCache cache : lanes) {
-        units += addUnits(cache.lane(), event, unitsByRule);
+        units += addUnits(cache, event, unitsByRule);
       }
       pushed += lanes.stream().anyMatch(cache -> isLikelyPushed(cache, event)) ? 1 : 0;
     }
@@ -66,13 +58,12 @@ final class LoadEstimator {
         && lane.stream().columns().size() <= batch.stream().columns().size();
   }
 
-  private long addUnits(Lane lane, Event event, Map<String, Long> unitsByRule) {
+  private static long addUnits(LaneCache cache, Event event, Map<String, Long> unitsByRule) {
     long units = 0;
-    for (var member : lane.members()) {
-      if (event.time() < member.untilMs()) {
-        Rule rule = member.rule();
-        long part = costsByText.computeIfAbsent(rule.text(), text -> Cost.of(rule)).units(event);
-        unitsByRule.merge(rule.name(), part, Long::sum);
+    for (RuleState state : cache.rules()) {
+      if (event.time() < state.rule.untilMs()) {
+        long part = state.cost().units(event);
+        unitsByRule.merge(state.rule.rule().name(), part, Long::sum);
         units += part;
       }
     }

@@ -4,6 +4,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
+import dev.insitu.site.admission.AdmissionControl;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ final class Reporter {
   private static final int MOST_REQUESTS = 1 << 17;
 
   private final SiteState state;
+  private final AdmissionControl admission;
   private final Map<LaneCache, LaneFilter> filters = new HashMap<>();
   private final Map<LaneCache, ArrayDeque<KeyHistory>> uncarried = new HashMap<>();
   private final ArrayDeque<Entry.Move> planned = new ArrayDeque<>();
@@ -37,7 +39,8 @@ final class Reporter {
   private boolean urgent;
   private boolean reportDue;
 
-  Reporter(SiteState state) {
+  Reporter(SiteState state, AdmissionControl admission) {
+    this.admission = admission;
     this.state = state;
   }
 
@@ -85,7 +88,7 @@ final class Reporter {
     }
     // A new rule's alerts wait for it to open, so its rescan does not wait for beats.
     for (LaneCache cache : state.lanes()) {
-      if (cache.canOpen()) {
+      if (cache.canOpen() && admission.admitsRescan()) {
         planReport();
         return planned.remove();
       }
@@ -103,15 +106,20 @@ final class Reporter {
     }
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
+    WorkSlice rescans = new WorkSlice();
+    if (!admission.admitsRescan()) {
+      rescans.end();
+    }
 
     for (LaneCache cache : state.lanes()) {
       if (!cache.index().isBuilt()) {
         continue;
       }
-      LaneFilter filter = filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache));
+      LaneFilter filter =
+          filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache, admission));
       List<Request> own = new ArrayList<>(requests);
       own.removeIf(request -> request.lane() != cache.lane().id());
-      notes.addAll(filter.report(own, urgent, carry(cache, carried)));
+      notes.addAll(filter.report(own, urgent, carry(cache, carried), rescans));
     }
 
     split(notes, carried);

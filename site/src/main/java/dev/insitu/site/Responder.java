@@ -29,6 +29,9 @@ final class Responder {
   /** Claims under this level are not worth telling apart: it takes dozens of them to matter. */
   private static final int TRIFLE = Level.atMost(1.0 / 64);
 
+  /** All other keys wait behind an answer, so a giant key is sent in several rounds. */
+  private static final int MOST_PER_ANSWER = 8_192;
+
   private final LaneCache cache;
   private final List<RuleFilter> rules;
   private final KeyFilter filter;
@@ -108,8 +111,9 @@ final class Responder {
   }
 
   private static long withinQuota(Request.Pull pull, UnsentEvents unsent) {
-    long last = (long) unsent.indexOf(pull.fromMs()) + pull.quota() - 1;
-    return pull.quota() > 0 && last < unsent.size()
+    int quota = pull.quota() > 0 ? Math.min(pull.quota(), MOST_PER_ANSWER) : MOST_PER_ANSWER;
+    long last = (long) unsent.indexOf(pull.fromMs()) + quota - 1;
+    return last < unsent.size()
         ? Math.min(pull.untilMs(), unsent.timeMs((int) last) + 1)
         : pull.untilMs();
   }

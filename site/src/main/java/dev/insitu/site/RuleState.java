@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Steps;
+import dev.insitu.rules.probability.Cost;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class RuleState {
   final long withinMs;
 
   private @Nullable Steps allowance;
+  private @Nullable Cost cost;
 
   RuleState(LaneRule rule) {
     this.rule = rule;
@@ -35,6 +37,13 @@ final class RuleState {
   /** The slot after its last. */
   int endSlot() {
     return firstSlot + mostWeight.length;
+  }
+
+  Cost cost() {
+    if (cost == null) {
+      cost = Cost.of(rule.rule());
+    }
+    return cost;
   }
 
   int id() {

@@ -165,6 +165,16 @@ public final class Site {
             .toList();
   }
 
+  /** The rules whose held events this site has yet to go through, so that their alerts wait. */
+  public List<String> unopenedRules() {
+    return (state == null ? List.<LaneCache>of() : state.lanes())
+        .stream()
+            .flatMap(cache -> cache.rules().stream())
+            .filter(rule -> !rule.isOpen() && rule.rule.untilMs() > nowMs)
+            .map(rule -> rule.rule.rule().name())
+            .toList();
+  }
+
   public long savedEvents() {
     return state == null ? 0 : state.store().nextSeq();
   }
@@ -295,6 +305,9 @@ public final class Site {
    * whether there is more. Each poll does so once.
    */
   public boolean catchUp() {
+    if (state != null) {
+      state.indexer().setRoom(admission.hasRoomForRules());
+    }
     boolean behind = state != null && state.indexer().catchUp();
     caughtUp |= state != null && !behind;
     return behind;
@@ -351,7 +364,7 @@ public final class Site {
 
   private Reporter reporter(SiteState state) {
     if (reporter == null) {
-      reporter = new Reporter(state);
+      reporter = new Reporter(state, admission);
     }
     return reporter;
   }

@@ -39,7 +39,10 @@ final class LaneEvaluator {
 
   private static final long UNITS_PER_RULE = 200;
 
+  private static final long DELETED_RULE_UNITS = 100 * WorkBudget.UNITS_PER_MILLISECOND;
+
   private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
+
 
   final LaneState state;
 
@@ -209,10 +212,24 @@ final class LaneEvaluator {
     key.background.put(rule, costly);
     costly.work.start(
         input.key().rule().rule(),
-        work -> KeyEvaluation.decide(input, work),
+        work -> isDeleted(rule) ? decideOrDrop(input) : KeyEvaluation.decide(input, work),
         decision -> finish(key, rule, input, decision),
         environment.workers(),
         shard);
+  }
+
+  private boolean isDeleted(String rule) {
+    return environment.alertLog().rules().stream()
+        .noneMatch(known -> known.rule().name().equals(rule));
+  }
+
+  /** A deleted rule still answers for the windows before its end, but not for very costly ones. */
+  private static Decision decideOrDrop(KeyEvaluation.Input input) {
+    try {
+      return KeyEvaluation.decide(input, WorkBudget.of(DELETED_RULE_UNITS));
+    } catch (WorkBudget.Exceeded overrun) {
+      return new Decision(List.of(), null, null, null, false, false, input.key().context().nowMs());
+    }
   }
 
   /** A decision that left sites out is dropped if the unheard sites have changed since. */

@@ -87,7 +87,8 @@ final class RuleRoutes {
     try {
       return parser.apply(new String(text, UTF_8));
     } catch (RuleException mistake) {
-      throw Problem.badRequest(Objects.requireNonNull(mistake.getMessage()))
+      throw new Problem(
+              mistake.isTooCostly() ? 422 : 400, Objects.requireNonNull(mistake.getMessage()))
           .with("line", mistake.line())
           .with("column", mistake.column())
           .with("reason", mistake.reason())

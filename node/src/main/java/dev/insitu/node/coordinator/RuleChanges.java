@@ -8,11 +8,13 @@ import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,9 @@ final class RuleChanges {
 
   /** Every catalog carries all streams to every site, and a stream can never be dropped. */
   private static final int MAX_STREAMS_CHARACTERS = 64 << 10;
+
+  private static final int MAX_RULES = 1_000;
+  private static final int MAX_LANES_PER_STREAM = 32;
 
   private static final String UNCONFIRMED =
       "the coordinators did not confirm the change in time; it is safe to send it again";
@@ -63,7 +68,11 @@ final class RuleChanges {
   /** Putting the rule that is already in force changes nothing, and answers with its version. */
   CompletableFuture<RuleChange> put(Rule rule) {
     checkSites(rule);
-    return readLatest(begun -> new Command.PutRule(rule.text(), chassis.nowMs() + NOTICE_MS))
+    return readLatest(
+            before -> {
+              requireRoomFor(rule, before.rules());
+              return new Command.PutRule(rule.text(), chassis.nowMs() + NOTICE_MS);
+            })
         .thenCompose(this::append)
         .thenCompose(appended -> readLatest(after -> find(after, rule.name())))
         .thenApply(known -> new RuleChange(known.version(), Math.max(0, known.fromMs())));
@@ -97,6 +106,33 @@ final class RuleChanges {
                     }))
         .thenApplyAsync(
             Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
+  }
+
+  /** Every rule tests each event of its stream, and every lane indexes it, at every site. */
+  private static void requireRoomFor(Rule rule, List<RuleVersion> current) {
+    List<Rule> others =
+        current.stream()
+            .map(RuleVersion::rule)
+            .filter(other -> !other.name().equals(rule.name()))
+            .toList();
+    if (others.size() >= MAX_RULES) {
+      throw new Problem(422, "a cluster has at most " + MAX_RULES + " rules: delete one first");
+    }
+    List<Rule> lanes = new ArrayList<>(List.of(rule));
+    for (Rule other : others) {
+      if (other.stream().name().equals(rule.stream().name())
+          && lanes.stream().noneMatch(lane -> Lane.canShare(lane, other))) {
+        lanes.add(other);
+      }
+    }
+    if (lanes.size() > MAX_LANES_PER_STREAM
+        && others.stream().noneMatch(other -> Lane.canShare(rule, other))) {
+      throw new Problem(
+          422,
+          "sites keep an index for each PARTITION BY and AT SITES that a stream's rules use, and at most "
+              + MAX_LANES_PER_STREAM
+              + ": use those of another rule");
+    }
   }
 
   private static void requireRoom(List<Schema> streams, Schema wanted) {

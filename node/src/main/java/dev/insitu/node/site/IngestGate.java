@@ -9,6 +9,7 @@ import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.AdmissionControl.Verdict;
 import dev.insitu.site.admission.LoadEstimate;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -25,12 +26,16 @@ final class IngestGate {
   /** The memory beyond the budget that light sources may still fill, as a share of it. */
   private static final double RESERVE = 0.2;
 
+  /** New rules may fill the memory up to this share of the budget. The rest is for new events. */
+  private static final double FOR_RULES = 0.85;
+
   private final Site site;
   private final long budgetBytes;
   private final Counter refusals;
   private final Counter ruleSeconds;
   private long refused;
   private volatile boolean nearlyFull;
+  private volatile List<String> waitingRules = List.of();
   private boolean full;
 
   IngestGate(Site site, long budgetBytes, NodeMetrics metrics) {
@@ -61,6 +66,13 @@ final class IngestGate {
     long heldBytes = site.heldBytes();
     nearlyFull = heldBytes > budgetBytes;
     full = heldBytes > budgetBytes * (1 + RESERVE);
+    site.admission().setRoomForRules(heldBytes < budgetBytes * FOR_RULES);
+    List<String> waiting = site.admission().hasRoomForRules() ? List.of() : site.unopenedRules();
+    if (!waitingRules.containsAll(waiting)) {
+      LOG.warn(
+          "There is no memory to start the rules {}. Their alerts wait until there is", waiting);
+    }
+    waitingRules = waiting;
     if (nearlyFull) {
       site.admission().onMemoryPressure();
     }
@@ -70,7 +82,9 @@ final class IngestGate {
   Optional<String> warning() {
     return nearlyFull
         ? Optional.of("its memory is full, so it refuses all but light sources")
-        : Optional.empty();
+        : Optional.of(waitingRules)
+            .filter(rules -> !rules.isEmpty())
+            .map(rules -> "it has no memory to start the rules " + String.join(", ", rules));
   }
 
   /** Charges the batch to its source, or throws the problem that the source is to be told. */

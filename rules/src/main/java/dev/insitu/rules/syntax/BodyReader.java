@@ -43,9 +43,10 @@ final class BodyReader {
       Demand demand = demand(text);
       if (isDistinct(demand) && demands.stream().anyMatch(BodyReader::isDistinct)) {
         throw Mistakes.at(
-            text,
-            "two COUNT(DISTINCT) can't be evaluated exactly in bounded time",
-            "keep one, or write two rules");
+                text,
+                "two COUNT(DISTINCT) can't be evaluated exactly in bounded time",
+                "keep one, or write two rules")
+            .asTooCostly();
       }
       demands.add(demand);
       if (demands.size() > MOST_DEMANDS) {
@@ -56,19 +57,21 @@ final class BodyReader {
     Cost cost = new Cost(scope.stream(), body);
     if (cost.states() > Cost.MOST_STATES) {
       throw Mistakes.at(
-          having.demand(0),
-          String.format(
-              Locale.ROOT, "an exact answer needs more than %,d states", Cost.MOST_STATES),
-          "the bounds multiply: lower or remove one, or sum in coarser units");
+              having.demand(0),
+              String.format(
+                  Locale.ROOT, "an exact answer needs more than %,d states", Cost.MOST_STATES),
+              "the bounds multiply: lower or remove one, or sum in coarser units")
+          .asTooCostly();
     }
     if (cost.rows() > Cost.MOST_ROWS) {
       throw Mistakes.at(
-          having.demand(0),
-          String.format(
-              Locale.ROOT,
-              "the bounds besides the highest multiply to more than %,d",
-              Cost.MOST_ROWS),
-          "lower or remove one, or sum in coarser units");
+              having.demand(0),
+              String.format(
+                  Locale.ROOT,
+                  "the bounds besides the highest multiply to more than %,d",
+                  Cost.MOST_ROWS),
+              "lower or remove one, or sum in coarser units")
+          .asTooCostly();
     }
     refuseEntangled(having, cost);
     return body;
@@ -132,9 +135,12 @@ final class BodyReader {
     if (aggregate.DISTINCT() != null) {
       if (!type.isCertain()) {
         throw Mistakes.at(
-            aggregate.name(),
-            "the distinct values of the uncertain " + name + " can't be counted in bounded time",
-            "count a TEXT or INT column, or site");
+                aggregate.name(),
+                "the distinct values of the uncertain "
+                    + name
+                    + " can't be counted in bounded time",
+                "count a TEXT or INT column, or site")
+            .asTooCostly();
       }
       return new Demand(Aggregate.COUNT_DISTINCT, column, atLeast);
     }
@@ -155,13 +161,14 @@ final class BodyReader {
   private static void refuseEntangled(ParserRuleContext place, Cost cost) {
     if (cost.mostUnitsAnEvent() > Cost.MOST_UNITS_AN_EVENT) {
       throw Mistakes.at(
-          place,
-          String.format(
-              Locale.ROOT,
-              "uncertain columns have to be tried in every combination, so one event may cost"
-                  + " %,.1f times the most that is allowed",
-              Math.ceil(10 * cost.mostUnitsAnEvent() / Cost.MOST_UNITS_AN_EVENT) / 10),
-          "test each uncertain column in one place, and sum fewer of them");
+              place,
+              String.format(
+                  Locale.ROOT,
+                  "uncertain columns have to be tried in every combination, so one event may cost"
+                      + " %,.1f times the most that is allowed",
+                  Math.ceil(10 * cost.mostUnitsAnEvent() / Cost.MOST_UNITS_AN_EVENT) / 10),
+              "test each uncertain column in one place, and sum fewer of them")
+          .asTooCostly();
     }
   }
 

@@ -31,6 +31,9 @@ public final class AdmissionControl {
   /** A batch is saved whole, so one with more load than this could not be on time even alone. */
   private static final Load LARGEST = new Load((long) (1.5 * UNITS_PER_SECOND), 40_000);
 
+  /** The source that rescans for new rules are charged to. */
+  private static final int RESCANS = 0;
+
   public enum Verdict {
     ADMITTED,
     FILTER_IS_BUSY,
@@ -41,6 +44,7 @@ public final class AdmissionControl {
   private final FairQueue filter = new FairQueue(USUAL_FILTER_RATE);
   private final FairQueue pushes;
   private final List<Charge> unshared = new ArrayList<>();
+  private boolean hasRoomForRules = true;
   private long polledMs;
   private long inBeatMs;
 
@@ -98,6 +102,27 @@ public final class AdmissionControl {
     } else {
       pushes.slowDown(pressure.leastRate());
     }
+  }
+
+  /**
+   * Whether a rescan of the held events may go on. What a new rule finds there competes for the
+   * link and the coordinators like the events of one more source.
+   */
+  public boolean admitsRescan() {
+    return hasRoomForRules && pushes.admits(RESCANS, 1);
+  }
+
+  public void chargeRescan(int statements) {
+    pushes.add(RESCANS, statements);
+  }
+
+  public boolean hasRoomForRules() {
+    return hasRoomForRules;
+  }
+
+  /** Says whether the site's memory can take more indexes and claims for rules that are new. */
+  public void setRoomForRules(boolean hasRoom) {
+    hasRoomForRules = hasRoom;
   }
 
   /** The site's own memory is nearly full. What is left of it is kept for light sources. */

@@ -1,0 +1,41 @@
+package dev.insitu.site;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+
+/**
+ * One step of a long job on the thread that also saves and reports, such as indexing the held
+ * events for a new rule. It ends after some tens of milliseconds, however costly the rules are.
+ */
+final class WorkSlice {
+  private static final long UNITS = 24 * WorkBudget.UNITS_PER_MILLISECOND;
+
+  /** What reading an event costs, besides the rules' tests. */
+  private static final int READ_UNITS = 1_000;
+
+  /** The rules' cost is looked up for one event in so many. */
+  private static final int SAMPLED = 8;
+
+  private long spent;
+  private int events;
+
+  boolean isOver() {
+    return spent >= UNITS;
+  }
+
+  /** Pays for reading an event and testing it against these rules. */
+  void charge(Event event, Iterable<RuleState> rules) {
+    spent += READ_UNITS;
+    // An odd shift each round keeps the sample from falling in step with the traffic.
+    if ((events + events / SAMPLED) % SAMPLED == 0) {
+      for (RuleState rule : rules) {
+        spent += event.time() < rule.rule.untilMs() ? SAMPLED * rule.cost().units(event) : 0;
+      }
+    }
+    events++;
+  }
+
+  void end() {
+    spent = UNITS;
+  }
+}
