@@ -43,7 +43,6 @@ final class LaneEvaluator {
 
   private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
 
-
   final LaneState state;
 
   private final ShardEnvironment environment;
