@@ -22,6 +22,7 @@ final class AllowanceRescan {
   /** A report holds at most so many keys of a rescan, as each may have events to push. */
   private static final int KEYS_PER_REPORT = 512;
 
+  private final SiteState state;
   private final EventStore store;
   private final LaneCache cache;
 
@@ -31,15 +32,16 @@ final class AllowanceRescan {
   private final List<RuleState> states;
   private final long earliestMs;
   private final long firstSeq;
-  private final long untilSeq;
 
   /** The events, counted from {@link #firstSeq}, whose keys have been checked. */
   private final BitSet checked = new BitSet();
 
+  private long untilSeq;
   private long nextSeq;
   private int keysInReport;
 
   AllowanceRescan(SiteState state, LaneCache cache, List<RuleFilter> rules) {
+    this.state = state;
     this.store = state.store();
     this.cache = cache;
     rules.forEach(
@@ -57,13 +59,11 @@ final class AllowanceRescan {
     return fromMs.keySet();
   }
 
-  /** The first of the events that {@link #advance} leaves to each report. */
-  long untilSeq() {
-    return untilSeq;
-  }
-
   /** Hands over one report's share of the keys, and returns whether none are left. */
   boolean advance(Function<String, KeyFilter> filterOf, WorkSlice slice) {
+    // A rule that is not open owes nothing for new events yet. Taking them in their turn spares the
+    // first reports reading every busy key at once.
+    untilSeq = rules().iterator().next().state().isOpen() ? untilSeq : state.closedSeq();
     long fromSeq = nextSeq;
     nextSeq = untilSeq;
     keysInReport = 0;
@@ -102,6 +102,7 @@ final class AllowanceRescan {
       }
     }
     fromMs.forEach(filter::recheckFrom);
+    states.forEach(rule -> filter.events().measure(rule, state.closedMs()));
     mentionPushed(filter, events);
   }
 

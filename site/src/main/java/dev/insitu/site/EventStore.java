@@ -21,6 +21,11 @@ final class EventStore {
   /** A batch's record, array headers and idempotency key. */
   private static final int BATCH_OVERHEAD_BYTES = 176;
 
+  /** A batch with so many rows keeps its layout parsed, which halves what reading one row costs. */
+  private static final int MANY_ROWS = 128;
+
+  private static final int LAYOUT_BYTES = 600;
+
   private final String site;
   private final Tape tape;
   private final StreamVersions versions = new StreamVersions();
@@ -44,13 +49,14 @@ final class EventStore {
       StreamVersions.Version version,
       byte[] head,
       int layoutOffset,
+      @Nullable RowLayout parsed,
       long position) {
     boolean isOf(String stream) {
       return version.schema.name().equals(stream);
     }
 
     long heldBytes() {
-      return BATCH_OVERHEAD_BYTES + head.length;
+      return BATCH_OVERHEAD_BYTES + head.length + (parsed == null ? 0 : LAYOUT_BYTES);
     }
 
     Saves.Header header() {
@@ -58,7 +64,7 @@ final class EventStore {
     }
 
     RowLayout layout() {
-      return RowLayout.read(new ByteReader(head, layoutOffset));
+      return parsed != null ? parsed : RowLayout.read(new ByteReader(head, layoutOffset));
     }
   }
 
@@ -93,7 +99,7 @@ final class EventStore {
     Saves.Header header = Saves.Header.read(in);
 
     int layoutOffset = in.position();
-    RowLayout.read(in);
+    RowLayout layout = RowLayout.read(in);
     byte[] head = Arrays.copyOf(batch, in.position());
     long position = tape.append(in.readBytes());
     Stored stored =
@@ -105,6 +111,7 @@ final class EventStore {
             versions.of(in.readBytes()),
             head,
             layoutOffset,
+            header.count() >= MANY_ROWS ? layout : null,
             position);
     batches.add(stored);
     if (header.identity() != null) {

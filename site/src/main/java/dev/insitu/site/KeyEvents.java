@@ -33,12 +33,20 @@ final class KeyEvents {
   /** The rules with windows up to this long have had their weights summed into the load. */
   private long summedSpanMs;
 
+  private final boolean readOften;
+
   KeyEvents(LaneCache cache, String key, long nowMs) {
     this.cache = cache;
     this.key = key;
     this.nowMs = nowMs;
     this.history = cache.find(key);
     this.load = history == null ? null : history.load;
+    this.readOften = load != null && load.isReadOften();
+  }
+
+  /** Whether the key had been read only a few events ago. */
+  boolean isReadOften() {
+    return readOften;
   }
 
   /** How many have been read. */
@@ -77,18 +85,30 @@ final class KeyEvents {
       sum(current, state.rule.withinMs());
     }
     if (current.bound(state, firstEndMs) > ceiling) {
-      unsent(
-              state.rule,
-              current.fromMs(),
-              seq -> history != null && history.isKnownTo(state.rule, seq))
-          .measure(
-              state, current, cache.weigher(), seq -> history == null || history.sent(seq) == null);
+      measure(state, firstEndMs);
+    } else {
+      keep(current);
     }
+    return current.bound(state, firstEndMs);
+  }
+
+  /** Works out one rule's part of the load exactly. */
+  void measure(RuleState state, long firstEndMs) {
+    KeyLoad current = loadFrom(firstEndMs);
+    unsent(
+            state.rule,
+            current.fromMs(),
+            seq -> history != null && history.isKnownTo(state.rule, seq))
+        .measure(
+            state, current, cache.weigher(), seq -> history == null || history.sent(seq) == null);
+    keep(current);
+  }
+
+  private void keep(KeyLoad current) {
     if (events.size() >= FEWEST_FOR_LOAD + cache.slots() / FILTERS_PER_EVENT) {
       current.markRead(events.size());
       cache.keepLoad(key, current, nowMs);
     }
-    return current.bound(state, firstEndMs);
   }
 
   /** Where one event is late, others are, so a new load reaches back as far again. */

@@ -4,20 +4,15 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The local filter, for one key and one report. It works out what the site must say so that the
@@ -28,16 +23,7 @@ final class KeyFilter {
   /** A key that had this many events pushed in one window is cheaper to claim generously. */
   private static final int MANY_PUSHES = 6;
 
-  /**
-   * An event that weighs this much to a rule is pushed with that rule's columns, asked for or not.
-   */
-  private static final double NOTABLE = 1.0 / 32;
-
-  /** A site sends no more of one window again, as an alert shows only a few. */
-  private static final int MOST_EXHIBITS = 8;
-
-  /** Three events of this weight may be a hit, and be alerted without a pull. */
-  private static final double DECISIVE = 1.0 / 3;
+  private static final int MANY_RULES = 16;
 
   private final LaneCache cache;
   private final Lane lane;
@@ -45,7 +31,7 @@ final class KeyFilter {
   private final long nowMs;
   private final KeyHistory history;
   private final KeyEvents events;
-  private final Map<Long, Push> pushes = new TreeMap<>();
+  private final Pushes pushes;
   private final List<Statement> said = new ArrayList<>(0);
   private final Map<RuleFilter, Long> recheckFromMs = new HashMap<>(0);
 
@@ -56,13 +42,8 @@ final class KeyFilter {
   private final List<RuleFilter> claimants = new ArrayList<>(0);
 
   private boolean light = true;
-  private @Nullable LaneRule pulled;
-  private Terms terms;
 
-  /**
-   * @param evidence whether an alert may follow without another pull, and need it as an exhibit
-   */
-  private record Push(SavedEvent saved, Projection columns, boolean evidence, int cause) {}
+  private Terms terms;
 
   KeyFilter(LaneCache cache, List<RuleFilter> rules, String key, long nowMs) {
     this.cache = cache;
@@ -72,6 +53,7 @@ final class KeyFilter {
     KeyHistory found = cache.find(key);
     this.history = found == null ? new KeyHistory(key, Time.DAWN) : found;
     this.events = new KeyEvents(cache, key, nowMs);
+    this.pushes = new Pushes(lane, history, events);
     this.terms = history.terms;
   }
 
@@ -83,6 +65,10 @@ final class KeyFilter {
     return events;
   }
 
+  Pushes pushes() {
+    return pushes;
+  }
+
   Terms terms() {
     return terms;
   }
@@ -91,35 +77,12 @@ final class KeyFilter {
    * What the rule lacks of the windows that end from this instant on, after this report's pushes.
    */
   UnsentEvents unsent(LaneRule rule, long firstEndMs) {
-    return events.unsent(rule, firstEndMs, seq -> isKnownTo(rule, seq));
+    return events.unsent(rule, firstEndMs, seq -> pushes.isKnownTo(rule, seq));
   }
 
   /** Has the events from this instant on checked again, as their ceiling is now lower. */
   void recheckFrom(RuleFilter rule, long timeMs) {
     recheckFromMs.merge(rule, timeMs, Math::min);
-  }
-
-  void markPulled(LaneRule rule) {
-    pulled = rule;
-  }
-
-  /** Sends the heavy pushed events of a span again, as exhibits, unless they were sent as such. */
-  void exhibit(LaneRule rule, long fromMs, long untilMs) {
-    if (history.newestSentMs < fromMs) {
-      return;
-    }
-    events.from(fromMs).stream()
-        .filter(
-            saved ->
-                saved.event().time() >= fromMs
-                    && saved.event().time() < untilMs
-                    && history.isKnownTo(rule, saved.seq()))
-        .filter(saved -> rule.isRelevant(saved.event()) && rule.isHeavy(saved.event()))
-        .limit(MOST_EXHIBITS)
-        .filter(saved -> !Objects.requireNonNull(history.sent(saved.seq())).exhibit())
-        .forEach(
-            saved ->
-                pushes.putIfAbsent(saved.seq(), new Push(saved, rule.columns(), true, rule.id())));
   }
 
   void say(Statement.OfKey statement) {
@@ -144,8 +107,7 @@ final class KeyFilter {
     }
 
     claimants.forEach(rule -> rule.chargeClaim(1.0 / claimants.size(), light));
-    Push specimen = specimen();
-    pushes.values().forEach(push -> notes.add(note(push, push == specimen)));
+    pushes.addTo(notes, rules);
     said.forEach(statement -> notes.add(new Note.Said(statement)));
   }
 
@@ -163,7 +125,7 @@ final class KeyFilter {
       long timeMs = saved.event().time();
       if (timeMs >= fromMs && !watched && !rule.pushesAll() && limit.at(timeMs) > Level.NONE
           || !rule.rule().isRelevant(saved.event())
-          || isKnownTo(rule.rule(), saved.seq())) {
+          || pushes.isKnownTo(rule.rule(), saved.seq())) {
         continue;
       }
       if (rule.pushesAll()
@@ -190,6 +152,7 @@ final class KeyFilter {
       double bound = events.bound(rule.state(), fromMs, Level.weight(lowest));
       if (bound <= Level.weight(lowest)) {
         shareClaim(rule, fromMs, bound);
+        claimEarly(rule, fromMs, bound);
         return;
       }
     }
@@ -206,6 +169,29 @@ final class KeyFilter {
         window.remove(cure);
         push(rule, unsent.get(cure));
       }
+    }
+  }
+
+  /**
+   * A key that stays just under a claim would be read again every few events, and among many rules
+   * most keys are just under some claim. That is worth a claim, unless coordinators have had to cut
+   * this one.
+   */
+  private void claimEarly(RuleFilter rule, long timeMs, double weight) {
+    Terms.OfRule own = terms.of(rule.id());
+    int claimed = own.claimed().at(timeMs);
+    int level = rule.roomFor(weight);
+    if (events.isReadOften()
+        && lane.plan() == Plan.ADAPTIVE
+        && rules.size() > MANY_RULES
+        && !rule.rule().countsSites()
+        && weight > 0.75 * Level.weight(claimed)
+        && claimed > Level.NONE
+        && level > claimed
+        && level < Level.WHOLE
+        && own.limit().equals(Steps.UNLIMITED)
+        && own.claimed().highest(Time.DAWN, Time.FOREVER) == claimed) {
+      say(new Statement.Claim(lane.id(), history.key, rule.id(), Time.floor(timeMs), level));
     }
   }
 
@@ -294,72 +280,6 @@ final class KeyFilter {
   }
 
   private void push(RuleFilter rule, SavedEvent saved) {
-    Projection columns = rule.rule().columns();
-    boolean evidence =
-        rule.pushesAll() && Exhibits.isChosen(saved.seq(), rule.rule().weight(saved.event()))
-            || terms.of(rule.id()).limit().at(saved.event().time()) == Level.NONE;
-    pushes.merge(
-        saved.seq(),
-        new Push(saved, columns, evidence, rule.cause()),
-        (before, more) ->
-            new Push(
-                saved,
-                before.columns().and(columns),
-                evidence || before.evidence(),
-                before.cause()));
-    rule.chargePush();
-  }
-
-  private boolean isKnownTo(LaneRule rule, long seq) {
-    Push push = pushes.isEmpty() ? null : pushes.get(seq);
-    return push != null && push.columns().covers(rule.columns()) || history.isKnownTo(rule, seq);
-  }
-
-  /**
-   * The heaviest event of an answer is an exhibit, so that an alert has evidence from each site.
-   */
-  private @Nullable Push specimen() {
-    LaneRule rule = pulled;
-    return rule == null
-        ? null
-        : pushes.values().stream()
-            .filter(push -> rule.isRelevant(push.saved().event()))
-            .max(Comparator.comparingDouble(push -> rule.weight(push.saved().event())))
-            .filter(push -> rule.weight(push.saved().event()) > rule.heaviest() / 64)
-            .orElse(null);
-  }
-
-  /**
-   * An event that goes a second time takes the columns of all rules, so that it won't go a third.
-   */
-  private Note note(Push push, boolean specimen) {
-    long seq = push.saved().seq();
-    KeyHistory.Sent before = history.sent(seq);
-    Projection columns = before == null ? push.columns() : before.columns().and(push.columns());
-    double weight = 0;
-    for (RuleFilter other : rules) {
-      LaneRule rule = other.rule();
-      if (rule.isRelevant(push.saved().event())) {
-        double own = rule.countsSites() ? 0 : rule.weight(push.saved().event());
-        columns = before != null || own >= NOTABLE ? columns.and(rule.columns()) : columns;
-        weight = push.columns().covers(rule.columns()) ? Math.max(weight, own) : weight;
-      }
-    }
-    // A key's first heavy events are often a fraud's. Later ones are asked for again if they
-    // matter.
-    boolean exhibit =
-        specimen
-            || push.evidence() && history.sentCount() == 0 && pushes.size() == 1
-            || before != null && before.exhibit()
-            || (weight <= LaneRule.HEAVY
-                ? Exhibits.isChosen(seq, weight)
-                : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE);
-    return new Note.Pushed(
-        lane.id(),
-        seq,
-        exhibit,
-        exhibit ? lane.allColumns() : columns,
-        before == null ? null : before.columns(),
-        push.cause());
+    pushes.add(rule, saved, terms.of(rule.id()).limit().at(saved.event().time()) == Level.NONE);
   }
 }

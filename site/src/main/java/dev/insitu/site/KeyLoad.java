@@ -59,6 +59,11 @@ final class KeyLoad {
     return read > 1024 && added < read / 16;
   }
 
+  /** Whether the key is being read several times as often as its window turns over. */
+  boolean isReadOften() {
+    return read >= 32 && added < read / 4;
+  }
+
   /** Gives up the windows that end before this instant, so that bounds can be lower. */
   void advanceTo(long laterMs) {
     fromMs = Math.max(fromMs, laterMs);
@@ -128,7 +133,8 @@ final class KeyLoad {
             ? Time.DAWN
             : values.getOrDefault(
                 rule.filters().get(slot - state.firstSlot).group(event), Time.DAWN);
-    return sinceMs > Math.max(fromMs, rule.fromMs()) - rule.withinMs();
+    return sinceMs > Math.max(fromMs, rule.fromMs()) - rule.withinMs()
+        && rule.untilMs() == Time.FOREVER;
   }
 
   void countEvent() {

@@ -5,25 +5,19 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,23 +28,14 @@ import org.jspecify.annotations.Nullable;
  * gets a {@link KeyHistory} once anything is said of it, or once it is dear to read.
  */
 final class LaneCache {
-  /** Every history sheds what has expired once in so many beats. */
-  private static final int SWEEP_BEATS = 256;
 
   /** How many events a follower reads for each report, to keep the loads of busy keys fresh. */
   private static final int READ_PER_REPORT = 16_384;
 
-  /** A history's objects, its key's header, its places in the collections, and typical terms. */
-  private static final int HISTORY_BYTES = 200;
-
-  private static final int SENT_BYTES = 24;
-
   private final EventStore store;
   private final LaneIndex index;
   private final Map<Integer, RuleState> rules = new TreeMap<>();
-  private final Map<String, KeyHistory> histories = new Object2ObjectOpenHashMap<>();
-  private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
-  private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
+  private final KeyHistories histories;
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
   private List<RuleState> ruleList = List.of();
   private EventWeigher weigher = new EventWeigher(List.of(), 0);
@@ -59,15 +44,12 @@ final class LaneCache {
   private boolean filtered;
   private long indexed;
   private int slots;
-  private long historyBytes;
-  private long sweptBytes;
-  private int leftInSweep;
-  private int sweepCredit;
 
   LaneCache(Lane lane, EventStore store, Tape tape, long closedSeq) {
     this.lane = lane;
     this.store = store;
     this.index = new LaneIndex(store, tape, lane, closedSeq);
+    this.histories = new KeyHistories(store);
     update(lane);
   }
 
@@ -94,10 +76,10 @@ final class LaneCache {
     if (slots > 16 + 2 * later.members().stream().mapToInt(rule -> rule.filters().size()).sum()) {
       slots = 0;
       ruleList.forEach(this::assignSlots);
-      sweep.forEach(history -> history.load = null);
+      histories.all().forEach(history -> history.load = null);
     }
     weigher = new EventWeigher(ruleList, slots);
-    sweep.stream()
+    histories.all().stream()
         .map(history -> history.load)
         .filter(Objects::nonNull)
         .forEach(KeyLoad::forgetRecurring);
@@ -151,11 +133,11 @@ final class LaneCache {
   }
 
   long heldBytes() {
-    return index.heldBytes() + historyBytes;
+    return index.heldBytes() + histories.heldBytes();
   }
 
   Collection<KeyHistory> histories() {
-    return Collections.unmodifiableCollection(sweep);
+    return histories.all();
   }
 
   /** By key, the numbers of the new events that the filter has yet to see. */
@@ -272,7 +254,7 @@ final class LaneCache {
   }
 
   void keepLoad(String key, KeyLoad load, long nowMs) {
-    history(key, nowMs).load = load;
+    histories.open(key, nowMs).load = load;
   }
 
   /** Notes that this member has itself read the keys that are in doubt, as their leader. */
@@ -307,98 +289,39 @@ final class LaneCache {
             events.bound(state, nowMs, Level.weight(ceiling));
           }
         }
-        budget -= events.size() * (1L + slots / 64);
+        budget -= events.size() * (1L + slots / 256);
       }
     }
     unchecked.clear();
     filtered = false;
   }
 
-  void markPushed(SavedEvent saved, Note.Pushed pushed) {
-    KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
-    KeyHistory history = history(lane.keyOf(saved.event()), saved.event().time());
-    history.markSent(
-        saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
-    if (history.load != null) {
-      history.load.forgetRecurring();
-    }
-    historyBytes += SENT_BYTES;
-  }
-
   void apply(Statement statement, long nowMs) {
     if (statement instanceof Statement.OfKey ofKey) {
-      KeyHistory history = history(ofKey.key(), nowMs);
+      KeyHistory history = histories.open(ofKey.key(), nowMs);
       history.terms = history.terms.after(ofKey);
     } else if (statement instanceof Statement.Allowance given) {
       Objects.requireNonNull(rules.get(given.rule())).allow(given.level());
     }
   }
 
+  void markPushed(SavedEvent saved, Note.Pushed pushed) {
+    histories.markPushed(lane.keyOf(saved.event()), saved, pushed);
+  }
+
   /** All that the site has said of a key: its pushed events from an instant on, then its terms. */
   List<Note> restate(String key, long fromMs) {
-    KeyHistory history = histories.get(key);
-    List<Note> notes = new ArrayList<>();
-    if (history == null) {
-      return notes;
-    }
-    for (long seq : history.sentSeqs()) {
-      KeyHistory.Sent how = Objects.requireNonNull(history.sent(seq));
-      SavedEvent saved = history.oldestSentMs < fromMs ? store.get(seq) : null;
-      if (saved == null || saved.event().time() >= fromMs) {
-        notes.add(
-            new Note.Pushed(
-                lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
-      }
-    }
-    if (!history.terms.equals(Terms.SILENT)) {
-      Statement claim = history.terms.asClaim(lane.id(), key);
-      notes.add(
-          new Note.Said(
-              claim != null ? claim : new Statement.Restate(lane.id(), key, history.terms)));
-    }
-    return notes;
+    return histories.restate(lane, key, fromMs);
   }
 
   /** Does one beat's share of forgetting what has expired. */
   void sweep(long nowMs) {
     index.sweep(nowMs);
-    sweepCredit += sweep.size();
-    for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
-      if (leftInSweep-- == 0) {
-        // Each round counts the histories anew.
-        historyBytes = Math.max(sweptBytes, (long) HISTORY_BYTES * sweep.size());
-        sweptBytes = 0;
-        leftInSweep = sweep.size() - 1;
-      }
-      KeyHistory history = sweep.remove();
-      history.forgetBefore(store.firstSeq(), floorMs(nowMs), lane);
-      history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
-      if (history.isBlank()) {
-        histories.remove(history.key);
-      } else {
-        sweep.add(history);
-        sweptBytes +=
-            HISTORY_BYTES
-                + history.key.length()
-                + (long) SENT_BYTES * history.sentCount()
-                + (history.load == null ? 0 : history.load.heldBytes());
-      }
-    }
+    histories.sweep(lane, floorMs(nowMs), nowMs);
   }
 
   /** Events before this instant no longer matter. */
   long floorMs(long nowMs) {
     return nowMs - Time.KEPT_MS - lane.withinMs();
-  }
-
-  private KeyHistory history(String key, long seenMs) {
-    KeyHistory history = histories.get(key);
-    if (history == null) {
-      history = new KeyHistory(key, seenMs);
-      histories.put(key, history);
-      historyBytes += HISTORY_BYTES + key.length();
-      sweep.add(history);
-    }
-    return history;
   }
 }

@@ -173,14 +173,14 @@ final class LaneFilter {
     if (doubting.isEmpty()) {
       return;
     }
-    boolean onlyOpening = opening != null && opening.rules().containsAll(doubting);
+
     LongSet marked = new LongOpenHashSet();
     cache.unchecked().values().forEach(marked::addAll);
     state
         .store()
         .scan(
             cache.lane().stream(),
-            Math.max(opening != null && onlyOpening ? opening.untilSeq() : 0, state.reportedSeq()),
+            state.reportedSeq(),
             state.closedSeq(),
             saved -> {
               Event event = saved.event();

@@ -66,8 +66,8 @@ final class Responder {
     } else if (pull.level() == Level.NONE) {
       long untilMs = withinQuota(pull, unsent);
       limit(rule, pull.fromMs(), untilMs, Level.NONE);
-      filter.exhibit(rule.rule(), pull.fromMs(), untilMs);
-      filter.markPulled(rule.rule());
+      filter.pushes().exhibit(rule.rule(), pull.fromMs(), untilMs);
+      filter.pushes().markPulled(rule.rule());
     } else if (stray && pull.untilMs() > pull.fromMs()) {
       // It costs nothing to promise all, and spares the site the next round.
       limit(rule, pull.fromMs(), pull.untilMs(), Level.NONE);

@@ -93,7 +93,7 @@ final class RuleFilter {
    * not.
    */
   boolean doubtsCache() {
-    return rescanning || plan == Plan.ADAPTIVE && pushesAll();
+    return rescanning && state.isOpen() || plan == Plan.ADAPTIVE && pushesAll();
   }
 
   /** Whether this report keeps the invariant for the rule. */

@@ -1,0 +1,124 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Terms;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The histories of one lane's keys. A sweep visits each in turn, and drops what has expired. */
+final class KeyHistories {
+  /** Every history sheds what has expired once in so many beats. */
+  private static final int SWEEP_BEATS = 256;
+
+  /** A history's objects, its key's header, its places in the collections, and typical terms. */
+  private static final int HISTORY_BYTES = 200;
+
+  private static final int SENT_BYTES = 24;
+
+  private final EventStore store;
+  private final Map<String, KeyHistory> histories = new Object2ObjectOpenHashMap<>();
+  private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
+  private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
+  private long historyBytes;
+  private long sweptBytes;
+  private int leftInSweep;
+  private int sweepCredit;
+
+  KeyHistories(EventStore store) {
+    this.store = store;
+  }
+
+  @Nullable KeyHistory get(String key) {
+    return histories.get(key);
+  }
+
+  Collection<KeyHistory> all() {
+    return Collections.unmodifiableCollection(sweep);
+  }
+
+  long heldBytes() {
+    return historyBytes;
+  }
+
+  void markPushed(String key, SavedEvent saved, Note.Pushed pushed) {
+    KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
+    KeyHistory history = open(key, saved.event().time());
+    history.markSent(
+        saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
+    if (history.load != null) {
+      history.load.forgetRecurring();
+    }
+    historyBytes += SENT_BYTES;
+  }
+
+  List<Note> restate(Lane lane, String key, long fromMs) {
+    KeyHistory history = histories.get(key);
+    List<Note> notes = new ArrayList<>();
+    if (history == null) {
+      return notes;
+    }
+    for (long seq : history.sentSeqs()) {
+      KeyHistory.Sent how = Objects.requireNonNull(history.sent(seq));
+      SavedEvent saved = history.oldestSentMs < fromMs ? store.get(seq) : null;
+      if (saved == null || saved.event().time() >= fromMs) {
+        notes.add(
+            new Note.Pushed(
+                lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
+      }
+    }
+    if (!history.terms.equals(Terms.SILENT)) {
+      Statement claim = history.terms.asClaim(lane.id(), key);
+      notes.add(
+          new Note.Said(
+              claim != null ? claim : new Statement.Restate(lane.id(), key, history.terms)));
+    }
+    return notes;
+  }
+
+  void sweep(Lane lane, long floorMs, long nowMs) {
+    sweepCredit += sweep.size();
+    for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
+      if (leftInSweep-- == 0) {
+        // Each round counts the histories anew.
+        historyBytes = Math.max(sweptBytes, (long) HISTORY_BYTES * sweep.size());
+        sweptBytes = 0;
+        leftInSweep = sweep.size() - 1;
+      }
+      KeyHistory history = sweep.remove();
+      history.forgetBefore(store.firstSeq(), floorMs, lane);
+      history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
+      if (history.isBlank()) {
+        histories.remove(history.key);
+      } else {
+        sweep.add(history);
+        sweptBytes +=
+            HISTORY_BYTES
+                + history.key.length()
+                + (long) SENT_BYTES * history.sentCount()
+                + (history.load == null ? 0 : history.load.heldBytes());
+      }
+    }
+  }
+
+  /** The key's history, which is begun if it has none. */
+  KeyHistory open(String key, long seenMs) {
+    KeyHistory history = histories.get(key);
+    if (history == null) {
+      history = new KeyHistory(key, seenMs);
+      histories.put(key, history);
+      historyBytes += HISTORY_BYTES + key.length();
+      sweep.add(history);
+    }
+    return history;
+  }
+}

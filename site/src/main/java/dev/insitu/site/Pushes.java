@@ -1,0 +1,142 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Projection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The events of one key that one report pushes, and the columns that each of them takes along. */
+final class Pushes {
+  /**
+   * An event that weighs this much to a rule is pushed with that rule's columns, asked for or not.
+   */
+  private static final double NOTABLE = 1.0 / 32;
+
+  /** A site sends no more of one window again, as an alert shows only a few. */
+  private static final int MOST_EXHIBITS = 8;
+
+  /** Three events of this weight may be a hit, and be alerted without a pull. */
+  private static final double DECISIVE = 1.0 / 3;
+
+  /**
+   * @param evidence whether an alert may follow without another pull, and need it as an exhibit
+   */
+  private record Push(SavedEvent saved, Projection columns, boolean evidence, int cause) {}
+
+  private final Lane lane;
+  private final KeyHistory history;
+  private final KeyEvents events;
+  private final Map<Long, Push> pushes = new TreeMap<>();
+  private @Nullable LaneRule pulled;
+
+  Pushes(Lane lane, KeyHistory history, KeyEvents events) {
+    this.lane = lane;
+    this.history = history;
+    this.events = events;
+  }
+
+  /** A watched event is one under a limit of nothing. */
+  void add(RuleFilter rule, SavedEvent saved, boolean watched) {
+    Projection columns = rule.rule().columns();
+    boolean evidence =
+        rule.pushesAll() && Exhibits.isChosen(saved.seq(), rule.rule().weight(saved.event()))
+            || watched;
+    pushes.merge(
+        saved.seq(),
+        new Push(saved, columns, evidence, rule.cause()),
+        (before, more) ->
+            new Push(
+                saved,
+                before.columns().and(columns),
+                evidence || before.evidence(),
+                before.cause()));
+    rule.chargePush();
+  }
+
+  /** Whether the rule has the event once this report has arrived. */
+  boolean isKnownTo(LaneRule rule, long seq) {
+    Push push = pushes.isEmpty() ? null : pushes.get(seq);
+    return push != null && push.columns().covers(rule.columns()) || history.isKnownTo(rule, seq);
+  }
+
+  void markPulled(LaneRule rule) {
+    pulled = rule;
+  }
+
+  /** Sends the heavy pushed events of a span again, as exhibits, unless they were sent as such. */
+  void exhibit(LaneRule rule, long fromMs, long untilMs) {
+    if (history.newestSentMs < fromMs) {
+      return;
+    }
+    events.from(fromMs).stream()
+        .filter(
+            saved ->
+                saved.event().time() >= fromMs
+                    && saved.event().time() < untilMs
+                    && history.isKnownTo(rule, saved.seq()))
+        .filter(saved -> rule.isRelevant(saved.event()) && rule.isHeavy(saved.event()))
+        .limit(MOST_EXHIBITS)
+        .filter(saved -> !Objects.requireNonNull(history.sent(saved.seq())).exhibit())
+        .forEach(
+            saved ->
+                pushes.putIfAbsent(saved.seq(), new Push(saved, rule.columns(), true, rule.id())));
+  }
+
+  void addTo(List<Note> notes, List<RuleFilter> rules) {
+    Push specimen = specimen();
+    pushes.values().forEach(push -> notes.add(note(push, push == specimen, rules)));
+  }
+
+  /**
+   * The heaviest event of an answer is an exhibit, so that an alert has evidence from each site.
+   */
+  private @Nullable Push specimen() {
+    LaneRule rule = pulled;
+    return rule == null
+        ? null
+        : pushes.values().stream()
+            .filter(push -> rule.isRelevant(push.saved().event()))
+            .max(Comparator.comparingDouble(push -> rule.weight(push.saved().event())))
+            .filter(push -> rule.weight(push.saved().event()) > rule.heaviest() / 64)
+            .orElse(null);
+  }
+
+  /**
+   * An event that goes a second time takes the columns of all rules, so that it won't go a third.
+   */
+  private Note note(Push push, boolean specimen, List<RuleFilter> rules) {
+    long seq = push.saved().seq();
+    KeyHistory.Sent before = history.sent(seq);
+    Projection columns = before == null ? push.columns() : before.columns().and(push.columns());
+    double weight = 0;
+    for (RuleFilter other : rules) {
+      LaneRule rule = other.rule();
+      if (rule.isRelevant(push.saved().event())) {
+        double own = rule.countsSites() ? 0 : rule.weight(push.saved().event());
+        columns = before != null || own >= NOTABLE ? columns.and(rule.columns()) : columns;
+        weight = push.columns().covers(rule.columns()) ? Math.max(weight, own) : weight;
+      }
+    }
+    // A key's first heavy events are often a fraud's. Later ones are asked for again if they
+    // matter.
+    boolean exhibit =
+        specimen
+            || push.evidence() && history.sentCount() == 0 && pushes.size() == 1
+            || before != null && before.exhibit()
+            || (weight <= LaneRule.HEAVY
+                ? Exhibits.isChosen(seq, weight)
+                : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE);
+    return new Note.Pushed(
+        lane.id(),
+        seq,
+        exhibit,
+        exhibit ? lane.allColumns() : columns,
+        before == null ? null : before.columns(),
+        push.cause());
+  }
+}
