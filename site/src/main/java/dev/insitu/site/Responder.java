@@ -61,8 +61,8 @@ final class Responder {
     if (rule.pushesAll() && isAboutLateEvents(rule, pull) && isCheapToRead()) {
       // Ceilings from before the site gave up filtering would be pulled anew for each late event.
       limit(rule, Time.DAWN, Math.max(pull.untilMs(), Time.ceil(nowMs)), Level.NONE);
-      filter.exhibit(rule.rule(), pull.fromMs(), pull.untilMs());
-      filter.markPulled(rule.rule());
+      filter.pushes().exhibit(rule.rule(), pull.fromMs(), pull.untilMs());
+      filter.pushes().markPulled(rule.rule());
     } else if (pull.level() == Level.NONE) {
       long untilMs = withinQuota(pull, unsent);
       limit(rule, pull.fromMs(), untilMs, Level.NONE);
