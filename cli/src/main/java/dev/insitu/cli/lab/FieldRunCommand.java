@@ -1,7 +1,9 @@
 package dev.insitu.cli.lab;
 
+import dev.insitu.lab.field.Outage;
 import dev.insitu.lab.field.Performance;
 import dev.insitu.lab.field.Programme;
+import dev.insitu.lab.traffic.Scenario;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,9 @@ final class FieldRunCommand implements Callable<Integer> {
   @Option(names = "--phones", paramLabel = "N", description = "Each calls every 15 s on average.")
   private int phones = 30_000_000;
 
+  @Option(names = "--storm", paramLabel = "KIND", description = "storm, mixed or waves.")
+  private Scenario storm = Scenario.STORM;
+
   @Option(names = "--storm-at", paramLabel = "SECONDS", description = "When the storm sets in.")
   private long stormAt = 780;
 
@@ -46,21 +51,35 @@ final class FieldRunCommand implements Callable<Integer> {
 
   @Option(
       names = "--kill",
-      paramLabel = "SECONDS=SITE",
-      description = "Kills a site's leader, or an active 'coordinator', for 20 s.")
+      paramLabel = "SECONDS=VICTIM",
+      split = ",",
+      description = {
+        "Kills a site's leader (s3) or a follower (s3-follower), or the coordinator that is",
+        "active-first, active-last, log-leader or standby, or the whole active-location."
+      })
   private Map<Long, String> kills = new TreeMap<>();
+
+  @Option(
+      names = "--pause",
+      paramLabel = "SECONDS=VICTIM",
+      split = ",",
+      description = "Pauses one of those.")
+  private Map<Long, String> pauses = new TreeMap<>();
+
+  @Option(names = "--down", paramLabel = "SECONDS", description = "How long a victim is out.")
+  private long down = 20;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<Programme.Kill> planned = new ArrayList<>();
-    kills.forEach(
-        (at, victim) ->
-            planned.add(new Programme.Kill(victim.equals("coordinator") ? "" : victim, at * 1000)));
+    List<Outage> planned = new ArrayList<>();
+    kills.forEach((at, who) -> planned.add(Outage.of(false, who, at * 1000, (at + down) * 1000)));
+    pauses.forEach((at, who) -> planned.add(Outage.of(true, who, at * 1000, (at + down) * 1000)));
     Programme programme =
         new Programme(
             seed,
             phones,
             start * 1000,
+            storm,
             stormAt * 1000,
             hotAt * 1000,
             callers,

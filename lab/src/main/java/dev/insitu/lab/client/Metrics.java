@@ -19,6 +19,18 @@ public record Metrics(List<String> lines) {
     return sum("insitu_coordinator_active") > 0;
   }
 
+  public long warmShards() {
+    return sum("insitu_coordinator_warm_shards");
+  }
+
+  public long recordBytesSent() {
+    return sum("insitu_link_record_bytes_total{reach=\"distant\"}");
+  }
+
+  public long nearDatagramBytesSent() {
+    return sum("insitu_link_sent_datagram_bytes_total{reach=\"near\"}");
+  }
+
   public long recordsSent() {
     return sum("insitu_link_records_total{reach=\"distant\"}");
   }

@@ -58,7 +58,7 @@ public record Daemon(Path log, long pid) {
   }
 
   /** Sends a signal that Java has no call for, such as STOP. */
-  void signal(String name) throws IOException {
+  public void signal(String name) throws IOException {
     if (isRunning()) {
       new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().onExit().join();
     }

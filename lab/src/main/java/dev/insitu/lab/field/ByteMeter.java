@@ -45,6 +45,7 @@ final class ByteMeter {
         if (location != null) {
           boolean near = location.equals(node.place());
           tally.add(near ? Sum.WITHIN_TEAM_BYTES : Sum.BETWEEN_TEAMS_BYTES, sent);
+          tally.add(Sum.ALERT_LOG_BYTES, !near && isOfAlertLog(connection) ? sent : 0);
         }
       } else if (location == null) {
         tally.add(Sum.WITHIN_SITE_BYTES, sent);
@@ -58,6 +59,12 @@ final class ByteMeter {
           tally.read(Tally.Gauge.LINK_BYTES, member, bytes);
         });
     earlier = present;
+  }
+
+  private boolean isOfAlertLog(Connection connection) {
+    return host.fleet().coordinators().stream()
+        .map(node -> host.fleet().deployment.endpointsOf(node.name()).replication().port())
+        .anyMatch(port -> port == connection.local().port() || port == connection.remote().port());
   }
 
   private int httpPort(LocalNode node) {

@@ -119,6 +119,8 @@ public final class FieldReport {
           load              %,d events, %,.0f a second
           per 1,000 events  %,.0f bytes (%,.0f on sites' links, %,.0f between locations)
                             %,.2f records, %,.2f frames
+          sites' links      %,.1f bytes in datagrams and the rest in TCP; the sites' records took %,.1f
+          coordinators      %,.1f in datagrams, %,.1f for the alert log; their records took %,.1f
           staying local     %,.0f bytes within teams, %,.0f within sites, per 1,000 events
           cross-check       coordinators' interfaces carried %.2f times the bytes counted for them
           busiest link      %s, %,d bytes in its peak second
@@ -137,6 +139,11 @@ public final class FieldReport {
             far / thousands,
             tally.get(Sum.RECORDS) / thousands,
             tally.get(Sum.FRAMES) / thousands,
+            tally.get(Sum.SITE_DATAGRAM_BYTES) / thousands,
+            tally.get(Sum.SITE_RECORD_BYTES) / thousands,
+            tally.get(Sum.COORDINATOR_DATAGRAM_BYTES) / thousands,
+            tally.get(Sum.ALERT_LOG_BYTES) / thousands,
+            tally.get(Sum.COORDINATOR_RECORD_BYTES) / thousands,
             near / thousands,
             tally.get(Sum.WITHIN_SITE_BYTES) / thousands,
             tally.get(Sum.INTERFACE_BYTES) / (links + 2.0 * (far + near)),

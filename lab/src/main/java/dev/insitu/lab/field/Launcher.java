@@ -96,6 +96,13 @@ public final class Launcher {
     }
   }
 
+  void signal(LocalNode node, String name) throws IOException {
+    Optional<Daemon> process = running(node);
+    if (process.isPresent()) {
+      process.get().signal(name);
+    }
+  }
+
   Optional<Daemon> running(LocalNode node) throws IOException {
     return Files.exists(pidFile(node))
         ? Optional.of(new Daemon(log(node), JsonFiles.read(pidFile(node), Long.class)))

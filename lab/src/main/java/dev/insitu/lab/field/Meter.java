@@ -64,25 +64,32 @@ final class Meter {
       Clock.sleepUntil(programme.startMs() + atMs);
       try {
         Metrics metrics = Metrics.of(client, node);
-        journal.at(
-            atMs - Journal.STEP_MS,
-            tally -> {
-              tally.add(Sum.RECORDS, rise(node.name() + " records", metrics.recordsSent()));
-              tally.add(Sum.FRAMES, rise(node.name() + " frames", metrics.framesSent()));
-              // The kernel counts UDP only by interface, which the report holds these against.
-              long sent = rise(node.name() + " sent", metrics.datagramBytesSent());
-              long received = rise(node.name() + " received", metrics.datagramBytesReceived());
-              if (node.site() == null) {
-                tally.add(Sum.BETWEEN_TEAMS_BYTES, sent);
-              } else {
-                tally.add(Sum.SITE_LINK_BYTES, sent + received);
-                // A coordinator counts its datagrams to sites among those to other teams.
-                tally.add(Sum.BETWEEN_TEAMS_BYTES, -received);
-              }
-            });
+        journal.at(atMs - Journal.STEP_MS, tally -> addMetrics(node, metrics, tally));
       } catch (IOException downForNow) {
         journal.count("unanswered scrapes", 1);
       }
+    }
+  }
+
+  private void addMetrics(LocalNode node, Metrics metrics, Tally tally) {
+    tally.add(Sum.RECORDS, rise(node.name() + " records", metrics.recordsSent()));
+    tally.add(Sum.FRAMES, rise(node.name() + " frames", metrics.framesSent()));
+    long recordBytes = rise(node.name() + " record bytes", metrics.recordBytesSent());
+    // The kernel counts UDP only by interface, which the report holds these against.
+    long sent = rise(node.name() + " sent", metrics.datagramBytesSent());
+    long received = rise(node.name() + " received", metrics.datagramBytesReceived());
+    long near = rise(node.name() + " near", metrics.nearDatagramBytesSent());
+    // A coordinator counts its datagrams to sites among those to other locations.
+    long betweenTeams = node.site() == null ? sent - near : -received;
+    tally.add(Sum.BETWEEN_TEAMS_BYTES, betweenTeams);
+    tally.add(Sum.COORDINATOR_DATAGRAM_BYTES, betweenTeams);
+    if (node.site() == null) {
+      tally.add(Sum.WITHIN_TEAM_BYTES, near);
+      tally.add(Sum.COORDINATOR_RECORD_BYTES, recordBytes);
+    } else {
+      tally.add(Sum.SITE_LINK_BYTES, sent + received);
+      tally.add(Sum.SITE_DATAGRAM_BYTES, sent + received);
+      tally.add(Sum.SITE_RECORD_BYTES, recordBytes);
     }
   }
 

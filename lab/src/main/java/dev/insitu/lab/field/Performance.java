@@ -3,9 +3,7 @@ package dev.insitu.lab.field;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Clock;
 import dev.insitu.lab.client.Crew;
-import dev.insitu.lab.client.Metrics;
 import dev.insitu.lab.cluster.JsonFiles;
-import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -13,13 +11,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One machine's part in a run: its sites' calls, its coordinators' alerts, its meters and kills.
+ * One machine's part in a run: its sites' calls, its coordinators' alerts, its meters and faults.
  */
 public final class Performance {
   static final long SAVE_EVERY_MS = 10_000;
-
-  /** The victim is chosen before anyone dies, or its successor might be taken for it. */
-  private static final long AIM_MS = 1_000;
 
   private final Host host;
   private final Programme programme;
@@ -62,38 +57,10 @@ public final class Performance {
     host.nodes().forEach(node -> jobs.add(() -> meter.followMetrics(node, client)));
     host.fedSites().forEach(it -> jobs.add(new Feeder(host, programme, it, client, crew, journal)));
     host.coordinators().forEach(it -> jobs.add(new Watcher(host, programme, it, client, journal)));
-    for (Programme.Kill kill : programme.kills()) {
-      suspects(kill).forEach(node -> jobs.add(() -> killIfInCharge(node, kill.atMs())));
+    for (Outage outage : programme.outages()) {
+      jobs.add(new FaultInjector(host, programme.startMs(), outage, client, journal));
     }
     return jobs;
-  }
-
-  private List<LocalNode> suspects(Programme.Kill kill) {
-    List<String> firstOfTeams =
-        host.fleet().deployment.topology().teams().stream().map(it -> it.members().get(0)).toList();
-    return host.nodes().stream()
-        .filter(
-            node ->
-                kill.site().isEmpty()
-                    ? firstOfTeams.contains(node.name())
-                    : kill.site().equals(node.site()))
-        .toList();
-  }
-
-  private void killIfInCharge(LocalNode node, long atMs) throws IOException, InterruptedException {
-    Launcher launcher = new Launcher(host);
-    Clock.sleepUntil(programme.startMs() + atMs - AIM_MS);
-    if (launcher.running(node).isEmpty()) {
-      return;
-    }
-    Metrics metrics = Metrics.of(client, node);
-    if (node.site() == null ? metrics.isActiveCoordinator() : metrics.leads()) {
-      Clock.sleepUntil(programme.startMs() + atMs);
-      launcher.kill(node);
-      journal.note("killed %s at %d s".formatted(node.name(), atMs / 1000));
-      Clock.sleepUntil(programme.startMs() + atMs + Programme.DOWN_MS);
-      launcher.start(node);
-    }
   }
 
   private void keepSaving() throws IOException, InterruptedException {

@@ -16,28 +16,19 @@ public record Programme(
     long seed,
     int phones,
     long startMs,
+    Scenario storm,
     long stormAtMs,
     long hotAtMs,
     int callers,
     long spanMs,
-    List<Kill> kills) {
+    List<Outage> outages) {
 
   /** The log is watched for so long after the last call. */
   static final long AFTERMATH_MS = 10_000;
 
-  /** A killed node is started again after this. */
-  static final long DOWN_MS = 20_000;
-
-  /**
-   * The death of a site's leader, or of a coordinator of the active team.
-   *
-   * @param site empty for a coordinator
-   */
-  public record Kill(String site, long atMs) {}
-
   Traffic traffic(int sites) {
     return new Traffic(
-        TrafficSpec.of(Scenario.STORM, seed, sites, phones, spanMs).withOnset(stormAtMs, callers),
+        TrafficSpec.of(storm, seed, sites, phones, spanMs).withOnset(stormAtMs, callers),
         TrafficSpec.of(Scenario.HOT, seed, sites, phones, spanMs).withOnset(hotAtMs, callers));
   }
 
@@ -46,14 +37,6 @@ public record Programme(
   }
 
   List<Fault> faults() {
-    return kills.stream()
-        .map(
-            kill ->
-                new Fault(
-                    kill.site().isEmpty() ? Fault.Kind.COORDINATOR : Fault.Kind.SITE_MACHINE,
-                    kill.site(),
-                    kill.atMs(),
-                    kill.atMs() + DOWN_MS))
-        .toList();
+    return outages.stream().map(Outage::fault).toList();
   }
 }

@@ -19,6 +19,12 @@ record Tally(
     EVENTS,
     SITE_LINK_BYTES,
     BETWEEN_TEAMS_BYTES,
+    /** The parts of those two that are datagrams, records, or the alert log's replication. */
+    SITE_DATAGRAM_BYTES,
+    SITE_RECORD_BYTES,
+    COORDINATOR_DATAGRAM_BYTES,
+    COORDINATOR_RECORD_BYTES,
+    ALERT_LOG_BYTES,
     WITHIN_TEAM_BYTES,
     WITHIN_SITE_BYTES,
     /** Sent and received by the coordinators' machines, as their interfaces count. */

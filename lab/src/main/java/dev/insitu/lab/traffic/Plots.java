@@ -22,6 +22,7 @@ final class Plots {
     return switch (spec.scenario()) {
       case STORM -> Stream.of(new Storm(spec, population));
       case WAVES -> Stream.of(new StormWaves(spec, population));
+      case MIXED -> Stream.of(new MixedStorm(spec, population));
       case HOT -> Stream.of(new Rush(spec, population));
       case SIMMER -> Stream.of(new Simmer(spec, population));
       case FLOOD -> Stream.of(new Flood(spec, population));

@@ -9,6 +9,8 @@ public enum Scenario {
   STORM,
   /** From the onset, waves of phones nearly match the main rule, each in its own way. */
   WAVES,
+  /** From the onset, 5% of phones stay near that threshold, each with calls of its own shape. */
+  MIXED,
   /** Each phone makes about 30 calls a day, in bursts, and moves as people do. */
   SPARSE,
   /** At the onset, a crowd dials one premium number within a minute. */

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
  * how common each {@link Shortfall} is. A few phones cross the threshold.
  */
 final class StormWaves implements Habit {
-  private static final long WINDOW_MS = 600_000;
-  private static final int NEEDED_SECONDS = 2_400;
+  static final long WINDOW_MS = 600_000;
+  static final int NEEDED_SECONDS = 2_400;
   private static final int ONE_PHONE_IN = 12;
   private static final int MOST_SITES = 7;
 
@@ -112,7 +112,7 @@ final class StormWaves implements Habit {
   }
 
   /** The score at which so many of the calls are premium with this chance, found by bisection. */
-  private static double scoreFor(double chance, int needed, int calls) {
+  static double scoreFor(double chance, int needed, int calls) {
     double score = 0.5;
     for (double step = 0.25; step > 1e-3; step /= 2) {
       double tail = 0;

@@ -6,6 +6,7 @@ import dev.insitu.lab.client.Crew;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.reference.Reference;
+import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.node.config.DeploymentFolder;
 import dev.insitu.node.config.HostList;
 import dev.insitu.protocol.Command;
@@ -38,7 +39,7 @@ class ExaminerTest {
   private static final long LEAD_MS = 4_000;
 
   private static final Programme PROGRAMME =
-      new Programme(1, 1_000, START_MS, 0, 500_000, 300, 600_000, List.of());
+      new Programme(1, 1_000, START_MS, Scenario.STORM, 0, 500_000, 300, 600_000, List.of());
 
   @TempDir Path folder;
   private final List<Host> hosts = new ArrayList<>();
