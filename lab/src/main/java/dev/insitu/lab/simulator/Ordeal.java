@@ -45,6 +45,7 @@ public final class Ordeal {
   private final boolean apart;
   private final long spanMs;
   private final Workload workload;
+  private final ExtremeKeys extremeKeys;
   private final World world;
   private final StreamChanges streamChanges;
   private final History history;
@@ -73,7 +74,9 @@ public final class Ordeal {
     Topology topology =
         World.topology(
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
-    this.world = new World(topology, workload.script(), plan, true, random.nextLong());
+    this.extremeKeys = new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs);
+    this.world =
+        new World(topology, workload.script(extremeKeys.rules()), plan, true, random.nextLong());
     this.streamChanges = new StreamChanges(world, new SplittableRandom(~seed), this.diary);
     this.history = new History(world.script.rules());
     if (diary != null) {
@@ -99,6 +102,7 @@ public final class Ordeal {
     new Nemesis(world, random.split(), history, this::nowMs, spanMs, apart, diary).start();
     streamChanges.start(spanMs, workload);
     sendCalls();
+    extremeKeys.start(world.timeline, this::nowMs, this::send);
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
@@ -118,12 +122,16 @@ public final class Ordeal {
   private void sendCalls() {
     List<Event> events = workload.batch(nowMs());
     if (!events.isEmpty()) {
-      Batch batch = streamChanges.batch(new Batch.Identity(0, ++batches, 0), events);
-      send(batch, nowMs(), new CompletableFuture<>());
+      send(events);
     }
     if (world.timeline.nowMs() < spanMs) {
       world.timeline.after(random.nextLong(2 * workload.gapMs + 1), this::sendCalls);
     }
+  }
+
+  private void send(List<Event> events) {
+    Batch batch = streamChanges.batch(new Batch.Identity(0, ++batches, 0), events);
+    send(batch, nowMs(), new CompletableFuture<>());
   }
 
   /** Tries the site's members until one answers. Earlier tries may still get through meanwhile. */

@@ -43,7 +43,7 @@ final class Workload {
     this.hasCrowd = random.nextInt(8) == 0;
   }
 
-  Script script() {
+  Script script(String furtherRules) {
     StringBuilder text = new StringBuilder(RandomRules.SCHEMA_TEXT);
     for (int rules = hasCrowd ? 0 : random.nextInt(1, 4); rules > 0; rules--) {
       text.append(ruleText("rule" + rules));
@@ -53,7 +53,7 @@ final class Workload {
           "CREATE RULE crowd ON things PARTITION BY subject WITHIN %d MILLISECONDS WHERE risky HAVING COUNT(*) >= 600 WITH PROBABILITY >= 0.8 QUIET %d MILLISECONDS;"
               .formatted(8 * withinMs, random.nextLong(4 * withinMs, 16 * withinMs)));
     }
-    return Script.parse(text.toString());
+    return Script.parse(text + furtherRules);
   }
 
   String ruleText(String name) {

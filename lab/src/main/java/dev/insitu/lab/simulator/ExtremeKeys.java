@@ -1,0 +1,86 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
+
+/**
+ * Traffic that takes an {@link Ordeal} off the usual paths, in one run of eight each. One key whose
+ * verdict is too costly for a shard's turn creeps up to its threshold. Or hundreds of keys are one
+ * event short of a match, so that checkpoints and recoveries have many parts.
+ */
+final class ExtremeKeys {
+  private static final int SUBJECT_OF_COSTLY_KEY = 100_000;
+  private static final int LABEL = 2;
+  private static final int SECONDS = 4;
+  private static final int RISKY = 5;
+  private static final int MANY_KEYS = 500;
+
+  private final SplittableRandom random;
+  private final List<String> sites;
+  private final RandomRules values;
+  private final long spanMs;
+  private final boolean hasCostlyKey;
+  private final boolean hasManyKeys;
+
+  ExtremeKeys(SplittableRandom random, List<String> sites, long spanMs) {
+    this.random = random;
+    this.sites = sites;
+    this.values = new RandomRules(random, sites, spanMs);
+    this.spanMs = Math.min(spanMs, 240_000);
+    this.hasCostlyKey = random.nextInt(8) == 0;
+    this.hasManyKeys = random.nextInt(8) == 0;
+  }
+
+  /** The rules that this traffic is meant for. The run's other rules read it too. */
+  String rules() {
+    return (hasCostlyKey ? rule("costly", "SUM(seconds) > 130000") : "")
+        + (hasManyKeys ? rule("many", "COUNT(DISTINCT site) >= 2") : "");
+  }
+
+  private String rule(String name, String having) {
+    return "CREATE RULE %s ON things PARTITION BY subject WITHIN %d MILLISECONDS WHERE label = '%s' AND risky HAVING %s WITH PROBABILITY >= 0.7;"
+        .formatted(name, spanMs, name, having);
+  }
+
+  /** Schedules the batches. The clock is the cluster's. */
+  void start(Timeline timeline, LongSupplier clock, Consumer<List<Event>> sender) {
+    for (int batch = 0; hasCostlyKey && batch < 12; batch++) {
+      timeline.after(
+          random.nextLong(spanMs),
+          () -> sender.accept(batch("costly", 10, i -> SUBJECT_OF_COSTLY_KEY, clock.getAsLong())));
+    }
+    if (hasManyKeys) {
+      int first = SUBJECT_OF_COSTLY_KEY + 1;
+      timeline.after(
+          random.nextLong(spanMs / 4),
+          () -> sender.accept(batch("many", MANY_KEYS, i -> first + i, clock.getAsLong())));
+      for (int batch = 0; batch < 40; batch++) {
+        timeline.after(
+            random.nextLong(spanMs),
+            () ->
+                sender.accept(
+                    batch("many", 1, i -> first + random.nextInt(MANY_KEYS), clock.getAsLong())));
+      }
+    }
+  }
+
+  private List<Event> batch(String label, int count, IntUnaryOperator keyAt, long nowMs) {
+    String site = sites.get(random.nextInt(sites.size()));
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      List<Value> row = new ArrayList<>(values.eventValues(keyAt.applyAsInt(i)));
+      row.set(LABEL, new Value.Text(label));
+      row.set(SECONDS, new Value.Int(random.nextInt(3_000)));
+      row.set(RISKY, new Value.Chance(random.nextDouble(0.8, 0.95)));
+      events.add(new Event(nowMs - random.nextInt(50), site, row));
+    }
+    return events;
+  }
+}
