@@ -1,6 +1,7 @@
 package dev.insitu.cli;
 
 import dev.insitu.cli.client.AlertsCommand;
+import dev.insitu.cli.client.CostsCommand;
 import dev.insitu.cli.client.ExplainCommand;
 import dev.insitu.cli.client.ForceVoteCommand;
 import dev.insitu.cli.client.RulesCommand;
@@ -17,6 +18,7 @@ import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
 import dev.insitu.cli.operations.ClusterCommand;
+import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
 import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
@@ -35,6 +37,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       StatusCommand.class,
+      CostsCommand.class,
       AlertsCommand.class,
       SendCommand.class,
       RulesCommand.class,
@@ -45,6 +48,7 @@ import picocli.CommandLine.ScopeType;
       DeployCommand.class,
       ReplaceCommand.class,
       SiteCommand.class,
+      CoordinatorCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,

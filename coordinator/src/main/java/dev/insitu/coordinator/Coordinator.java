@@ -42,6 +42,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 
 /**
  * One coordinator. It runs on three kinds of thread, so that none waits for another's work:
@@ -125,11 +126,12 @@ public final class Coordinator {
     receiver = new ReportReceiver(topology, alertLog, streams, dispatcher, gaps, planner, overload);
     bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
     gateway = new SiteGateway(node, topology, sites, network, alertLog, bootstrap, view, receiver);
+    Predicate<String> near = other -> liveness.topology().isNeighbour(node, other);
     router =
-        new SiteRouter(node, topology, sites, network, () -> view.assignment(), gateway, receiver);
+        new SiteRouter(
+            node, topology, sites, network, () -> view.assignment(), near, gateway, receiver);
     checkpointSender = new CheckpointSender(network, dispatcher::shard);
-    checkpointReceiver =
-        new CheckpointReceiver(topology.teamOf(node).members(), network, dispatcher::shard);
+    checkpointReceiver = new CheckpointReceiver(near, network, dispatcher::shard);
     queryClient = new QueryClient(this::send);
     queryServer = new QueryServer(dispatcher, this::send);
   }

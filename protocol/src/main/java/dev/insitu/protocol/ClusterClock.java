@@ -24,8 +24,8 @@ public final class ClusterClock {
 
   private final String node;
   private final Network network;
-  private final List<String> peers;
-  private final Set<String> coordinators;
+  private List<String> peers;
+  private Set<String> coordinators;
   private final boolean atSite;
 
   private final long startedMs;
@@ -60,6 +60,12 @@ public final class ClusterClock {
             .orElse(new ClockOffsetEstimate(ClockSourceRank.WALL, offsetMs, 0));
     this.estimates = new ClockOffsetEstimates(node, own);
     this.trust = own.trust();
+  }
+
+  /** Follows a change of the coordinators. */
+  public void reconfigure(Topology topology) {
+    peers = topology.peersOf(node);
+    coordinators = Set.copyOf(topology.coordinators());
   }
 
   /** What a clock adds to a reading's error: noise left uncorrected, and drift until the next. */

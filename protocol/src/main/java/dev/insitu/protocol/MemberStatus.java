@@ -5,6 +5,10 @@ import java.util.List;
 /**
  * What a coordinator says of itself in heartbeats.
  *
+ * @param seat its own word for it, so that no decision depends on which list of members a node has
+ *     read
+ * @param degraded whether its location has lost two or more members, and with them some shards'
+ *     copies
  * @param epoch rises each time that another location becomes the active one
  * @param activeLocation the position of the location that is active in this epoch, or {@link #NONE}
  * @param hearsActive false is a vote for replacing the active location
@@ -17,6 +21,8 @@ import java.util.List;
  */
 public record MemberStatus(
     String node,
+    Seat seat,
+    boolean degraded,
     long epoch,
     int activeLocation,
     boolean hearsActive,
@@ -52,6 +58,8 @@ public record MemberStatus(
   /** Whether the two differ only in what can wait for the next regular heartbeat. */
   public boolean hasSameNews(MemberStatus other) {
     return node.equals(other.node)
+        && seat.equals(other.seat)
+        && degraded == other.degraded
         && epoch == other.epoch
         && activeLocation == other.activeLocation
         && hearsActive == other.hearsActive
@@ -67,6 +75,17 @@ public record MemberStatus(
 
   public static MemberStatus blank(String node) {
     return new MemberStatus(
-        node, 0, NONE, false, false, 0, Shards.NONE, 0, List.of(), Ingress.BLANK);
+        node,
+        new Seat(0, false),
+        false,
+        0,
+        NONE,
+        false,
+        false,
+        0,
+        Shards.NONE,
+        0,
+        List.of(),
+        Ingress.BLANK);
   }
 }

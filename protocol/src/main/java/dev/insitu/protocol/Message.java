@@ -307,8 +307,10 @@ public sealed interface Message {
     }
   }
 
-  /** Asks a gateway for its sites, and for their traffic after an instant. */
-  record OverviewQuery(long id, long sinceMs) implements ForPeople {}
+  /**
+   * Asks a gateway for its sites, for their traffic after an instant, and perhaps for its costs.
+   */
+  record OverviewQuery(long id, long sinceMs, boolean costs) implements ForPeople {}
 
   record OverviewAnswer(long id, Overview part) implements ForPeople {}
 

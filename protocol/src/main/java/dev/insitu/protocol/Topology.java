@@ -3,18 +3,24 @@ package dev.insitu.protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Who takes part in a cluster. Nodes are known by name.
  *
  * @param beatMs how often every site closes its time and reports
  */
-public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster roster) {
+public record Topology(
+    List<Group> sites, List<Group> teams, int beatMs, Roster roster, Membership membership) {
   public static final int DEFAULT_BEAT_MS = 500;
-  private static final int LEAST_VOTERS = 3;
 
   /** The members of one site, or the coordinators of one location, which form a team. */
   public record Group(String name, List<String> members) {}
+
+  /** A cluster that has never had other coordinators. */
+  public Topology(List<Group> sites, List<Group> teams, int beatMs, Roster roster) {
+    this(sites, teams, beatMs, roster, Membership.of(teams));
+  }
 
   /** A cluster that has never had other sites, and keeps no share for any. */
   public Topology(List<Group> sites, List<Group> teams, int beatMs) {
@@ -22,32 +28,24 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
   }
 
   /**
-   * The members of a team that have links to the site at this position. The first that is alive is
-   * the site's gateway.
+   * The two members of a team that keep links to the site at this position. The first is normally
+   * its gateway, and the second takes its place at once.
    */
   public List<String> gateways(Group team, int site) {
-    int size = team.members().size();
     int seat = roster.seatOf(sites.get(site).name());
-    String first = team.members().get(seat % size);
-    // The sites of a member that fails are spread over all the others.
-    return size == 1
-        ? List.of(first)
-        : List.of(first, team.members().get((seat + 1 + seat / size % (size - 1)) % size));
+    return team.members().stream()
+        .sorted(Comparator.comparingInt(node -> membership.seatOf(node).rankFor(seat)))
+        .limit(2)
+        .toList();
   }
 
   public List<String> coordinators() {
     return teams.stream().flatMap(team -> team.members().stream()).toList();
   }
 
-  /**
-   * The coordinators that vote in the alert log: the lead of each team. While those are too few to
-   * survive a loss, the teams' second members join them, and then the third.
-   */
+  /** The coordinators that vote in the alert log. */
   public List<String> voters() {
-    return coordinators().stream()
-        .sorted(Comparator.comparingInt(node -> teamOf(node).members().indexOf(node)))
-        .limit(Math.max(LEAST_VOTERS, teams.size()))
-        .toList();
+    return membership.voters();
   }
 
   /** The first member of this coordinator's team. */
@@ -77,7 +75,22 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
     return -1;
   }
 
-  /** The nodes that this one keeps a link to. */
+  /** Whether this is a coordinator in the same team as the node. */
+  public boolean isNeighbour(String node, String other) {
+    return teamOf(node).members().contains(other);
+  }
+
+  /** Whether the two may have a link. Members of different sites may not. */
+  public boolean mayLink(String node, String other) {
+    if (membership.seats().containsKey(other)) {
+      return true;
+    }
+    int site = indexOf(sites, other);
+    return site >= 0
+        && (membership.seats().containsKey(node) || sites.get(site).members().contains(node));
+  }
+
+  /** The nodes that this one keeps a link to even while it has nothing to send them. */
   public List<String> peersOf(String node) {
     List<String> peers = new ArrayList<>();
     int site = indexOf(sites, node);
@@ -95,6 +108,61 @@ public record Topology(List<Group> sites, List<Group> teams, int beatMs, Roster 
     }
     peers.remove(node);
     return peers;
+  }
+
+  /** The same cluster with a new coordinator, which has no vote, in a team's first free seat. */
+  public Topology adding(String coordinator, String team) {
+    List<String> names = teams.stream().map(Group::name).toList();
+    if (!names.contains(team)) {
+      throw new IllegalArgumentException(
+          "there is no team %s; choose from %s".formatted(team, names));
+    }
+    List<String> members = new ArrayList<>(teams.get(names.indexOf(team)).members());
+    int free =
+        IntStream.range(0, Seat.COUNT)
+            .filter(
+                seat -> members.stream().noneMatch(it -> membership.seatOf(it).number() == seat))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException(team + " has a member for each shard"));
+    members.add(coordinator);
+    return having(
+        new Group(team, List.copyOf(members)), membership.with(coordinator, new Seat(free, false)));
+  }
+
+  /** The same cluster, in which a coordinator hands all its work to the rest of its team. */
+  public Topology draining(String coordinator) {
+    checkRemovable(coordinator);
+    Seat seat = new Seat(membership.seatOf(coordinator).number(), true);
+    return having(teamOf(coordinator), membership.with(coordinator, seat));
+  }
+
+  public Topology removing(String coordinator) {
+    checkRemovable(coordinator);
+    Group team = teamOf(coordinator);
+    return having(
+        new Group(
+            team.name(), team.members().stream().filter(it -> !it.equals(coordinator)).toList()),
+        membership.without(coordinator));
+  }
+
+  private void checkRemovable(String coordinator) {
+    if (indexOf(teams, coordinator) < 0) {
+      throw new IllegalArgumentException(
+          "there is no coordinator %s; choose from %s".formatted(coordinator, coordinators()));
+    } else if (voters().contains(coordinator)) {
+      throw new IllegalArgumentException(
+          coordinator
+              + " votes in the alert log, so it must stay; 'insitu replace' moves it to another machine");
+    }
+  }
+
+  private Topology having(Group changed, Membership later) {
+    return new Topology(
+        sites,
+        teams.stream().map(team -> team.name().equals(changed.name()) ? changed : team).toList(),
+        beatMs,
+        roster,
+        later);
   }
 
   /** The first beat that closes this instant. */

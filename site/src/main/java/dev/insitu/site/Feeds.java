@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The leader's way to the coordinators. Normally there is one {@link Feed}, straight to the site's
@@ -26,14 +27,14 @@ final class Feeds {
   }
 
   private final String node;
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final Network network;
   private final Map<Path, Feed> feeds = new LinkedHashMap<>();
 
   private boolean announced;
   private long helloBeat;
 
-  Feeds(String node, Topology topology, Network network) {
+  Feeds(String node, Supplier<Topology> topology, Network network) {
     this.node = node;
     this.topology = topology;
     this.network = network;
@@ -65,7 +66,7 @@ final class Feeds {
                       message -> send(path, message),
                       () -> network.isCongested(path.via())))
           .seek(subscription.next());
-      helloBeat = topology.beatOf(nowMs);
+      helloBeat = topology.get().beatOf(nowMs);
     }
   }
 
@@ -100,14 +101,17 @@ final class Feeds {
   void pump(long nowMs) {
     if (!announced) {
       announced = true;
-      int site = Topology.indexOf(topology.sites(), node);
-      for (Topology.Group location : topology.teams()) {
+      int site = Topology.indexOf(topology.get().sites(), node);
+      for (Topology.Group location : topology.get().teams()) {
         topology
+            .get()
             .gateways(location, site)
             .forEach(gateway -> network.send(gateway, new Message.Hello()));
       }
     }
-    long beat = topology.beatOf(nowMs);
+    // A removed coordinator can no longer end its subscription.
+    feeds.keySet().removeIf(path -> !topology.get().mayLink(node, path.via()));
+    long beat = topology.get().beatOf(nowMs);
     boolean hail = Math.abs(beat - helloBeat) >= HELLO_EVERY_BEATS;
     helloBeat = hail ? beat : helloBeat;
     for (Map.Entry<Path, Feed> feed : feeds.entrySet()) {

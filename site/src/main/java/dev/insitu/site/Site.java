@@ -33,7 +33,6 @@ public final class Site {
   private static final long NOT_LEADING = Long.MIN_VALUE;
 
   private final int position;
-  private final Topology topology;
 
   private final Tape tape;
 
@@ -54,6 +53,8 @@ public final class Site {
 
   /** While this member leads, the last beat that it has reported. */
   private volatile long ledBeat = NOT_LEADING;
+
+  private volatile Topology topology;
 
   private boolean caughtUp;
   private boolean leading;
@@ -78,7 +79,7 @@ public final class Site {
     this.topology = topology;
 
     this.network = network;
-    this.feeds = new Feeds(node, topology, network);
+    this.feeds = new Feeds(node, () -> this.topology, network);
     this.log = log;
     this.seat = topology.sites().get(position).members().indexOf(node);
     this.admission = new AdmissionControl(topology);
@@ -256,6 +257,11 @@ public final class Site {
   }
 
   // Coordinators.
+
+  /** Follows a change of the coordinators. */
+  public void reconfigure(Topology later) {
+    topology = later;
+  }
 
   public void receive(String from, Message message) {
     if (Topology.indexOf(topology.teams(), from) < 0) {

@@ -1,5 +1,6 @@
 package dev.insitu.cli.operations;
 
+import dev.insitu.lab.cluster.CoordinatorChanges;
 import dev.insitu.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,24 @@ public final class ClusterCommand {
   void start(@Mixin Folder folder, @Parameters(paramLabel = "NODE") String node)
       throws IOException {
     folder.cluster().start(node);
+  }
+
+  @Command(
+      name = "add-coordinator",
+      description = "Starts one more coordinator, and prints its name once it is ready.")
+  void addCoordinator(
+      @Mixin Folder folder,
+      @Parameters(paramLabel = "LOCATION", description = "west, north or east.") String location)
+      throws IOException {
+    System.out.println(new CoordinatorChanges(folder.cluster()).add(location));
+  }
+
+  @Command(
+      name = "remove-coordinator",
+      description = "Drains a coordinator, stops it, and takes it out of the cluster.")
+  void removeCoordinator(@Mixin Folder folder, @Parameters(paramLabel = "NODE") String node)
+      throws IOException {
+    new CoordinatorChanges(folder.cluster()).remove(node);
   }
 
   @Command(description = "Silently stops all traffic between one place and the others.")

@@ -233,7 +233,7 @@ public final class SiteGateway {
     if (message instanceof Message.Hello
         && via.equals(node)
         && !gateway.isEmpty()
-        && !topology.teamOf(node).members().contains(gateway)) {
+        && assignment.activeLocation() != Topology.indexOf(topology.teams(), node)) {
       network.send(gateway, new Message.Relay(member, gateway, message));
     } else if (message instanceof Message.Reports) {
       Message stop = new Message.Subscribe(Message.Subscribe.Action.STOP, assignment.epoch(), 0);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Finds the way for what sites say and are told: to this coordinator, or on through it. */
@@ -24,8 +25,8 @@ public final class SiteRouter {
   private final SiteIds sites;
   private final Network network;
   private final Supplier<Assignment> assignment;
-  private final List<String> neighbours;
-  private final Set<String> peers;
+  private final Predicate<String> isNeighbour;
+
   private final Map<SiteId, Integer> positions = new HashMap<>();
   private final Map<SiteId, Set<Request>> requests = new LinkedHashMap<>();
   private final Set<SiteId> urgent = new HashSet<>();
@@ -39,6 +40,7 @@ public final class SiteRouter {
       SiteIds sites,
       Network network,
       Supplier<Assignment> assignment,
+      Predicate<String> isNeighbour,
       SiteGateway gateway,
       SiteGateway.Owner owner) {
     this.node = node;
@@ -48,8 +50,7 @@ public final class SiteRouter {
     this.assignment = assignment;
     this.gateway = gateway;
     this.owner = owner;
-    this.neighbours = topology.teamOf(node).members();
-    this.peers = Set.copyOf(topology.peersOf(node));
+    this.isNeighbour = isNeighbour;
     sites.all().forEach(site -> positions.put(site, positions.size()));
   }
 
@@ -99,7 +100,7 @@ public final class SiteRouter {
   private void relay(String carrier, Message.Relay relay, long nowMs) {
     SiteId origin = sites.ofMember(relay.from());
     SiteId target = sites.ofMember(relay.to());
-    boolean near = neighbours.contains(carrier);
+    boolean near = isNeighbour.test(carrier);
     if (origin != null && relay.to().equals(node)) {
       if (near) {
         owner.receive(origin, relay.message());
@@ -108,7 +109,7 @@ public final class SiteRouter {
       }
     } else if (origin == null && target != null && near) {
       gateway.toSite(target, relay.message());
-    } else if ((origin == null) != (target == null) && peers.contains(relay.to())) {
+    } else if ((origin == null) != (target == null)) {
       network.send(relay.to(), relay);
     }
   }

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Topology;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * follows the highest epoch.
  */
 final class ActiveLocationElector {
+  private static final Comparator<Location> READINESS =
+      Comparator.comparing(Location::isSound).thenComparingInt(Location::warmShards);
+
   private final Topology topology;
   private final int own;
 
@@ -57,21 +61,25 @@ final class ActiveLocationElector {
     active = active == own ? MemberStatus.NONE : active;
   }
 
-  /** Whether the active location is alive and can serve, by these locations' heartbeats. */
+  /**
+   * Whether the active location is alive, by these heartbeats. A degraded one yields to a sound
+   * one.
+   */
   boolean isServing(List<Location> locations) {
     return active != MemberStatus.NONE
-        && locations.get(active).canServe(topology)
+        && locations.get(active).isAlive()
+        && (locations.get(active).isSound() || locations.stream().noneMatch(Location::isSound))
         && (active == own || locations.get(active).isActiveIn(epoch));
   }
 
-  /** Of the other locations, the one with the most recent checkpoints. It is next in line. */
+  /** Of the other locations, the sound one with the most recent checkpoints. It is next in line. */
   @Nullable Location standby(List<Location> locations) {
     Location best = null;
     for (int step = 1; step <= locations.size(); step++) {
       Location next = locations.get((last + step) % locations.size());
       if (next.position() != active
-          && next.canServe(topology)
-          && (best == null || next.warmShards() > best.warmShards())) {
+          && next.isAlive()
+          && (best == null || READINESS.compare(next, best) > 0)) {
         best = next;
       }
     }

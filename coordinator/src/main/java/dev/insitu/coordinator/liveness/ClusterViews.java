@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Seat;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link ClusterView} from the live coordinators' statuses. */
@@ -18,23 +18,18 @@ final class ClusterViews {
   private final String node;
   private final Topology topology;
   private final int own;
-  private final List<ShardAssignor> assignors;
+
   private final Map<String, Integer> sitePositions = new HashMap<>();
 
   /** For each location, its live members and the gateways that follow from them. */
-  private final Map<Integer, Map.Entry<List<String>, List<String>>> gateways = new HashMap<>();
+  private final Map<Integer, Map.Entry<Map<String, Seat>, List<String>>> gateways = new HashMap<>();
 
   ClusterViews(String node, Topology topology) {
     this.node = node;
     this.topology = topology;
     this.own = Topology.indexOf(topology.teams(), node);
-    this.assignors =
-        topology.teams().stream().map(group -> new ShardAssignor(group.members())).toList();
-    topology.sites().forEach(site -> sitePositions.put(site.name(), sitePositions.size()));
-  }
 
-  ShardAssignor assignorOf(int location) {
-    return assignors.get(location);
+    topology.sites().forEach(site -> sitePositions.put(site.name(), sitePositions.size()));
   }
 
   /** The site's position in the topology, or -1. */
@@ -88,16 +83,12 @@ final class ClusterViews {
       Location standby = elector.standby(locations);
       members = names(active);
       for (int shard = 0; shard < Shards.COUNT; shard++) {
-        MemberStatus owner = assignorOf(active.position()).ownerOf(shard, active);
+        MemberStatus owner = ShardAssignor.ownerOf(shard, active);
         owners.set(shard, owner == null ? "" : owner.node());
         shards.merge(owners.get(shard), Shards.only(shard), (one, other) -> one | other);
         if (Shards.contains(owned, shard)) {
-          near.set(shard, assignorOf(own).firstChoice(shard, active, node));
-          distant.set(
-              shard,
-              standby == null
-                  ? ""
-                  : assignorOf(standby.position()).firstChoice(shard, standby, ""));
+          near.set(shard, ShardAssignor.standbyOf(shard, active, node));
+          distant.set(shard, standby == null ? "" : ShardAssignor.standbyOf(shard, standby, ""));
         }
       }
     }
@@ -116,7 +107,8 @@ final class ClusterViews {
   }
 
   private List<String> gatewaysIn(Location location) {
-    List<String> live = names(location);
+    Map<String, Seat> live = new HashMap<>();
+    location.members().forEach(member -> live.put(member.node(), member.seat()));
     return gateways
         .compute(
             location.position(),
@@ -125,8 +117,9 @@ final class ClusterViews {
                     ? last
                     : Map.entry(
                         live,
-                        IntStream.range(0, topology.sites().size())
-                            .mapToObj(site -> location.gatewayOf(topology, site))
+                        topology.sites().stream()
+                            .map(site -> topology.roster().seatOf(site.name()))
+                            .map(seat -> location.firstFor(seat, any -> true))
                             .toList()))
         .getValue();
   }

@@ -4,8 +4,11 @@ import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What each coordinator last said of itself, and when. Times are a {@link PauseMonitor}'s. */
@@ -13,15 +16,18 @@ final class HeartbeatTable {
   /** The statuses that came in one heartbeat. The first is its sender's. */
   private record Heard(List<MemberStatus> members, long atMs, long slackMs) {}
 
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final int location;
   private final Map<String, Heard> near = new HashMap<>();
   private final Map<Integer, Heard> distant = new HashMap<>();
 
+  /** The members of this location that have been at work since this one started. */
+  private final Set<String> workers = new HashSet<>();
+
   private long nowMs;
   private long ownSlackMs;
 
-  HeartbeatTable(Topology topology, int location) {
+  HeartbeatTable(Supplier<Topology> topology, int location) {
     this.topology = topology;
     this.location = location;
   }
@@ -40,6 +46,11 @@ final class HeartbeatTable {
     Heard heard = new Heard(members, nowMs, slackMs);
     if (from == location) {
       near.put(members.get(0).node(), heard);
+      if (members.get(0).seat().draining()) {
+        workers.remove(members.get(0).node());
+      } else if (members.get(0).fit()) {
+        workers.add(members.get(0).node());
+      }
     } else {
       distant.put(from, heard);
     }
@@ -48,7 +59,7 @@ final class HeartbeatTable {
   /** The live members of this location, this one included, in the order of the topology. */
   List<MemberStatus> near(MemberStatus own, long timeoutMs) {
     List<MemberStatus> live = new ArrayList<>();
-    for (String member : topology.teams().get(location).members()) {
+    for (String member : topology.get().teams().get(location).members()) {
       if (member.equals(own.node())) {
         live.add(own);
       } else {
@@ -56,6 +67,21 @@ final class HeartbeatTable {
       }
     }
     return live;
+  }
+
+  /**
+   * How many members of this location were at work and no longer are. One that has yet to start is
+   * no loss.
+   */
+  int lost(long timeoutMs) {
+    int lost = 0;
+    for (String member : topology.get().teams().get(location).members()) {
+      if (workers.contains(member)) {
+        List<MemberStatus> live = within(near.get(member), timeoutMs);
+        lost += live.isEmpty() || !live.get(0).fit() ? 1 : 0;
+      }
+    }
+    return lost;
   }
 
   /** The live members of another location, or none if it has been silent for too long. */

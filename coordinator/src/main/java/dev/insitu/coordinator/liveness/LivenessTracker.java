@@ -22,10 +22,10 @@ import java.util.stream.IntStream;
  */
 public final class LivenessTracker {
   private final String node;
-  private final Topology topology;
+
   private final Network network;
   private final int location;
-  private final List<String> neighbours;
+
   private final SiteIds sites;
   private final PauseMonitor clock = new PauseMonitor();
   private final HeartbeatTable table;
@@ -34,6 +34,7 @@ public final class LivenessTracker {
   private final ClusterViews views;
 
   private volatile MemberStatus.Ingress ingress = MemberStatus.Ingress.BLANK;
+  private volatile Topology topology;
   private volatile ClusterView view;
 
   private volatile boolean fit;
@@ -61,10 +62,9 @@ public final class LivenessTracker {
     this.topology = topology;
     this.network = network;
     this.location = Topology.indexOf(topology.teams(), node);
-    this.neighbours =
-        topology.teamOf(node).members().stream().filter(other -> !other.equals(node)).toList();
+
     this.sites = new SiteIds(topology);
-    this.table = new HeartbeatTable(topology, location);
+    this.table = new HeartbeatTable(this::topology, location);
     this.elector = new ActiveLocationElector(topology, location);
     this.prober = new SiteProber(topology, network);
     this.views = new ClusterViews(node, topology);
@@ -77,6 +77,15 @@ public final class LivenessTracker {
     return message instanceof Message.Heartbeat || message instanceof Message.ProbeAck;
   }
 
+  /** The latest that this coordinator has been told of. Only its coordinators ever change. */
+  public Topology topology() {
+    return topology;
+  }
+
+  public void reconfigure(Topology later) {
+    topology = later;
+  }
+
   public ClusterView view() {
     return view;
   }
@@ -84,6 +93,12 @@ public final class LivenessTracker {
   /** Whether this coordinator has caught up with the alert log, and has listened to the others. */
   public boolean isFit() {
     return fit;
+  }
+
+  /** Whether this coordinator is to be removed, and neither owns a shard nor stands by for one. */
+  public boolean isDrained() {
+    return topology.membership().seatOf(node).draining()
+        && (view.assignment().owned() | ingress.warm()) == Shards.NONE;
   }
 
   public void report(MemberStatus.Ingress latest) {
@@ -110,8 +125,8 @@ public final class LivenessTracker {
     long epoch = elector.epoch();
     heartbeat.members().forEach(status -> elector.follow(origin, status));
     fitSinceMs = elector.epoch() == epoch ? fitSinceMs : Time.FOREVER;
-    if (origin != location && !neighbours.contains(from)) {
-      neighbours.forEach(neighbour -> network.send(neighbour, heartbeat));
+    if (origin != location && !topology.isNeighbour(node, from)) {
+      sendNear(heartbeat);
     }
     update();
   }
@@ -173,7 +188,7 @@ public final class LivenessTracker {
       elector.takeOverIfDue(locations, clusterMs);
     }
     boolean active = elector.active() == location && elector.isServing(locations);
-    long owned = active ? views.assignorOf(location).shardsOf(node, here) : Shards.NONE;
+    long owned = active ? ShardAssignor.shardsOf(node, here) : Shards.NONE;
     long sinceMs = own.ownedSinceMs();
     if ((owned & ~own.owned()) != 0) {
       sinceMs =
@@ -188,6 +203,8 @@ public final class LivenessTracker {
   private MemberStatus status(long owned, long ownedSinceMs, List<String> silent) {
     return new MemberStatus(
         node,
+        topology.membership().seatOf(node),
+        table.lost(Timeouts.SESSION_TIMEOUT_MS) > 1,
         elector.epoch(),
         elector.active(),
         hearsActive(),
@@ -228,7 +245,7 @@ public final class LivenessTracker {
 
   private List<Location> locations(List<List<MemberStatus>> heard) {
     return IntStream.range(0, heard.size())
-        .mapToObj(position -> Location.of(topology, position, heard.get(position)))
+        .mapToObj(position -> Location.of(position, heard.get(position)))
         .toList();
   }
 
@@ -248,11 +265,10 @@ public final class LivenessTracker {
 
   private void sendHeartbeats(long awakeMs) {
     List<MemberStatus> status = List.of(own);
-    if (!neighbours.isEmpty()
-        && (isNews(toldNear, status) || awakeMs - toldNearMs >= Timeouts.HEARTBEAT_INTERVAL_MS)) {
+    if (isNews(toldNear, status) || awakeMs - toldNearMs >= Timeouts.HEARTBEAT_INTERVAL_MS) {
       toldNear = status;
       toldNearMs = awakeMs;
-      neighbours.forEach(neighbour -> network.send(neighbour, new Message.Heartbeat(status)));
+      sendNear(new Message.Heartbeat(status));
     }
     // The next member speaks up early, or other locations would take this whole one for dead.
     if (!table.near(own, suspicionMs()).get(0).node().equals(node)) {
@@ -273,6 +289,14 @@ public final class LivenessTracker {
         if (other != location) {
           network.send(speakerOf(other), new Message.Heartbeat(members));
         }
+      }
+    }
+  }
+
+  private void sendNear(Message.Heartbeat heartbeat) {
+    for (String member : topology.teams().get(location).members()) {
+      if (!member.equals(node)) {
+        network.send(member, heartbeat);
       }
     }
   }

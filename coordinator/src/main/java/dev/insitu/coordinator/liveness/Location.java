@@ -1,60 +1,48 @@
 package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Topology;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
- * One location's coordinators that are alive and fit, in the order of the topology.
+ * One location's coordinators that are alive and fit, by seat, and with those that drain last. It
+ * is made from their heartbeats alone.
  *
  * @param position in {@link Topology#teams}
  */
-record Location(int position, Topology.Group group, List<MemberStatus> members) {
-  static Location of(Topology topology, int position, List<MemberStatus> heard) {
-    Topology.Group group = topology.teams().get(position);
-    List<MemberStatus> members = new ArrayList<>();
-    for (String node : group.members()) {
-      for (MemberStatus status : heard) {
-        if (status.fit() && status.node().equals(node)) {
-          members.add(status);
-        }
-      }
-    }
-    return new Location(position, group, members);
+record Location(int position, List<MemberStatus> members) {
+  static Location of(int position, List<MemberStatus> heard) {
+    return new Location(
+        position,
+        heard.stream()
+            .filter(MemberStatus::fit)
+            .sorted(
+                Comparator.comparing((MemberStatus member) -> member.seat().draining())
+                    .thenComparingInt(member -> member.seat().number())
+                    .thenComparing(MemberStatus::node))
+            .toList());
   }
 
   boolean isAlive() {
     return !members.isEmpty();
   }
 
-  @Nullable MemberStatus find(String node) {
+  /** Whether it is alive, and has lost at most one member. */
+  boolean isSound() {
+    return isAlive() && members.stream().noneMatch(MemberStatus::degraded);
+  }
+
+  /** Of the eligible members, the one that is preferred for a shard or a site's seat; or empty. */
+  String firstFor(int item, Predicate<MemberStatus> eligible) {
+    MemberStatus first = null;
     for (MemberStatus member : members) {
-      if (member.node().equals(node)) {
-        return member;
+      if (eligible.test(member)
+          && (first == null || member.seat().rankFor(item) < first.seat().rankFor(item))) {
+        first = member;
       }
     }
-    return null;
-  }
-
-  /** The gateway of the site at this position, or empty if neither of its two is alive. */
-  String gatewayOf(Topology topology, int site) {
-    for (String gateway : topology.gateways(group, site)) {
-      if (find(gateway) != null) {
-        return gateway;
-      }
-    }
-    return "";
-  }
-
-  /** Whether it could be the active location: every site has a gateway in it. */
-  boolean canServe(Topology topology) {
-    return isAlive()
-        && (members.size() >= group.members().size() - 1
-            || IntStream.range(0, topology.sites().size())
-                .noneMatch(site -> gatewayOf(topology, site).isEmpty()));
+    return first == null ? "" : first.node();
   }
 
   /** Whether its members say that it is the active location in this epoch. */

@@ -8,9 +8,9 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.ShardUpdate;
 import dev.insitu.protocol.Shards;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The standby's end. It knows for which shards this coordinator is warm, and from which beat. */
@@ -35,16 +35,18 @@ public final class CheckpointReceiver {
 
   private static final class Replica {
     final String owner;
+    final boolean near;
     boolean complete;
     long sentBeat;
     @Nullable Checkpoint last;
 
-    Replica(String owner) {
+    Replica(String owner, boolean near) {
+      this.near = near;
       this.owner = owner;
     }
   }
 
-  private final List<String> neighbours;
+  private final Predicate<String> isNeighbour;
   private final Network network;
   private final IntFunction<Shard> shards;
   private final Map<String, Long> nextNumbers = new HashMap<>();
@@ -53,8 +55,9 @@ public final class CheckpointReceiver {
   private long warm;
   private long requestedBeat;
 
-  public CheckpointReceiver(List<String> neighbours, Network network, IntFunction<Shard> shards) {
-    this.neighbours = neighbours;
+  public CheckpointReceiver(
+      Predicate<String> isNeighbour, Network network, IntFunction<Shard> shards) {
+    this.isNeighbour = isNeighbour;
     this.network = network;
     this.shards = shards;
   }
@@ -72,7 +75,7 @@ public final class CheckpointReceiver {
     nextNumbers.put(from, checkpoint.number() + 1);
     for (ShardUpdate update : checkpoint.updates()) {
       if (update.kind() == ShardUpdate.Kind.RESET && !Shards.contains(owned, update.shard())) {
-        replicas.put(update.shard(), new Replica(from));
+        replicas.put(update.shard(), new Replica(from, isNeighbour.test(from)));
       }
       Replica replica = replicas.get(update.shard());
       if (replica != null && replica.owner.equals(from)) {
@@ -122,7 +125,7 @@ public final class CheckpointReceiver {
       shards.apply(shard).discardReplica();
       return null;
     }
-    return new Start(replica.last, !neighbours.contains(replica.owner));
+    return new Start(replica.last, !replica.near);
   }
 
   /** Asks at most once in a beat, since the messages behind a lost one would each ask again. */

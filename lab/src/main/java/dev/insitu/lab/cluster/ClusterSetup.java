@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Readies a folder for a local cluster: starts its network, and writes its nodes' files. */
@@ -25,7 +27,7 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
   Manifest prepare() throws IOException {
     Topology topology = spec.topology();
     if (Files.exists(folder.deploymentFile())
-        && !Deployment.read(folder.deploymentFile()).topology().equals(topology)) {
+        && !fits(Deployment.read(folder.deploymentFile()).topology(), topology)) {
       throw new IllegalArgumentException(
           folder.root() + " holds the data of a different cluster; choose another folder");
     }
@@ -49,8 +51,26 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
     }
   }
 
+  /** Coordinators without a vote hold nothing that is needed, so they may differ. */
+  private static boolean fits(Topology earlier, Topology topology) {
+    return earlier.sites().equals(topology.sites())
+        && earlier.voters().equals(topology.voters())
+        && earlier.beatMs() == topology.beatMs();
+  }
+
   private Manifest configure(Topology topology, Wiring wiring, Daemon network) throws IOException {
     Deployment deployment = folder.create(spec.rules(), spec.plan(), topology, wiring.addresses());
+    return new Manifest(
+        deployment.tokens().main(),
+        wire(folder, deployment, wiring),
+        network.pid(),
+        wiring.controlUrl());
+  }
+
+  /** Writes each node's detours, and returns the nodes, with no processes. */
+  static List<LocalNode> wire(DeploymentFolder folder, Deployment deployment, Wiring wiring)
+      throws IOException {
+    Topology topology = deployment.topology();
     List<Group> groups = new ArrayList<>(topology.sites());
     groups.addAll(topology.teams());
     List<LocalNode> nodes = new ArrayList<>();
@@ -58,7 +78,10 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
       boolean site = topology.sites().contains(group);
       for (String name : group.members()) {
         Endpoints own = deployment.endpointsOf(name);
-        folder.reroute(name, own, Objects.requireNonNull(wiring.detours().get(name)));
+        Map<String, Endpoints> detours =
+            new LinkedHashMap<>(Objects.requireNonNull(wiring.detours().get(group.name())));
+        detours.keySet().retainAll(deployment.addresses().keySet());
+        folder.reroute(name, own, detours);
         nodes.add(
             new LocalNode(
                 name,
@@ -70,6 +93,6 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
                 Files.createDirectories(folder.data(name)).toString()));
       }
     }
-    return new Manifest(deployment.tokens().main(), nodes, network.pid(), wiring.controlUrl());
+    return nodes;
   }
 }

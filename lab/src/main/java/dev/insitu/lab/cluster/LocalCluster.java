@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * Its state is in its folder, so any process can take charge of it. Safe for concurrent use.
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final long READY_LIMIT_MS = 300_000;
+  static final long READY_LIMIT_MS = 300_000;
   private static final long DYING_LIMIT_MS = 1_000;
   private static final int HTTP_LIMIT_MS = 10_000;
 
@@ -110,26 +110,53 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts a dead node, and does not wait for it to be ready. */
-  public synchronized void start(String name) throws IOException {
+  public void start(String name) throws IOException {
+    locked(() -> launch(name));
+  }
+
+  private Daemon launch(String name) throws IOException {
+    Daemon earlier = process(name);
+    if (!Patience.await(DYING_LIMIT_MS, () -> !earlier.isRunning())) {
+      throw new IllegalArgumentException(name + " is already running");
+    }
+    List<String> options = JavaOptions.forOneOf(nodes().size());
+    Daemon started =
+        Daemon.start(
+            earlier.log(),
+            options,
+            "dev.insitu.cli.Insitu",
+            "node",
+            "--config",
+            folder.nodeFile(name));
+    JsonFiles.write(manifestFile, manifest().with(node(name).withPid(started.pid())));
+    return started;
+  }
+
+  /** A change of the cluster's files. */
+  interface Change<T> {
+    T make() throws IOException;
+  }
+
+  /** Makes a change while no other thread or process does. */
+  synchronized <T> T locked(Change<T> change) throws IOException {
     Path lockFile = folder.root().resolve("cluster.lock");
     try (FileChannel lock =
         FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lock.lock();
-      Daemon earlier = process(name);
-      if (!Patience.await(DYING_LIMIT_MS, () -> !earlier.isRunning())) {
-        throw new IllegalArgumentException(name + " is already running");
-      }
-      List<String> options = JavaOptions.forOneOf(nodes().size());
-      Daemon started =
-          Daemon.start(
-              earlier.log(),
-              options,
-              "dev.insitu.cli.Insitu",
-              "node",
-              "--config",
-              folder.nodeFile(name));
-      JsonFiles.write(manifestFile, manifest().with(node(name).withPid(started.pid())));
+      return change.make();
     }
+  }
+
+  DeploymentFolder folder() {
+    return folder;
+  }
+
+  void list(List<LocalNode> nodes) throws IOException {
+    JsonFiles.write(manifestFile, manifest().listing(nodes));
+  }
+
+  WideArea.Wiring wiring(String subject) throws IOException {
+    return askNetwork("wiring", subject, WideArea.Wiring.class);
   }
 
   public void awaitReady(String name) throws IOException {
@@ -207,7 +234,7 @@ public final class LocalCluster implements AutoCloseable {
     return JsonFiles.read(manifestFile, Manifest.class);
   }
 
-  private Daemon process(String name) throws IOException {
+  Daemon process(String name) throws IOException {
     return new Daemon(folder.nodeFolder(name).resolve("node.log"), node(name).pid());
   }
 
@@ -225,11 +252,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Traffic tellNetwork(String verb, String object) throws IOException {
+    return askNetwork(verb, object, Traffic.class);
+  }
+
+  private <T> T askNetwork(String verb, String object, Class<T> answer) throws IOException {
     if (!network().isRunning()) {
       throw new IOException("the cluster in " + folder.root() + " is down");
     }
     return JsonFiles.JSON.readValue(
-        get(String.join("/", manifest().networkUrl(), verb, object)), Traffic.class);
+        get(String.join("/", manifest().networkUrl(), verb, object)), answer);
   }
 
   private static boolean answers(String url) {
@@ -242,7 +273,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private static byte[] get(String url) throws IOException {
+    return get(url, "");
+  }
+
+  static byte[] get(String url, String token) throws IOException {
     var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    if (!token.isEmpty()) {
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
     connection.setConnectTimeout(HTTP_LIMIT_MS);
     connection.setReadTimeout(HTTP_LIMIT_MS);
     try (InputStream body = connection.getInputStream()) {

@@ -12,9 +12,10 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,18 +31,21 @@ public final class WideArea {
    * How to reach the network and the nodes.
    *
    * @param controlUrl takes {@code /cut/PLACE}, {@code /mute/PLACE}, {@code /heal/PLACE}, {@code
-   *     /traffic/keep} and {@code /traffic/reset}, and answers each with the {@link Traffic}
-   * @param detours for each node, the shaped ways to its peers at other places
+   *     /traffic/keep} and {@code /traffic/reset}, and answers each with the {@link Traffic}. It
+   *     answers {@code /wiring/all} with this record, and {@code /wiring/NODE@PLACE} too, after it
+   *     has added that coordinator.
+   * @param detours for each place, the shaped ways to the nodes that it may link to at others
    */
   record Wiring(
       String controlUrl,
       Map<String, Endpoints> addresses,
       Map<String, Map<String, Endpoints>> detours) {}
 
-  private final Map<String, String> places = new LinkedHashMap<>();
   private final Map<String, Endpoints> addresses = new LinkedHashMap<>();
-  private final Topology topology;
+  private final Map<String, Map<String, Endpoints>> detours = new LinkedHashMap<>();
+  private final Set<String> locations = new HashSet<>();
   private final Shaper shaper;
+  private String controlUrl = "";
 
   public static void main(String[] files) throws IOException {
     WideArea network = new WideArea(JsonFiles.read(Path.of(files[0]), Request.class));
@@ -49,60 +53,66 @@ public final class WideArea {
   }
 
   private WideArea(Request request) throws IOException {
-    topology = request.topology();
+    Topology topology = request.topology();
+    topology.teams().forEach(team -> locations.add(team.name()));
     Map<String, Double> bandwidths = new LinkedHashMap<>();
     topology.sites().forEach(site -> bandwidths.put(site.name(), request.siteMegabits()));
     topology.teams().forEach(team -> bandwidths.put(team.name(), LOCATION_MEGABITS));
     shaper = new Shaper(bandwidths, request.roundTripMs());
+    bandwidths.keySet().forEach(place -> detours.put(place, new LinkedHashMap<>()));
     for (Group group :
         Stream.concat(topology.sites().stream(), topology.teams().stream()).toList()) {
       for (String node : group.members()) {
-        places.put(node, group.name());
-        addresses.put(node, PortBlocks.nextEndpoints());
+        add(node, group.name());
       }
     }
   }
 
   private Wiring open() throws IOException {
-    Map<String, Map<String, Endpoints>> detours = new LinkedHashMap<>();
-    places.keySet().forEach(node -> detours.put(node, detoursOf(node)));
+
     HttpServer control = HttpServer.create(Address.loopback(0).resolve(), 0);
     String secretPath = "/" + Secrets.newToken();
     control.createContext(secretPath, this::obey);
     control.start();
-    String url = "http://" + Address.loopback(control.getAddress().getPort()) + secretPath;
-    return new Wiring(url, addresses, detours);
+    controlUrl = "http://" + Address.loopback(control.getAddress().getPort()) + secretPath;
+    return new Wiring(controlUrl, addresses, detours);
   }
 
-  private Map<String, Endpoints> detoursOf(String node) {
-    Map<String, Endpoints> detours = new LinkedHashMap<>();
-    for (String peer : topology.peersOf(node)) {
-      String from = Objects.requireNonNull(places.get(node));
-      String to = Objects.requireNonNull(places.get(peer));
-      if (!from.equals(to)) {
-        Endpoints direct = Objects.requireNonNull(addresses.get(peer));
-        Address link = shaper.route(from, to, Kind.LINK, direct.link());
-        Address replication =
-            topology.coordinators().contains(node) && topology.coordinators().contains(peer)
-                ? shaper.route(from, to, Kind.REPLICATION, direct.replication())
-                : direct.replication();
-        detours.put(peer, new Endpoints(direct.http(), link, replication));
+  private void add(String node, String to) throws IOException {
+    Endpoints direct = PortBlocks.nextEndpoints();
+    addresses.put(node, direct);
+    detours.forEach(
+        (from, ways) -> {
+          if (!from.equals(to) && (locations.contains(from) || locations.contains(to))) {
+            Address link = shaper.route(from, to, Kind.LINK, direct.link());
+            Address replication =
+                locations.contains(from) && locations.contains(to)
+                    ? shaper.route(from, to, Kind.REPLICATION, direct.replication())
+                    : direct.replication();
+            ways.put(node, new Endpoints(direct.http(), link, replication));
+          }
+        });
+  }
+
+  private Object answer(String verb, String object) throws IOException {
+    if (verb.equals("wiring")) {
+      int at = object.indexOf('@');
+      if (at > 0) {
+        add(object.substring(0, at), object.substring(at + 1));
       }
+      return new Wiring(controlUrl, addresses, detours);
     }
-    return detours;
+    boolean reading = verb.equals("traffic");
+    if (!reading) {
+      shaper.setCut(object, !verb.equals("heal"), verb.equals("cut"));
+    }
+    return shaper.traffic(reading && object.equals("reset"));
   }
 
   private void obey(HttpExchange exchange) throws IOException {
     try (exchange) {
       String[] words = exchange.getRequestURI().getPath().split("/");
-      String verb = words[2];
-      String object = words[3];
-      boolean reading = verb.equals("traffic");
-      if (!reading) {
-        shaper.setCut(object, !verb.equals("heal"), verb.equals("cut"));
-      }
-      byte[] answer =
-          JsonFiles.JSON.writeValueAsBytes(shaper.traffic(reading && object.equals("reset")));
+      byte[] answer = JsonFiles.JSON.writeValueAsBytes(answer(words[2], words[3]));
       exchange.sendResponseHeaders(200, answer.length);
       exchange.getResponseBody().write(answer);
     }

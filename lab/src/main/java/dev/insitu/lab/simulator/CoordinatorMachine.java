@@ -10,6 +10,7 @@ import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.WorkBudget;
 
 /**
@@ -23,8 +24,8 @@ final class CoordinatorMachine extends Machine implements Workers {
   private AlertProposer proposer;
   private boolean inTurn;
 
-  CoordinatorMachine(String name, String location, World world, ModelLog log) {
-    super(name, location, world, log);
+  CoordinatorMachine(String name, String location, World world, Topology topology, ModelLog log) {
+    super(name, location, world, topology, log);
     this.proposer = newProposer();
     this.coordinator = newCoordinator();
   }
@@ -42,6 +43,11 @@ final class CoordinatorMachine extends Machine implements Workers {
     proposer = newProposer();
     coordinator = newCoordinator();
     poll();
+  }
+
+  @Override
+  void reconfigure() {
+    coordinator.liveness().reconfigure(topology);
   }
 
   @Override
@@ -108,7 +114,7 @@ final class CoordinatorMachine extends Machine implements Workers {
   private Coordinator newCoordinator() {
     return new Coordinator(
         name,
-        world.topology,
+        topology,
         world.script,
         world.plan,
         world.budgetBytes,

@@ -5,6 +5,7 @@ import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Moment;
 import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Topology;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -21,6 +22,10 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   final World world;
   final ModelLog log;
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+
+  /** The cluster as this machine's deployment file has it. */
+  Topology topology;
+
   private ClusterClock clock;
   private Optional<ClockMemory> clockMemory = Optional.empty();
   private long wallSkewMs;
@@ -30,17 +35,21 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   private boolean up;
   private boolean paused;
 
-  Machine(String name, String location, World world, ModelLog log) {
+  Machine(String name, String location, World world, Topology topology, ModelLog log) {
     this.name = name;
     this.location = location;
     this.partition = log.partition;
     this.world = world;
     this.log = log;
+    this.topology = topology;
     this.clock = newClock();
   }
 
   /** Makes a fresh core, and schedules its polls. */
   abstract void boot();
+
+  /** Tells the core of a new {@link #topology}. */
+  abstract void reconfigure();
 
   abstract void handle(String from, Message message);
 
@@ -69,6 +78,13 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   long nowMs() {
     return clock.now(steadyMs());
+  }
+
+  /** Gives the machine a file that lists other coordinators. */
+  final void relist(Topology later) {
+    topology = later;
+    clock.reconfigure(later);
+    reconfigure();
   }
 
   /** Sets the wall clock off by so much. */
@@ -140,7 +156,10 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   @Override
   public void send(String node, Message message) {
-    world.fabric.send(this, world.machine(node), message);
+    Machine other = world.machine(node);
+    if (topology.mayLink(name, node) && other.topology.mayLink(node, name)) {
+      world.fabric.send(this, other, message);
+    }
   }
 
   @Override
@@ -154,7 +173,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   private ClusterClock newClock() {
-    return new ClusterClock(name, world.topology, this, moment(), clockMemory);
+    return new ClusterClock(name, topology, this, moment(), clockMemory);
   }
 
   private Moment moment() {

@@ -49,6 +49,7 @@ public final class Ordeal {
   private final World world;
   private final StreamChanges streamChanges;
   private final History history;
+  private final @Nullable MembershipChanges membershipChanges;
 
   private long offsetMs;
   private long batches;
@@ -78,6 +79,10 @@ public final class Ordeal {
     this.world =
         new World(topology, workload.script(extremeKeys.rules()), plan, true, random.nextLong());
     this.streamChanges = new StreamChanges(world, new SplittableRandom(~seed), this.diary);
+    // They draw on numbers of their own, so that they change no seed's rules, traffic or faults.
+    SplittableRandom forMembers = new SplittableRandom(Long.reverse(seed));
+    this.membershipChanges =
+        forMembers.nextInt(4) == 0 ? new MembershipChanges(world, forMembers, this.diary) : null;
     this.history = new History(world.script.rules());
     if (diary != null) {
       world.script.rules().forEach(rule -> diary.accept(plan + " " + rule.text()));
@@ -101,6 +106,9 @@ public final class Ordeal {
     offsetMs = world.coordinators.get(0).nowMs();
     new Nemesis(world, random.split(), history, this::nowMs, spanMs, apart, diary).start();
     streamChanges.start(spanMs, workload);
+    if (membershipChanges != null) {
+      membershipChanges.start(spanMs);
+    }
     sendCalls();
     extremeKeys.start(world.timeline, this::nowMs, this::send);
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);

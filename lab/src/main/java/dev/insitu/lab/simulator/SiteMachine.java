@@ -15,7 +15,7 @@ final class SiteMachine extends Machine {
   private boolean retrying;
 
   SiteMachine(String name, String location, World world, ModelLog log) {
-    super(name, location, world, log);
+    super(name, location, world, world.topology, log);
     this.site = newSite();
   }
 
@@ -52,6 +52,11 @@ final class SiteMachine extends Machine {
     site = newSite();
     retrying = false;
     beat();
+  }
+
+  @Override
+  void reconfigure() {
+    site.reconfigure(topology);
   }
 
   @Override
@@ -105,7 +110,7 @@ final class SiteMachine extends Machine {
   private Site newSite() {
     return new Site(
         name,
-        world.topology,
+        topology,
         this,
         entry ->
             log.appendAsLeader(this, entry)

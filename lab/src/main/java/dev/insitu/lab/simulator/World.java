@@ -80,7 +80,9 @@ final class World {
     for (Topology.Group team : topology.teams()) {
       team.members()
           .forEach(
-              name -> coordinators.add(new CoordinatorMachine(name, team.name(), this, alertLog)));
+              name ->
+                  coordinators.add(
+                      new CoordinatorMachine(name, team.name(), this, topology, alertLog)));
     }
     coordinators.forEach(coordinator -> machines.put(coordinator.name, coordinator));
     for (String voter : topology.voters()) {
@@ -110,6 +112,15 @@ final class World {
             .toList(),
         teams,
         beatMs);
+  }
+
+  /** Makes the machine of a coordinator that a later topology adds. It has yet to be started. */
+  CoordinatorMachine addCoordinator(String name, Topology later) {
+    CoordinatorMachine added =
+        new CoordinatorMachine(name, later.teamOf(name).name(), this, later, alertLog);
+    machines.put(name, added);
+    alertLog.mirror(added);
+    return added;
   }
 
   Machine machine(String name) {

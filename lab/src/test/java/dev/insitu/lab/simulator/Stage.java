@@ -13,6 +13,7 @@ import dev.insitu.site.Batch;
 import dev.insitu.site.Saves;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +32,7 @@ final class Stage {
 
   final World world;
   private final Map<Long, Command.Published> records = new TreeMap<>();
+  private final Map<Command.Published, Long> servedMs = new HashMap<>();
 
   /** The stream must be {@code calls (caller TEXT, premium UNCERTAIN BOOLEAN)}. */
   Stage(String rules) {
@@ -41,7 +43,11 @@ final class Stage {
     Topology topology =
         World.topology(List.of("s0", "s1", "s2"), 3 * teamSize, Topology.DEFAULT_BEAT_MS);
     world = new World(topology, Script.parse(rules), Plan.ADAPTIVE, true, 1);
-    world.reader = (coordinator, offset, record) -> records.put(offset, record);
+    world.reader =
+        (coordinator, offset, record) -> {
+          records.put(offset, record);
+          servedMs.putIfAbsent(record, world.machine(coordinator).nowMs());
+        };
     world.start();
     world.timeline.runUntil(0);
   }
@@ -51,6 +57,11 @@ final class Stage {
         .filter(Command.Alert.class::isInstance)
         .map(Command.Alert.class::cast)
         .toList();
+  }
+
+  /** When the first coordinator had the record in its log. */
+  long servedMs(Command.Published record) {
+    return servedMs.get(record);
   }
 
   void call(String site, int count, double premium) {

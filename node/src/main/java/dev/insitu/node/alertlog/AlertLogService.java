@@ -115,7 +115,7 @@ public final class AlertLogService implements Webhook.Progress {
 
   /** Takes a message between a voter and a mirror, on any thread. Sites may send none. */
   public void receive(String from, Message.OfLog message) {
-    if (Topology.indexOf(chassis.config().topology().teams(), from) >= 0) {
+    if (Topology.indexOf(chassis.topology().teams(), from) >= 0) {
       mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
     }
   }

@@ -22,6 +22,7 @@ public final class Api {
     routes.addAll(new PendingRoutes(coordinator).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(HealthRoutes.allNodes(coordinator));
+    routes.add(CostRoutes.of(coordinator));
     return serve(settings, coordinator, routes);
   }
 

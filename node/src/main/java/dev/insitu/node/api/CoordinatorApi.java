@@ -7,6 +7,7 @@ import dev.insitu.node.console.OverviewCollector;
 import dev.insitu.node.health.HealthCollector;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -49,6 +50,9 @@ public interface CoordinatorApi extends NodeApi {
 
   /** Has the samples of traffic after this instant. */
   CompletableFuture<Standing> overview(long sinceMs);
+
+  /** What the rules cost the active coordinators, and the keys that are in the background. */
+  CompletableFuture<Overview.Costs> costs();
 
   /** Asks every node how it is. This works even while this coordinator is not ready. */
   CompletableFuture<HealthCollector.Report> nodes();

@@ -20,6 +20,7 @@ import dev.insitu.node.replication.RaftLog;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -57,6 +58,8 @@ public final class Chassis implements AutoCloseable {
   private final NodeHealth health;
   private final HealthCollector healthCollector;
   private final RulesFileCheck rulesFileCheck;
+  private final MembershipWatcher membership;
+  private final CoreThread configThread = newThread("config");
   private volatile Role role;
   private volatile ReplicatedLog log;
   private volatile HttpServer http;
@@ -67,6 +70,11 @@ public final class Chassis implements AutoCloseable {
     this.script = Script.parse(Files.readString(config.rules()));
     this.rulesFileCheck = new RulesFileCheck(config.rules(), script, metrics);
     this.machine = new MachineClocks(wall);
+    this.membership =
+        new MembershipWatcher(
+            config,
+            later -> core.execute(() -> reconfigure(later)),
+            core.end()::completeExceptionally);
     this.links =
         new Links(config, core, this::receive, (from, message) -> role.intercept(from, message));
     this.watchdog = new EventLoopWatchdog(core);
@@ -83,7 +91,7 @@ public final class Chassis implements AutoCloseable {
             () -> log.unavailability().or(role::hindrance),
             () -> role.warning().or(rulesFileCheck::warning));
     this.healthCollector =
-        new HealthCollector(config.name(), config::topology, links, health::status);
+        new HealthCollector(config.name(), membership::topology, links, health::status);
     metrics.describe(health, certificate);
   }
 
@@ -108,6 +116,7 @@ public final class Chassis implements AutoCloseable {
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
+    configThread.repeat(METRICS_MS, membership::poll);
     watchdog.start();
     clockCheckpointer.start();
     LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
@@ -152,6 +161,12 @@ public final class Chassis implements AutoCloseable {
     if (!clock.receive(from, message, steadyMs()) && !healthCollector.receive(from, message)) {
       role.receive(from, message);
     }
+  }
+
+  private void reconfigure(Topology later) {
+    clock.reconfigure(later);
+    role.reconfigure(later);
+    links.reconfigure(later);
   }
 
   private boolean leadsLog() {
@@ -226,6 +241,11 @@ public final class Chassis implements AutoCloseable {
     return config;
   }
 
+  /** That of the config, with the coordinators as they are now. Any thread may ask. */
+  public Topology topology() {
+    return membership.topology();
+  }
+
   public RulesFileCheck rulesFileCheck() {
     return rulesFileCheck;
   }
@@ -262,6 +282,7 @@ public final class Chassis implements AutoCloseable {
 
   @Override
   public void close() {
+    configThread.close();
     watchdog.close();
     clockCheckpointer.close();
     if (connectorRunner != null) {

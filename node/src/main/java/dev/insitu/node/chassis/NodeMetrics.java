@@ -123,6 +123,11 @@ public final class NodeMetrics {
     copies.add(() -> copy.set(total.getAsLong()));
   }
 
+  /** Runs a task on the core thread whenever its figures are copied. */
+  public void onCopy(Runnable task) {
+    copies.add(task);
+  }
+
   void copyFromCore() {
     copies.forEach(Runnable::run);
   }

@@ -4,6 +4,7 @@ import dev.insitu.node.connect.Connector;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,9 @@ public interface Role {
   void receive(String from, Message message);
 
   void poll();
+
+  /** Follows a change of the coordinators. */
+  void reconfigure(Topology topology);
 
   /** The streams and rules, as far as this node knows. Any thread may ask. */
   Message.Catalog catalog();

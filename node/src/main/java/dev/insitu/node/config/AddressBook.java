@@ -1,8 +1,16 @@
 package dev.insitu.node.config;
 
+import dev.insitu.protocol.Topology;
+import java.util.Optional;
+
 /** Where this node reaches the others. Ask again for each dial, since a node may have moved. */
 @FunctionalInterface
 public interface AddressBook {
   /** The addresses of a node of the topology. It may read a file. Safe for concurrent use. */
   Endpoints of(String node);
+
+  /** The topology as it is listed now, if that can change. It may read a file. */
+  default Optional<Topology> topology() {
+    return Optional.empty();
+  }
 }

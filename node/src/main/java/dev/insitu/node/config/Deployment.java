@@ -2,6 +2,7 @@ package dev.insitu.node.config;
 
 import static java.util.Collections.disjoint;
 
+import dev.insitu.protocol.Membership;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Topology;
@@ -49,18 +50,23 @@ public record Deployment(
                 "beatMs",
                 "sites",
                 "teams",
-                "roster");
+                "roster",
+                "membership");
     Map<String, Endpoints> addresses = new LinkedHashMap<>();
     Set<String> groupNames = new HashSet<>();
     List<Group> sites = groups(root.get("sites"), groupNames, addresses);
+    List<Group> teams = groups(root.get("teams"), groupNames, addresses);
     Topology topology =
         new Topology(
             sites,
-            groups(root.get("teams"), groupNames, addresses),
+            teams,
             root.find("beatMs")
                 .map(beat -> beat.integer(10, 10_000))
                 .orElse(Topology.DEFAULT_BEAT_MS),
-            root.find("roster").map(roster -> roster(roster, sites)).orElse(Roster.of(sites, 0)));
+            root.find("roster").map(roster -> roster(roster, sites)).orElse(Roster.of(sites, 0)),
+            root.find("membership")
+                .map(given -> MembershipSettings.read(given, teams))
+                .orElse(Membership.of(teams)));
     return new Deployment(
         root.get("rules").readableFile(),
         root.find("plan").map(Deployment::plan).orElse(Plan.ADAPTIVE),
@@ -72,6 +78,16 @@ public record Deployment(
 
   public Endpoints endpointsOf(String node) {
     return Objects.requireNonNull(addresses.get(node), node);
+  }
+
+  /** The addresses of a node that a setting mentions. */
+  Endpoints listed(String node, Setting mention) {
+    Endpoints endpoints = addresses.get(node);
+    if (endpoints == null) {
+      throw mention.mistake(
+          "the deployment has no node '" + node + "'", "name a member of a site or of a team");
+    }
+    return endpoints;
   }
 
   /** The same deployment after every node of one machine has moved to another. */
@@ -133,9 +149,37 @@ public record Deployment(
         remaining);
   }
 
+  /** A name for a coordinator that no node has, or has had. */
+  public String nextCoordinator() {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "c" + number)
+        .filter(
+            name -> !addresses.containsKey(name) && !topology.membership().removed().contains(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public Deployment withCoordinator(String name, String team, Endpoints at) {
+    Map<String, Endpoints> more = new LinkedHashMap<>(addresses);
+    more.put(name, at);
+    return new Deployment(rules, plan, tokens, authority, topology.adding(name, team), more);
+  }
+
+  public Deployment draining(String coordinator) {
+    return new Deployment(
+        rules, plan, tokens, authority, topology.draining(coordinator), addresses);
+  }
+
+  public Deployment withoutCoordinator(String name) {
+    Map<String, Endpoints> remaining = new LinkedHashMap<>(addresses);
+    remaining.remove(name);
+    return new Deployment(rules, plan, tokens, authority, topology.removing(name), remaining);
+  }
+
   private Deployment having(List<Group> sites, Roster roster, Map<String, Endpoints> nodes) {
     Topology changed =
-        new Topology(List.copyOf(sites), topology.teams(), topology.beatMs(), roster);
+        new Topology(
+            List.copyOf(sites), topology.teams(), topology.beatMs(), roster, topology.membership());
     return new Deployment(rules, plan, tokens, authority, changed, nodes);
   }
 

@@ -164,6 +164,7 @@ public record DeploymentFolder(Path root) {
         .seats()
         .forEach(
             settings.putObject("roster").put("shares", roster.shares()).putArray("seats")::add);
+    MembershipSettings.write(deployment.topology().membership(), settings.putObject("membership"));
     ObjectNode tokens = settings.putObject("tokens");
     for (Tokens.Grant grant : deployment.tokens().others()) {
       tokens.withArrayProperty(grant.right().word()).add(grant.written());

@@ -1,5 +1,6 @@
 package dev.insitu.node.config;
 
+import dev.insitu.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,31 +8,55 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the deployment file, so that a machine can be replaced without restarting its peers. */
+/**
+ * Follows the deployment file, so that machines and coordinators can change without a restart of
+ * their peers.
+ */
 final class FileAddressBook implements AddressBook {
   private static final Logger LOG = LoggerFactory.getLogger(FileAddressBook.class);
 
   private final Path file;
-  private final Map<String, Setting> overrides;
-  private final Map<String, Endpoints> addresses;
+  private final Path nodeFile;
+  private final Map<String, Endpoints> addresses = new HashMap<>();
+  private Topology topology;
   private FileTime readVersion;
 
-  FileAddressBook(
-      Path file, FileTime version, Deployment deployment, Map<String, Setting> overrides) {
+  /** The node's own file may give other addresses for some peers, and is read again too. */
+  FileAddressBook(Path file, FileTime version, Deployment deployment, Path nodeFile)
+      throws IOException {
     this.file = file;
+    this.nodeFile = nodeFile;
     this.readVersion = version;
-    this.addresses = new HashMap<>(deployment.addresses());
-    this.overrides = overrides;
+    this.topology = deployment.topology();
+    readAddresses(deployment);
   }
 
   @Override
   public synchronized Endpoints of(String node) {
     refresh();
-    Endpoints listed = Objects.requireNonNull(addresses.get(node));
-    return overrides.containsKey(node) ? listed.overriddenBy(overrides.get(node)) : listed;
+    return Objects.requireNonNull(addresses.get(node));
+  }
+
+  @Override
+  public synchronized Optional<Topology> topology() {
+    refresh();
+    return Optional.of(topology);
+  }
+
+  private void readAddresses(Deployment deployment) throws IOException {
+    Map<String, Endpoints> later = new HashMap<>(deployment.addresses());
+    Setting.read(nodeFile)
+        .find("dial")
+        .map(Setting::fields)
+        .orElse(Map.of())
+        .forEach(
+            (peer, detour) ->
+                later.put(peer, deployment.listed(peer, detour).overriddenBy(detour)));
+    addresses.putAll(later);
   }
 
   private void refresh() {
@@ -39,7 +64,9 @@ final class FileAddressBook implements AddressBook {
       FileTime version = Files.getLastModifiedTime(file);
       if (!version.equals(readVersion)) {
         readVersion = version;
-        addresses.putAll(Deployment.read(file).addresses());
+        Deployment deployment = Deployment.read(file);
+        readAddresses(deployment);
+        topology = deployment.topology();
         LOG.info("Read the addresses in {} again", file);
       }
     } catch (ConfigException mistake) {

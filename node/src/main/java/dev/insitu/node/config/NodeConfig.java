@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -60,10 +59,8 @@ public record NodeConfig(
     FileTime version = Files.getLastModifiedTime(deploymentFile);
     Deployment deployment = Deployment.read(deploymentFile);
     String name = root.get("name").text();
-    Endpoints anyInterface = listed(deployment, name, root.get("name")).on("0.0.0.0");
-    Map<String, Setting> detours = root.find("dial").map(Setting::fields).orElse(Map.of());
-    // Applying each detour once makes a mistake in it show now, and not at some later dial.
-    detours.forEach((peer, detour) -> listed(deployment, peer, detour).overriddenBy(detour));
+    Endpoints anyInterface = deployment.listed(name, root.get("name")).on("0.0.0.0");
+
     boolean coordinator = deployment.topology().coordinators().contains(name);
     return new NodeConfig(
         name,
@@ -78,20 +75,11 @@ public record NodeConfig(
             deployment.authority()),
         root.find("listen").map(anyInterface::overriddenBy).orElse(anyInterface),
         deployment.topology(),
-        new FileAddressBook(deploymentFile, version, deployment, detours),
+        new FileAddressBook(deploymentFile, version, deployment, file),
         Connections.read(root, coordinator),
         root.find("retention")
             .map(kept -> RetentionSettings.read(kept, coordinator))
             .orElse(RetentionSettings.DEFAULT));
-  }
-
-  private static Endpoints listed(Deployment deployment, String node, Setting mention) {
-    Endpoints endpoints = deployment.addresses().get(node);
-    if (endpoints == null) {
-      throw mention.mistake(
-          "the deployment has no node '" + node + "'", "name a member of a site or of a team");
-    }
-    return endpoints;
   }
 
   public boolean isCoordinator() {

@@ -22,14 +22,14 @@ public final class Placement {
     existing.values().forEach(endpoints -> taken.addAll(endpoints.all()));
   }
 
-  /** Puts a node on the host, or moves it there. */
-  public void place(String node, String host) {
+  /** Puts a node on the host, or moves it there, and returns its addresses. */
+  public Endpoints place(String node, String host) {
     for (int port = FIRST_PORT; port + 3 <= PORT_LIMIT; port += 3) {
       Endpoints endpoints = Endpoints.startingAt(host, port);
       if (Collections.disjoint(taken, endpoints.all())) {
         taken.addAll(endpoints.all());
         addresses.put(node, endpoints);
-        return;
+        return endpoints;
       }
     }
     throw new IllegalArgumentException(host + " has no ports left for " + node);

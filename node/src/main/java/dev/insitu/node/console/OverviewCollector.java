@@ -8,14 +8,11 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -35,13 +32,22 @@ public final class OverviewCollector {
 
   private record Heard(Vitals vitals, long atMs) {}
 
-  private record Asked(CompletableFuture<View> view, Map<String, Overview> parts, long atMs) {}
+  private record Asked(
+      CompletableFuture<View> view,
+      String team,
+      List<String> members,
+      Map<String, Overview> parts,
+      long atMs) {}
 
   private final String node;
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final Network network;
-  private final BooleanSupplier active;
+
+  /** The live members of the active team. */
+  private final Supplier<List<String>> active;
+
   private final Supplier<List<Contact>> ownSites;
+  private final Supplier<Overview.Costs> ownCosts;
   private final Map<String, Heard> heard = new HashMap<>();
   private final ArrayDeque<Overview.Sample> samples = new ArrayDeque<>();
   private final Map<Long, Asked> open = new HashMap<>();
@@ -50,10 +56,12 @@ public final class OverviewCollector {
 
   public OverviewCollector(
       String node,
-      Topology topology,
+      Supplier<Topology> topology,
       Network network,
-      BooleanSupplier active,
-      Supplier<List<Contact>> ownSites) {
+      Supplier<List<String>> active,
+      Supplier<List<Contact>> ownSites,
+      Supplier<Overview.Costs> ownCosts) {
+    this.ownCosts = ownCosts;
     this.node = node;
     this.topology = topology;
     this.network = network;
@@ -61,40 +69,55 @@ public final class OverviewCollector {
     this.ownSites = ownSites;
   }
 
-  /** The sites, and the samples of traffic after an instant. It fails if no team answers. */
-  public CompletableFuture<View> ask(long sinceMs, long nowMs) {
+  /**
+   * The sites, the samples of traffic after an instant, and perhaps the costs. It fails if no team
+   * answers.
+   */
+  public CompletableFuture<View> ask(long sinceMs, boolean costs, long nowMs) {
+    List<String> members = active.get();
+    int team = members.isEmpty() ? -1 : Topology.indexOf(topology.get().teams(), members.get(0));
+    if (team < 0) {
+      return CompletableFuture.failedFuture(new IllegalStateException("no team is active"));
+    }
     if (open.size() >= MOST_OPEN) {
       return CompletableFuture.failedFuture(new IllegalStateException("too many are asking"));
     }
     lastId = Math.max(lastId + 1, nowMs);
-    Asked asked = new Asked(new CompletableFuture<>(), new HashMap<>(), nowMs);
+    Asked asked =
+        new Asked(
+            new CompletableFuture<>(),
+            topology.get().teams().get(team).name(),
+            members,
+            new HashMap<>(),
+            nowMs);
     open.put(lastId, asked);
-    Message.OverviewQuery query = new Message.OverviewQuery(lastId, sinceMs);
-    for (String other :
-        active.getAsBoolean() ? topology.teamOf(node).members() : topology.coordinators()) {
+    Message.OverviewQuery query = new Message.OverviewQuery(lastId, sinceMs, costs);
+    for (String other : members) {
       send(other, query, nowMs);
     }
     return asked.view;
   }
 
   public void receive(String from, Message.ForPeople message, long nowMs) {
-    int site = Topology.indexOf(topology.sites(), from);
+    int site = Topology.indexOf(topology.get().sites(), from);
     if (site >= 0) {
       if (message instanceof Vitals vitals) {
-        heard.put(topology.sites().get(site).name(), new Heard(vitals, nowMs));
+        heard.put(topology.get().sites().get(site).name(), new Heard(vitals, nowMs));
       }
-    } else if (message instanceof Message.OverviewQuery query && active.getAsBoolean()) {
+    } else if (message instanceof Message.OverviewQuery query && active.get().contains(node)) {
       List<Overview.Sample> later =
           samples.stream().filter(sample -> sample.timeMs() > query.sinceMs()).toList();
-      send(from, new Message.OverviewAnswer(query.id(), new Overview(sites(nowMs), later)), nowMs);
+      Overview own =
+          new Overview(sites(nowMs), later, query.costs() ? ownCosts.get() : Overview.Costs.NONE);
+      send(from, new Message.OverviewAnswer(query.id(), own), nowMs);
     } else if (message instanceof Message.OverviewAnswer answer && open.containsKey(answer.id())) {
       Asked asked = open.get(answer.id());
       asked.parts.put(from, answer.part());
-      Topology.Group team = topology.teamOf(from);
-      if (asked.parts.keySet().containsAll(team.members())) {
+
+      if (asked.parts.keySet().containsAll(asked.members)) {
         open.remove(answer.id());
-        List<Overview> parts = team.members().stream().map(asked.parts::get).toList();
-        asked.view.complete(new View(team.name(), join(parts)));
+        List<Overview> parts = asked.members.stream().map(asked.parts::get).toList();
+        asked.view.complete(new View(asked.team, join(parts)));
       }
     }
   }
@@ -144,14 +167,20 @@ public final class OverviewCollector {
   }
 
   private Overview join(List<Overview> parts) {
-    List<Overview.Site> sites = new ArrayList<>();
+    // Two members may both list a site while it moves between them.
+    Map<Integer, Overview.Site> sites = new TreeMap<>();
     Map<Long, Overview.Sample> traffic = new TreeMap<>();
     for (Overview part : parts) {
-      sites.addAll(part.sites());
+      part.sites().forEach(site -> sites.put(topology.get().roster().seatOf(site.name()), site));
       part.traffic().forEach(it -> traffic.merge(it.timeMs(), it, Overview.Sample::plus));
     }
-    sites.sort(Comparator.comparingInt(site -> topology.roster().seatOf(site.name())));
-    return new Overview(sites, List.copyOf(traffic.values()));
+
+    return new Overview(
+        List.copyOf(sites.values()),
+        List.copyOf(traffic.values()),
+        Overview.Costs.of(
+            parts.stream().flatMap(part -> part.costs().rules().stream()).toList(),
+            parts.stream().flatMap(part -> part.costs().keys().stream()).toList()));
   }
 
   private void send(String to, Message.ForPeople message, long nowMs) {

@@ -9,7 +9,6 @@ import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.CoordinatorApi;
@@ -32,8 +31,10 @@ import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -46,7 +47,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,44 +91,31 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     livenessThread = chassis.newThread("liveness");
     coordinator = newCoordinator();
     ruleChanges = new RuleChanges(chassis, this::alertLog);
+    CostMonitor costs =
+        new CostMonitor(chassis.config().name(), chassis.metrics().registry(), LOG::warn);
+    chassis
+        .metrics()
+        .onCopy(
+            () -> costs.sample(coordinator.ownedShards(), coordinator.stats(), chassis.nowMs()));
     overviews =
         new OverviewCollector(
             chassis.config().name(),
-            chassis.config().topology(),
+            chassis::topology,
             chassis.links(),
-            () -> active,
-            () -> coordinator.contacts());
+            () -> coordinator.liveness().view().assignment().members(),
+            () -> coordinator.contacts(),
+            costs::costs);
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge(
         "insitu_coordinator_active",
         "1 if it is a live member of the active location",
         () -> active ? 1 : 0);
-    metrics.coreGauge(
-        "insitu_coordinator_shards",
-        "Shards that it owns, of " + Shards.COUNT,
-        () -> Long.bitCount(coordinator.ownedShards()));
-    metrics.coreGauge(
-        "insitu_coordinator_warm_shards",
-        "Shards that it could take over at once",
-        () -> Long.bitCount(coordinator.warmShards()));
-    metrics.coreGauge("insitu_coordinator_keys", "Keys known", () -> total(ShardStats::keys));
-    metrics.coreGauge(
-        "insitu_coordinator_held_bytes",
-        "Their estimated memory",
-        () -> total(ShardStats::totalHeldBytes));
-    metrics.coreGauge(
-        "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> BUDGET_BYTES);
-    metrics.coreGauge(
-        "insitu_coordinator_open_keys", "Keys being evaluated", () -> total(ShardStats::openKeys));
+    ShardMetrics.describe(metrics, coordinator, BUDGET_BYTES);
     metrics.coreGauge(
         "insitu_alert_log_loss_timestamp_seconds",
         "When the log was last found to have been restored or emptied, or 0",
         () -> lossFoundMs.orElse(0) / 1000);
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
-  }
-
-  private long total(ToLongFunction<ShardStats> figure) {
-    return coordinator.stats().stream().mapToLong(figure).sum();
   }
 
   private Coordinator newCoordinator() {
@@ -204,6 +191,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     } else {
       coordinator.receive(from, message, chassis.nowMs());
     }
+  }
+
+  @Override
+  public void reconfigure(Topology topology) {
+    coordinator.liveness().reconfigure(topology);
   }
 
   @Override
@@ -291,6 +283,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public Optional<String> warning() {
+    return coordinator.liveness().isDrained()
+        ? Optional.of("it is drained, and can be stopped and removed")
+        : Optional.empty();
+  }
+
+  @Override
   public CompletableFuture<AlertPage> records(
       AlertFilter filter, long offset, int limit, long waitMs) {
     return logService.read(filter, offset, limit, waitMs);
@@ -356,9 +355,18 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     return askActiveLocation(
         () ->
             overviews
-                .ask(sinceMs, chassis.nowMs())
+                .ask(sinceMs, false, chassis.nowMs())
                 .thenApply(
                     view -> new Standing(coordinator.alertLog().records().nextOffset(), view)));
+  }
+
+  @Override
+  public CompletableFuture<Overview.Costs> costs() {
+    return askActiveLocation(
+        () ->
+            overviews
+                .ask(chassis.nowMs(), true, chassis.nowMs())
+                .thenApply(view -> view.overview().costs()));
   }
 
   @Override

@@ -14,10 +14,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final CodecQueue codec;
-  private final Map<String, Peer> welcome;
+  private final Function<String, @Nullable Peer> welcome;
   private final Inbox inbox;
   private final Datagrams datagrams;
   private final int beatMs;
@@ -59,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   Connection(
       Channel channel,
-      Map<String, Peer> welcome,
+      Function<String, @Nullable Peer> welcome,
       @Nullable Peer dialed,
       Inbox inbox,
       Datagrams datagrams,
@@ -162,11 +162,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void identify(String name) {
-    if (dialed != null ? !dialed.name.equals(name) : !welcome.containsKey(name)) {
+    Peer named = welcome.apply(name);
+    if (named == null || dialed != null && dialed != named) {
       refuse("its certificate names " + name);
       return;
     }
-    peer = Objects.requireNonNull(welcome.get(name));
+    peer = named;
     channel.pipeline().get(ByteMeter.class).chargeTo(peer.counters);
     if (peer.distant) {
       Sockets.narrow(channel);

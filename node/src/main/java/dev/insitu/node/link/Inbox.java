@@ -7,12 +7,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /** Hands the messages of one connection on, and stops reading it while the receiver lags. */
 final class Inbox {
   private static final int LIMIT_BYTES = 32 * 1024;
 
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
   private final BiPredicate<String, Message> interceptor;
@@ -20,7 +21,7 @@ final class Inbox {
   private final AtomicInteger waitingBytes = new AtomicInteger();
 
   Inbox(
-      Topology topology,
+      Supplier<Topology> topology,
       Executor executor,
       BiConsumer<String, Message> receiver,
       BiPredicate<String, Message> interceptor,
@@ -63,8 +64,9 @@ final class Inbox {
 
   /** Coordinators carry messages for anyone, but a site speaks only for itself. */
   private boolean maySpeakFor(String sender, String origin) {
-    return Topology.indexOf(topology.teams(), sender) >= 0
-        || Topology.indexOf(topology.sites(), sender) == Topology.indexOf(topology.sites(), origin);
+    Topology known = topology.get();
+    return Topology.indexOf(known.sites(), sender) < 0
+        || Topology.indexOf(known.sites(), sender) == Topology.indexOf(known.sites(), origin);
   }
 
   private void throttle() {

@@ -3,6 +3,7 @@ package dev.insitu.node.link;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Topology;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -12,9 +13,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -40,10 +42,11 @@ public final class Links implements Network, AutoCloseable {
   private final LinkSecurity security;
   private final LinkCounters near = new LinkCounters();
   private final LinkCounters distant = new LinkCounters();
-  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Datagrams datagrams = new Datagrams(this::resolve);
   private final EventLoopGroup thread;
   private final EventLoop loop;
+  private volatile Topology topology;
   private int accepted;
 
   private final ExecutorService codecThreads =
@@ -76,14 +79,10 @@ public final class Links implements Network, AutoCloseable {
     security = new LinkSecurity(config.tls());
     thread = Sockets.newThread("links");
     loop = thread.next();
-    for (String name : config.topology().peersOf(config.name())) {
-      boolean far = !config.group().members().contains(name);
-      boolean arbiter = config.name().compareTo(name) < 0;
-      peers.put(name, new Peer(name, far, arbiter, far ? distant : near, loop, this::dial));
-    }
+    topology = config.topology();
   }
 
-  /** Listens, and dials every peer, so that spare links are warm before they are needed. */
+  /** Listens, and dials the usual peers, so that spare links are warm before they are needed. */
   public void open() throws IOException {
     datagrams.open(loop, config.listen().link().resolve());
     ChannelFuture binding =
@@ -97,19 +96,42 @@ public final class Links implements Network, AutoCloseable {
               .formatted(config.listen().link(), binding.cause().getMessage()),
           binding.cause());
     }
-    loop.execute(() -> peers.values().forEach(Peer::flush));
+    reconfigure(topology);
   }
 
+  /** Follows a change of the coordinators. */
+  public void reconfigure(Topology later) {
+    topology = later;
+    Set<String> usual = Set.copyOf(later.peersOf(config.name()));
+    loop.execute(
+        () -> {
+          usual.forEach(this::peer);
+          for (Peer peer : peers.values()) {
+            if (later.mayLink(config.name(), peer.name)) {
+              peer.setStanding(usual.contains(peer.name));
+            } else {
+              peers.remove(peer.name);
+              peer.close();
+            }
+          }
+        });
+  }
+
+  /**
+   * A message is dropped if this node has yet to hear of its addressee, or that has been removed.
+   */
   @Override
   public void send(String node, Message message) {
-    if (!loop.isShuttingDown()) {
-      peer(node).send(message);
+    Peer peer = peer(node);
+    if (peer != null && !loop.isShuttingDown()) {
+      peer.send(message);
     }
   }
 
   @Override
   public boolean isCongested(String node) {
-    return peer(node).outbox.isCongested();
+    Peer peer = peer(node);
+    return peer != null && peer.outbox.isCongested();
   }
 
   /** The totals for links within this node's site or location. */
@@ -129,12 +151,21 @@ public final class Links implements Network, AutoCloseable {
     codecThreads.shutdownNow();
   }
 
-  private Peer peer(String node) {
-    Peer peer = peers.get(node);
-    if (peer == null) {
-      throw new IllegalArgumentException(config.name() + " keeps no link to " + node);
+  /** A link that is not one of the usual ones is made when it is first needed. */
+  private @Nullable Peer peer(String node) {
+    return peers.computeIfAbsent(node, this::newPeer);
+  }
+
+  private @Nullable Peer newPeer(String node) {
+    String own = config.name();
+    if (node.equals(own) || !topology.mayLink(own, node)) {
+      return null;
     }
-    return peer;
+    boolean far =
+        config.isCoordinator()
+            ? !topology.isNeighbour(own, node)
+            : !config.group().members().contains(node);
+    return new Peer(node, far, own.compareTo(node) < 0, far ? distant : near, loop, this::dial);
   }
 
   private CompletableFuture<InetSocketAddress> resolve(String peer) {
@@ -177,10 +208,16 @@ public final class Links implements Network, AutoCloseable {
           channel.close();
           return;
         }
-        Inbox inbox = new Inbox(config.topology(), executor, receiver, interceptor, channel);
+        Inbox inbox = new Inbox(() -> topology, executor, receiver, interceptor, channel);
         Connection connection =
             new Connection(
-                channel, peers, dialed, inbox, datagrams, codecThreads, config.topology().beatMs());
+                channel,
+                Links.this::peer,
+                dialed,
+                inbox,
+                datagrams,
+                codecThreads,
+                config.topology().beatMs());
         Sockets.watch(channel, dialed != null);
         channel
             .pipeline()

@@ -35,6 +35,10 @@ final class Peer {
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final Deque<Connection> live = new ArrayDeque<>();
   private @Nullable Future<?> nextDial;
+
+  /** Whether the link is kept up even while there is nothing to send. */
+  private boolean standing;
+
   private boolean dialing;
   private long dialedAtMs = nowMs();
   private long connectedAtMs;
@@ -74,6 +78,17 @@ final class Peer {
     if (flushDue.compareAndSet(false, true)) {
       loop.schedule(this::flush, LINGER_MICROS, TimeUnit.MICROSECONDS);
     }
+  }
+
+  void setStanding(boolean kept) {
+    standing = kept;
+    flush();
+  }
+
+  /** Ends the link to a node that has been removed from the cluster. */
+  void close() {
+    setStanding(false);
+    List.copyOf(live).forEach(Connection::retire);
   }
 
   /** Sends what waits on the newest connection, or sees to it that there will be one. */
@@ -138,7 +153,7 @@ final class Peer {
       nextDial.cancel(false);
     }
     boolean busy = outbox.hasMessages();
-    if (live.isEmpty() && !dialing && !loop.isShuttingDown()) {
+    if (live.isEmpty() && (standing || busy) && !dialing && !loop.isShuttingDown()) {
       // Waiting as long as the link had been down at the last dial doubles the wait each time.
       long pauseMs =
           Math.min(

@@ -17,6 +17,7 @@ import dev.insitu.node.http.Problem;
 import dev.insitu.node.replication.RaftLog;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;
 import dev.insitu.site.EventPage;
@@ -149,6 +150,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public void receive(String from, Message message) {
     site.receive(from, message);
+  }
+
+  @Override
+  public void reconfigure(Topology topology) {
+    site.reconfigure(topology);
   }
 
   @Override

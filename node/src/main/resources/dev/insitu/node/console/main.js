@@ -23,7 +23,6 @@ function switchView() {
 }
 
 function start(streams) {
-  let anyPending = false;
   let following = false;
   byId("sign-in").hidden = true;
   switchView();
@@ -32,12 +31,11 @@ function start(streams) {
 
   whileSeen(RULES_EVERY_MS, async () => {
     const { rules } = await get("v1/rules");
-    anyPending = rules.some((rule) => rule.status === "pending");
     showRules(rules);
   }, () => showRules(null));
 
   whileSeen(REMOTE_EVERY_MS, async () => {
-    showPending(anyPending && view() === "watch" ? await get("v1/pending?limit=50") : { windows: [] });
+    showPending(view() === "watch" ? await get("v1/pending?limit=50") : { windows: [] });
   });
 
   whileSeen(REMOTE_EVERY_MS, async () => {

@@ -190,7 +190,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/pending:
     get:
-      summary: Windows that wait for an unreachable site
+      summary: Windows that wait for an unreachable site, or for a long evaluation
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:
@@ -212,6 +212,16 @@ paths:
         "200":
           description: What the active team knows. A figure that is not known yet is left out.
           content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/costs:
+    get:
+      summary: What each rule costs to evaluate, and the keys that are costly now
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200":
+          description: The figures of the whole active team, with the worst first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Costs"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/nodes:
     get:
@@ -380,6 +390,7 @@ components:
       required: [status, probability, unheard]
       properties:
         status: {enum: [match, clear, pending]}
+        reason: {$ref: "#/components/schemas/Reason"}
         probability: {type: number}
         unheard: {$ref: "#/components/schemas/Names"}
     Explanation:
@@ -412,7 +423,36 @@ components:
               key: {type: string}
               end: {type: integer}
               at_least: {type: number}
+              reason: {$ref: "#/components/schemas/Reason"}
               waiting_for: {$ref: "#/components/schemas/Names"}
+    Reason:
+      description: Present if the verdict is pending because this key is costly to evaluate. The probability is then 0.
+      enum: [evaluating]
+    Costs:
+      type: object
+      required: [rules, keys]
+      properties:
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, work_ms, background_keys]
+            properties:
+              name: {type: string}
+              work_ms: {type: integer, description: "Estimated processor time, since each coordinator started."}
+              background_keys: {type: integer}
+        keys:
+          type: array
+          description: The 100 that have been in the background longest.
+          items:
+            type: object
+            required: [rule, key, events, since, coordinator]
+            properties:
+              rule: {type: string}
+              key: {type: string}
+              events: {type: integer}
+              since: {type: integer}
+              coordinator: {type: string}
     Nodes:
       type: object
       required: [seen_by, nodes]

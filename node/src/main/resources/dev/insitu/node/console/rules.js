@@ -28,8 +28,8 @@ export function showPending({ windows, next }) {
   show(byId("pending-count"), windows.length > 0 && `${next ? "first " : ""}${windows.length}`);
   show(byId("pending"), windows.map((pending) => html("li", { class: "row" },
     span("key", pending.key),
-    span("", `≥ ${percent(pending.at_least)}`),
-    span("note", `${pending.rule} · waits for ${some(pending.waiting_for)}`),
+    span("", pending.reason ? "…" : `≥ ${percent(pending.at_least)}`),
+    span("note", `${pending.rule} · ${pending.reason ? "still being evaluated" : `waits for ${some(pending.waiting_for)}`}`),
     span("note", clock(pending.end)))));
 }
 

@@ -105,8 +105,17 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
             List.of(
                 new Overview.Site("s0", true, 300, new Message.Vitals(60, 10, 400, -5)),
                 new Overview.Site("s1", false, Overview.UNKNOWN, Message.Vitals.NONE)),
-            List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)));
+            List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)),
+            Overview.Costs.NONE);
     return completedFuture(new Standing(log.size(), new OverviewCollector.View("west", overview)));
+  }
+
+  @Override
+  public CompletableFuture<Overview.Costs> costs() {
+    return completedFuture(
+        new Overview.Costs(
+            List.of(new Overview.RuleCost("two", 1200, 1)),
+            List.of(new Overview.CostlyKey("two", "+1", 18_000, 5, "c0"))));
   }
 
   @Override

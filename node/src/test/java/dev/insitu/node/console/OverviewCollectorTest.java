@@ -26,7 +26,8 @@ class OverviewCollectorTest {
           Topology.DEFAULT_BEAT_MS);
 
   private final Map<String, OverviewCollector> nodes = new HashMap<>();
-  private final Set<String> active = new HashSet<>(Set.of("c0", "c1"));
+  private final List<String> active = new ArrayList<>(List.of("c0", "c1"));
+  private final Set<String> dead = new HashSet<>();
   private final List<String> addressees = new ArrayList<>();
   private long nowMs = 10_000;
 
@@ -43,7 +44,7 @@ class OverviewCollectorTest {
   void anyCoordinatorJoinsThePartsOfTheActiveTeam() {
     pass(5_000);
 
-    OverviewCollector.View view = nodes.get("c2").ask(10_000, nowMs).getNow(null);
+    OverviewCollector.View view = nodes.get("c2").ask(10_000, false, nowMs).getNow(null);
 
     assertThat(view.team()).isEqualTo("west");
     assertThat(view.overview().sites())
@@ -58,18 +59,36 @@ class OverviewCollectorTest {
     pass(60_000);
     assertThat(addressees).isEmpty();
 
-    assertThat(nodes.get("c0").ask(0, nowMs)).isCompleted();
+    assertThat(nodes.get("c0").ask(0, false, nowMs)).isCompleted();
     assertThat(addressees).containsExactly("c1", "c0");
   }
 
   @Test
   void halfAnAnswerIsNone() {
-    active.remove("c1");
+    dead.add("c1");
 
-    CompletableFuture<OverviewCollector.View> view = nodes.get("c2").ask(0, nowMs);
+    CompletableFuture<OverviewCollector.View> view = nodes.get("c2").ask(0, false, nowMs);
     pass(5_000);
 
     assertThat(view).isCompletedExceptionally();
+  }
+
+  @Test
+  void aMemberThatIsKnownToBeDeadIsNotWaitedFor() {
+    dead.add("c1");
+    active.remove("c1");
+    assertThat(nodes.get("c2").ask(0, false, nowMs)).isCompleted();
+  }
+
+  @Test
+  void costsAreAddedUpAndSentOnlyWhenAskedFor() {
+    assertThat(nodes.get("c2").ask(0, false, nowMs).join().overview().costs())
+        .isEqualTo(Overview.Costs.NONE);
+    Overview.Costs costs = nodes.get("c2").ask(0, true, nowMs).join().overview().costs();
+    assertThat(costs.rules()).containsExactly(new Overview.RuleCost("busy", 10, 2));
+    assertThat(costs.keys())
+        .extracting(Overview.CostlyKey::coordinator)
+        .containsExactly("c0", "c1");
   }
 
   private void pass(long ms) {
@@ -83,7 +102,9 @@ class OverviewCollectorTest {
           @Override
           public void send(String to, Message message) {
             addressees.add(to);
-            nodes.get(to).receive(name, (Message.ForPeople) message, nowMs);
+            if (!dead.contains(to)) {
+              nodes.get(to).receive(name, (Message.ForPeople) message, nowMs);
+            }
           }
 
           @Override
@@ -94,6 +115,14 @@ class OverviewCollectorTest {
     nodes.put(
         name,
         new OverviewCollector(
-            name, TOPOLOGY, network, () -> active.contains(name), () -> List.of(sites)));
+            name,
+            () -> TOPOLOGY,
+            network,
+            () -> active,
+            () -> List.of(sites),
+            () ->
+                new Overview.Costs(
+                    List.of(new Overview.RuleCost("busy", 5, 1)),
+                    List.of(new Overview.CostlyKey("busy", "+1", 9, 0, name)))));
   }
 }

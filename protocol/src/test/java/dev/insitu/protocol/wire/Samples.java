@@ -12,6 +12,7 @@ import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Seat;
 import dev.insitu.protocol.ShardUpdate;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
@@ -55,13 +56,18 @@ final class Samples {
               number(),
               text(),
               new NodeStatus(text(), NodeStatus.State.values()[random.nextInt(3)], text()));
-      case 1 -> new Message.OverviewQuery(number(), time());
+      case 1 -> new Message.OverviewQuery(number(), time(), flag());
       default ->
           new Message.OverviewAnswer(
               number(),
               new Overview(
                   few(() -> new Overview.Site(text(), flag(), number(), vitals.get())),
-                  few(() -> new Overview.Sample(time(), number(), number(), number()))));
+                  few(() -> new Overview.Sample(time(), number(), number(), number())),
+                  new Overview.Costs(
+                      few(() -> new Overview.RuleCost(text(), number(), number())),
+                      few(
+                          () ->
+                              new Overview.CostlyKey(text(), text(), number(), time(), text())))));
     };
   }
 
@@ -149,6 +155,8 @@ final class Samples {
   private MemberStatus status() {
     return new MemberStatus(
         text(),
+        new Seat(integer(), flag()),
+        flag(),
         number(),
         integer(),
         flag(),

@@ -2,6 +2,7 @@ package dev.insitu.protocol.wire.link;
 
 import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Seat;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
@@ -13,6 +14,7 @@ final class HeartbeatModel {
   private static final MemberStatus BLANK = MemberStatus.blank("");
 
   private enum Field {
+    SEAT,
     EPOCH,
     ACTIVE_LOCATION,
     SLACK,
@@ -25,6 +27,8 @@ final class HeartbeatModel {
   private enum Flag {
     UNCHANGED,
     SAME_NODE,
+    DRAINING,
+    DEGRADED,
     HEARS_ACTIVE,
     FIT,
     SAME_SITES
@@ -63,6 +67,10 @@ final class HeartbeatModel {
         flag(Flag.SAME_NODE, given.node().equals(before.node()))
             ? before.node()
             : name(given.node()),
+        new Seat(
+            (int) number(Field.SEAT, before.seat().number(), given.seat().number()),
+            flag(Flag.DRAINING, given.seat().draining())),
+        flag(Flag.DEGRADED, given.degraded()),
         number(Field.EPOCH, before.epoch(), given.epoch()),
         (int) number(Field.ACTIVE_LOCATION, before.activeLocation(), given.activeLocation()),
         flag(Flag.HEARS_ACTIVE, given.hearsActive()),

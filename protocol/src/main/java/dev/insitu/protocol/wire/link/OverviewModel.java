@@ -16,6 +16,8 @@ import dev.insitu.protocol.wire.coding.TextModel;
 final class OverviewModel {
   private static final Overview.Site BLANK_SITE = new Overview.Site("", false, 0, Vitals.NONE);
   private static final Overview.Sample BLANK_SAMPLE = new Overview.Sample(0, 0, 0, 0);
+  private static final Overview.RuleCost BLANK_COST = new Overview.RuleCost("", 0, 0);
+  private static final Overview.CostlyKey BLANK_KEY = new Overview.CostlyKey("", "", 0, 0, "");
 
   private enum Field {
     ID,
@@ -25,6 +27,8 @@ final class OverviewModel {
     BYTES,
     CENTRAL_BYTES,
     CLOCK_OFFSET,
+    WORK,
+    KEYS,
     STATE
   }
 
@@ -37,7 +41,7 @@ final class OverviewModel {
   OverviewModel(Coder coder) {
     this.numbers = new NumberModel(coder, last.length);
     this.counts = new NumberModel(coder, 1);
-    this.flags = new FlagModel(coder, 1);
+    this.flags = new FlagModel(coder, 2);
     this.names = new Lazy<>(() -> new TextModel(coder, 1));
   }
 
@@ -45,7 +49,10 @@ final class OverviewModel {
     if (given instanceof Vitals vitals) {
       return vitals(vitals);
     } else if (given instanceof OverviewQuery query) {
-      return new OverviewQuery(number(Field.ID, query.id()), number(Field.TIME, query.sinceMs()));
+      return new OverviewQuery(
+          number(Field.ID, query.id()),
+          number(Field.TIME, query.sinceMs()),
+          flags.code(1, query.costs()));
     } else if (given instanceof Message.HealthQuery query) {
       return new Message.HealthQuery(
           number(Field.ID, query.id()), text(query.asker()), text(query.node()));
@@ -58,7 +65,10 @@ final class OverviewModel {
         number(Field.ID, answer.id()),
         new Overview(
             counts.list(0, answer.part().sites(), BLANK_SITE, this::site),
-            counts.list(0, answer.part().traffic(), BLANK_SAMPLE, this::sample)));
+            counts.list(0, answer.part().traffic(), BLANK_SAMPLE, this::sample),
+            new Overview.Costs(
+                counts.list(0, answer.part().costs().rules(), BLANK_COST, this::cost),
+                counts.list(0, answer.part().costs().keys(), BLANK_KEY, this::key))));
   }
 
   private NodeStatus status(NodeStatus given) {
@@ -94,6 +104,22 @@ final class OverviewModel {
         number(Field.EVENTS, given.eventsPerMinute()),
         number(Field.BYTES, given.bytesPerMinute()),
         number(Field.CENTRAL_BYTES, given.centralBytesPerMinute()));
+  }
+
+  private Overview.RuleCost cost(Overview.RuleCost given) {
+    return new Overview.RuleCost(
+        text(given.rule()),
+        number(Field.WORK, given.workMs()),
+        number(Field.KEYS, given.backgroundKeys()));
+  }
+
+  private Overview.CostlyKey key(Overview.CostlyKey given) {
+    return new Overview.CostlyKey(
+        text(given.rule()),
+        text(given.key()),
+        number(Field.EVENTS, given.events()),
+        number(Field.TIME, given.sinceMs()),
+        text(given.coordinator()));
   }
 
   private long number(Field field, long given) {

@@ -1,0 +1,43 @@
+package dev.insitu.node.coordinator;
+
+import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.node.chassis.NodeMetrics;
+import dev.insitu.protocol.Shards;
+import java.util.function.ToLongFunction;
+
+/** The metrics of the shards that a coordinator owns or stands by for. */
+final class ShardMetrics {
+  private ShardMetrics() {}
+
+  static void describe(NodeMetrics metrics, Coordinator coordinator, long budgetBytes) {
+    metrics.coreGauge(
+        "insitu_coordinator_shards",
+        "Shards that it owns, of " + Shards.COUNT,
+        () -> Long.bitCount(coordinator.ownedShards()));
+    metrics.coreGauge(
+        "insitu_coordinator_warm_shards",
+        "Shards that it could take over at once",
+        () -> Long.bitCount(coordinator.warmShards()));
+    metrics.coreGauge(
+        "insitu_coordinator_drained",
+        "1 once it can be removed at no cost",
+        () -> coordinator.liveness().isDrained() ? 1 : 0);
+    metrics.coreGauge(
+        "insitu_coordinator_keys", "Keys known", () -> total(coordinator, ShardStats::keys));
+    metrics.coreGauge(
+        "insitu_coordinator_held_bytes",
+        "Their estimated memory",
+        () -> total(coordinator, ShardStats::totalHeldBytes));
+    metrics.coreGauge(
+        "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> budgetBytes);
+    metrics.coreGauge(
+        "insitu_coordinator_open_keys",
+        "Keys being evaluated",
+        () -> total(coordinator, ShardStats::openKeys));
+  }
+
+  private static long total(Coordinator coordinator, ToLongFunction<ShardStats> figure) {
+    return coordinator.stats().stream().mapToLong(figure).sum();
+  }
+}
