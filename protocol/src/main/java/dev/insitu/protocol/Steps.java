@@ -74,6 +74,9 @@ public final class Steps {
 
   /** The lowest level from this instant on. */
   public int lowestFrom(long firstMs) {
+    if (start(steps.length - 1) <= firstMs) {
+      return last();
+    }
     int lowest = Level.UNLIMITED;
     for (int step = stepAt(firstMs); step < steps.length; step++) {
       lowest = Math.min(lowest, level(step));

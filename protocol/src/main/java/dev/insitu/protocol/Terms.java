@@ -139,11 +139,18 @@ public record Terms(Steps shared, List<OfRule> own) {
     }
   }
 
-  /** As {@link Collections#binarySearch} gives it. */
+  /** As {@link Collections#binarySearch} gives it, which is too slow for every rule and event. */
   private int positionOf(int rule) {
-    return own.isEmpty()
-        ? -1
-        : Collections.binarySearch(
-            own, new OfRule(rule, shared, shared), (one, other) -> one.rule() - other.rule());
+    int low = 0;
+    for (int high = own.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int found = own.get(middle).rule();
+      if (found == rule) {
+        return middle;
+      }
+      low = found < rule ? middle + 1 : low;
+      high = found < rule ? high : middle;
+    }
+    return -low - 1;
   }
 }

@@ -190,7 +190,11 @@ final class LaneCache {
         load.countEvent();
       }
     }
-    double weight = doubted.isEmpty() ? 0 : index.weightAround(key, event.time());
+    // A key that has a load is too busy for its bucket to show more.
+    double weight =
+        doubted.isEmpty() || load != null
+            ? Double.POSITIVE_INFINITY
+            : index.weightAround(key, event.time());
     for (RuleState state : doubted) {
       needsFilter |=
           !admits(lowestCeiling(state, state.allowance(), history, event.time()), weight);
@@ -206,9 +210,9 @@ final class LaneCache {
    */
   boolean isSurelyUnder(RuleState state, Steps allowance, String key, long timeMs) {
     KeyHistory history = histories.get(key);
-    return isUnderClaim(state, allowance, history, timeMs)
-        || admits(
-            lowestCeiling(state, allowance, history, timeMs), index.weightAround(key, timeMs));
+    return history != null && history.load != null
+        ? isUnderClaim(state, allowance, history, timeMs)
+        : admits(lowestCeiling(state, allowance, history, timeMs), index.weightAround(key, timeMs));
   }
 
   private static boolean isUnderClaim(
