@@ -246,12 +246,6 @@ final class KeyFilter {
             || rule.rule().countsSites()
             || unsent.sentBefore(timeMs) >= MANY_PUSHES && !rule.rule().isNearHit(terms))) {
       level = rule.roomFor(window.weight());
-    } else if (ceiling == Lane.STANDARD_CLAIM
-        && history.sentCount() == 0
-        && terms.own().isEmpty()
-        && own.claimed().at(timeMs - rule.rule().withinMs()) == ceiling
-        && window.weight() <= 0.3) {
-      level = Level.atMost(0.3);
     }
     level = Math.min(level, limit);
     if (level <= ceiling) {
