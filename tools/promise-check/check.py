@@ -7,6 +7,7 @@ import json
 import sys
 from pathlib import Path
 
+import check_changes
 import check_log
 import check_matches
 import check_saved
@@ -18,8 +19,9 @@ from report import Report
 
 def check(history, faults):
     report = Report()
-    for one_check in check_saved.CHECKS + check_log.CHECKS + check_matches.CHECKS + check_status.CHECKS:
-        one_check(history, faults, report)
+    for module in (check_saved, check_log, check_matches, check_status, check_changes):
+        for one_check in module.CHECKS:
+            one_check(history, faults, report)
     return report
 
 

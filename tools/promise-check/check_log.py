@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 
-from evaluator import RULES
 from faults import ALERT_MS
 
 EXACTNESS = 1e-9
@@ -17,7 +16,7 @@ def verdicts(history):
 
 
 def window_of(history, record):
-    return RULES[record["rule"]].window(history.events_of(record["rule"], record["key"]), record["end"])
+    return history.rules[record["rule"]].window(history.events_of(record["rule"], record["key"]), record["end"])
 
 
 def counts_in(record, event):
@@ -46,7 +45,7 @@ def check_once(history, faults, report):
     ids = set()
     for (name, _), alerts in history.alerts.items():
         for number, alert in enumerate(alerts):
-            twins = [other for other in alerts[:number] if RULES[name].stands_for(other["end"], alert["end"])]
+            twins = [other for other in alerts[:number] if history.rules[name].stands_for(other["end"], alert["end"])]
             report.hold("E3 no match has two alerts, and QUIET holds", not twins and alert["id"] not in ids,
                         alert["seen"], lambda: describe(alert))
             ids.add(alert["id"])
@@ -54,7 +53,7 @@ def check_once(history, faults, report):
 
 def check_truth(history, faults, report):
     for record in verdicts(history):
-        rule, seen = RULES[record["rule"]], record["seen"]
+        rule, seen = history.rules[record["rule"]], record["seen"]
         events = [event for event in window_of(history, record) if counts_in(record, event)]
         exact = rule.probability(events)
         report.hold("F1 the probability is exact for its as_of and unheard",
@@ -111,7 +110,7 @@ def check_known_events(history, faults, report):
     """An event that the log has shown is known, so no verdict may pass over its site."""
     shown = defaultdict(list)
     for record in verdicts(history):
-        rule, known = RULES[record["rule"]], shown[record["rule"], record["key"]]
+        rule, known = history.rules[record["rule"]], shown[record["rule"], record["key"]]
         if record["type"] == "alert" and record["unheard"]:
             passed_over = [e for e in known if e["site"] in record["unheard"]
                            and record["end"] - rule.within_ms < e["time"] <= record["end"]]

@@ -5,7 +5,6 @@ import math
 from collections import defaultdict
 from typing import NamedTuple
 
-from evaluator import RULES
 from faults import ALERT_MS, COORDINATORS
 
 
@@ -28,12 +27,12 @@ def completion(rule, events, ends):
 
 def matches(history):
     """Each key's window ends, grouped by the first alert that stands for them, or by None."""
-    for name, rule in RULES.items():
+    for name, rule in history.rules.items():
         for key, events in history.relevant[name].items():
-            if not rule.holds_on(events):
+            if not any(rule.since <= event.time < rule.lasts_until for event in events) or not rule.holds_on(events):
                 continue
             alerts, groups = history.alerts.get((name, key), []), defaultdict(set)
-            for end in {event.time for event in events}:
+            for end in {event.time for event in events if rule.since <= event.time < rule.lasts_until}:
                 groups[next((n for n, a in enumerate(alerts) if rule.stands_for(a["end"], end)), None)].add(end)
             for number, ends in groups.items():
                 yield rule, key, events, ends, None if number is None else alerts[number]
@@ -45,6 +44,9 @@ def check_matches(history, faults, report):
         completed = completion(rule, events, ends)
         if completed is None:
             continue
+        # An event may be dated ahead, and so be saved before the version that judges it was made.
+        in_force = rule.since - history.lead_ms(completed.moment)
+        completed = completed._replace(moment=max(completed.moment, in_force))
         name = f"{rule.name} {key} end={completed.end}"
         if not report.hold("M1 every match is alerted", alert, completed.moment, lambda: name):
             continue
@@ -53,20 +55,21 @@ def check_matches(history, faults, report):
             event.site for event in rule.window(events, completed.end) if event.sent <= seen}
         due = faults.deadline(completed.moment, sites)
         if due == completed.moment + ALERT_MS:
-            report.measure(f"{rule.name} alert latency with no excuse, ms", seen - completed.moment)
+            report.measure(f"{'an added rule' if rule.like else rule.name} alert latency with no excuse, ms", seen - completed.moment)
         report.hold("M2 the alert comes in 2 s, or 5 s after its sites return", seen <= due, completed.moment,
                     lambda: f"{name} took {seen - completed.moment} ms, {seen - due:.0f} too many; sites "
                             f"{sorted(sites)}, offset {alert['offset']}, unheard {alert['unheard']}")
         for outage in faults.outages:
             if outage.place != COORDINATORS and outage.has_begun < seen and completed.moment < outage.may_end:
-                check_without_site(rule, key, events, ends, seen, outage, listings, faults, report)
+                check_without_site(rule, key, events, ends, in_force, seen, outage, listings, faults, report)
 
 
-def check_without_site(rule, key, events, ends, seen, outage, listings, faults, report):
+def check_without_site(rule, key, events, ends, in_force, seen, outage, listings, faults, report):
     """What is owed during an outage for a match that the other sites prove by themselves."""
     proved = completion(rule, [event for event in events if event.site != outage.place], ends)
     if proved is None or proved.moment > outage.may_end:
         return
+    proved = proved._replace(moment=max(proved.moment, in_force))
     name, window = f"{rule.name} {key} end={proved.end}", rule.window(events, proved.end)
     due = faults.deadline(proved.moment, {event.site for event in window} - {outage.place})
     unknowable = all(event.sent > outage.has_begun for event in window if event.site == outage.place)

@@ -21,17 +21,17 @@ def check_rules(history, faults, report):
                         faults.may_be_unheard(site, note["asked"], note["answered"]), note["asked"], lambda: said)
         if missing:
             report.hold("P1 rules are pending within 2 s, and name the site",
-                        len(rules) == len(RULES) and all(
+                        set(RULES) <= {rule["name"] for rule in rules} and all(
                             rule["status"] == "pending" and missing <= set(rule["unreachable"]) for rule in rules),
                         note["asked"], lambda: f"{said} with {missing} away")
         elif not faults.near(note["asked"]) and not faults.near(note["answered"]):
             report.hold("P7 rules are live while nothing is wrong",
-                        [rule["status"] for rule in rules] == ["live"] * len(RULES), note["asked"], lambda: said)
+                        [rule["status"] for rule in rules] == ["live"] * max(len(RULES), len(rules)), note["asked"], lambda: said)
 
 
 def check_keys(history, faults, report):
     for note in history.answers("key"):
-        rule, body, asked = RULES[note["rule"]], note["body"], note["asked"]
+        rule, body, asked = history.rules[note["rule"]], note["body"], note["asked"]
         said = f"{note['node']} says {body} of {rule.name} {note['key']}"
         if must_be_missing(note, faults):
             report.hold("P2 no key is clear while a site is away", body["status"] != "clear", asked, lambda: said)
@@ -53,7 +53,7 @@ def check_keys(history, faults, report):
 def check_pending_windows(history, faults, report):
     @cache
     def full_probability(name, key, end):
-        return RULES[name].probability(RULES[name].window(history.events_of(name, key), end))
+        return history.rules[name].probability(history.rules[name].window(history.events_of(name, key), end))
 
     for note in history.answers("pending"):
         for window in note["body"]["windows"]:
@@ -68,7 +68,7 @@ def waiting_hits(history, listings, site):
     first = {}
     for note in listings:
         for window in note["body"]["windows"]:
-            rule, key, end = RULES[window["rule"]], window["key"], window["end"]
+            rule, key, end = history.rules[window["rule"]], window["key"], window["end"]
             if ((rule.name, key, end) not in first and site in window["waiting_for"]
                     and rule.reaches_threshold(window["at_least"])
                     and any(event.site == site and event.sent <= note["answered"]
@@ -86,7 +86,7 @@ def check_pending_lasts(history, faults, report):
         listed = [{(w["rule"], w["key"]) for w in note["body"]["windows"] if outage.place in w["waiting_for"]}
                   for note in listings]
         for (name, key, end), since in waiting_hits(history, listings, outage.place).items():
-            alerts = [a for a in history.alerts.get((name, key), []) if RULES[name].stands_for(a["end"], end)]
+            alerts = [a for a in history.alerts.get((name, key), []) if history.rules[name].stands_for(a["end"], end)]
             report.hold("P9 a hit that was listed as pending gets no verdict without its site",
                         not any(a["end"] == end and outage.place in a["unheard"] and a["seen"] > since
                                 for a in alerts),

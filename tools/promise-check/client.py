@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 NO_ANSWER = 0
+WORTH_A_RETRY = (NO_ANSWER, 429, 503)
 
 
 def now_ms():

@@ -1,5 +1,6 @@
 """The exact meaning of the four rules in rules.sql, worked out from the documents alone."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 from itertools import groupby
@@ -103,6 +104,10 @@ class Rule:
     ceiling: Callable  # Markov's inequality: cheap, and never below the probability
     quiet_ms: int = 0
     waits_for_all_sites: bool = False
+    like: str = ""  # for a version of an added rule, the rule here that it copies
+    since: float = -math.inf
+    lasts_until: float = math.inf
+    may_last_until: float = math.inf  # later, if the answer to its deletion was lost
 
     def reaches_threshold(self, probability):
         return probability >= self.threshold - TOLERANCE

@@ -34,7 +34,7 @@ class Faults:
         self.ready = history.answers("ready")
         self.outages = [outage for site, members in self.run["members"].items()
                         for outage in self._cuts(site, members) + self.lost_majorities(site, members)]
-        self.outages += self.lost_majorities(COORDINATORS, self.run["coordinators"])
+        self.outages += self.lost_majorities(COORDINATORS, self.run["voters"])
         self.outages.sort(key=lambda outage: outage.may_begin)
 
     def ready_again(self, node, fault):

@@ -5,12 +5,14 @@ import json
 import math
 import statistics
 from collections import defaultdict
+from dataclasses import replace
 from functools import cached_property
 
 from evaluator import RULES, Event
 
 QUICK_ANSWER_MS = 80
 SAVING_SLICE_MS = 250
+CHANGE_TAKES_MS = 3_000
 
 
 def acknowledged_at(batch):
@@ -23,6 +25,35 @@ class History:
         for note in notes:
             self.notes[note["note"]].append(note)
         self.batches = [b for b in self.notes["batch"] if b["attempts"][-1][3] == 200]
+        self.rules = {**RULES, **self._added_rules()}
+        self._name_versions()
+
+    def _added_rules(self):
+        """Each version of an added rule, as a rule named NAME@VERSION."""
+        added, in_force = {}, {}
+        for note in self.notes["change"]:
+            if "rule" not in note:
+                continue
+            is_known = 200 <= note["status"] < 300
+            earliest, latest = [note["body"]["effective_at"]] * 2 if is_known else (
+                note["asked"] + self.lead_ms(note["asked"]),
+                note["answered"] + self.lead_ms(note["answered"]) + CHANGE_TAKES_MS)
+            if old := in_force.pop(note["rule"], None):
+                added[old] = replace(added[old], lasts_until=earliest, may_last_until=latest)
+            if is_known and note["method"] == "PUT":
+                name = in_force[note["rule"]] = f"{note['rule']}@{note['body']['version']}"
+                added[name] = replace(RULES[note["like"]], name=name, like=note["like"], quiet_ms=0,
+                                      threshold=note["threshold"], since=earliest)
+        return added
+
+    def _name_versions(self):
+        for record in (note["record"] for note in self.notes["record"]):
+            if record["type"] != "gap" and record["rule"] not in RULES:
+                record["rule"] += f"@{record['version']}"
+        for window in (w for note in self.answers("pending") for w in note["body"]["windows"]):
+            if window["rule"] not in RULES:
+                versions = [rule for name, rule in self.rules.items() if name.startswith(window["rule"] + "@")]
+                window["rule"] = next((r for r in versions if window["end"] < r.lasts_until), versions[-1]).name
 
     @staticmethod
     def read(folder):
@@ -56,7 +87,7 @@ class History:
             for events in self.saved.values():
                 for event in filter(rule.is_relevant, events.values()):
                     index[name][rule.key(event)].append(event)
-        return index
+        return {name: index[rule.like or name] for name, rule in self.rules.items()}
 
     def events_of(self, rule_name, key):
         return self.relevant[rule_name].get(key, [])

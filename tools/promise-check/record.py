@@ -9,6 +9,7 @@ import sys
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from changing import Changes
 from client import Node, Notes, now_ms
 from sending import SiteFeed
 from traffic import Stories
@@ -28,20 +29,23 @@ class Run:
     sites: list
     members: dict
     coordinators: list
+    voters: list
+    change_every_s: float
 
     def stories(self):
         return Stories(self.seed, self.sites, self.end_ms - self.start_ms, self.stories_per_second)
 
 
 def read_cluster(path):
-    """Gives the token, each node's URL, each site's members, and the coordinators."""
+    """Gives the token, each node's URL, each site's members, the coordinators, and those that vote."""
     deployment = json.loads(path.read_text())
     urls = {member["name"]: "http://" + member["http"]
             for group in deployment["sites"] + deployment["teams"] for member in group["members"]}
     members = {site["name"]: [member["name"] for member in site["members"]]
                for site in deployment["sites"]}
     coordinators = [member["name"] for team in deployment["teams"] for member in team["members"]]
-    return deployment["token"], urls, members, coordinators
+    voters = [team["members"][0]["name"] for team in deployment["teams"]]
+    return deployment["token"], urls, members, coordinators, voters
 
 
 async def play_part(run, token, urls, out, part):
@@ -51,6 +55,8 @@ async def play_part(run, token, urls, out, part):
         await SiteFeed(run, part, [nodes[name] for name in run.members[part]], notes).record()
     elif part in run.coordinators:
         await CoordinatorWatch(run, nodes[part], notes).record()
+    elif part == "changes":
+        await Changes(run, [nodes[name] for name in run.coordinators], notes).record()
     else:
         await asyncio.gather(*(watch_readiness(run, node, notes) for node in nodes.values()))
 
@@ -67,19 +73,22 @@ def main():
     parser.add_argument("--settle", type=int, default=20, help="seconds to listen after the load")
     parser.add_argument("--rate", type=int, default=1_500, help="innocent events a second a site")
     parser.add_argument("--stories", type=float, default=6, help="planted stories a second")
+    parser.add_argument("--change-every", type=float, help="seconds between changes of rules; none if left out")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
 
-    token, urls, members, coordinators = read_cluster(options.deployment)
+    token, urls, members, coordinators, voters = read_cluster(options.deployment)
     start_ms = now_ms() + LEAD_IN_MS
     end_ms = start_ms + options.seconds * 1000
     run = Run(options.seed, options.rate, options.stories, start_ms, end_ms,
-              end_ms + options.settle * 1000, list(members), members, coordinators)
+              end_ms + options.settle * 1000, list(members), members, coordinators, voters,
+              options.change_every)
     options.out.mkdir(parents=True)
     (options.out / "run.json").write_text(json.dumps(asdict(run)))
+    parts = [*members, *coordinators, "readiness", *(["changes"] if run.change_every_s else [])]
     # A process for each part, so that making load never delays the reading of an alert.
     processes = [multiprocessing.Process(target=run_part, args=(run, token, urls, options.out, part))
-                 for part in [*members, *coordinators, "readiness"]]
+                 for part in parts]
     for process in processes:
         process.start()
     for process in processes:

@@ -7,14 +7,13 @@ import json
 import random
 from collections import deque
 
-from client import now_ms, sleep_until
+from client import WORTH_A_RETRY, now_ms, sleep_until
 from traffic import COLUMNS, PLAIN, SENDERS, SKEWED, STEPPING, innocent_row
 
 EVENTS = "/v1/streams/calls/events"
 BATCH_EVERY_MS = 100
 STEP_EVERY_MS = 47_000
 PATIENCE_S = 0.7
-WORTH_A_RETRY = (0, 429, 503)
 
 
 def csv(rows):

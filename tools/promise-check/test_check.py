@@ -118,7 +118,8 @@ class Record:
         notes += [{"note": "record", "node": "c0", "seen": record["seen"], "record": {**record, "offset": offset}}
                   for offset, record in enumerate(self.log)]
         history = History({"start_ms": 0, "end_ms": 90_000, "settled_ms": 99_000, "sites": list(MEMBERS),
-                           "members": MEMBERS, "coordinators": COORDINATORS}, notes + self.notes)
+                           "members": MEMBERS, "coordinators": COORDINATORS, "voters": COORDINATORS},
+                          notes + self.notes)
         return {promise.split()[0] for promise in check(history, Faults([CUT], history)).broken}
 
 

@@ -1,0 +1,19 @@
+"""Changes of streams and rules. The other checks treat each version of a rule as a rule of its own."""
+
+from check_log import describe, verdicts
+
+
+def check_changes(history, faults, report):
+    for note in history.notes["change"]:
+        was_deleted_before = (note["method"], note["status"]) == ("DELETE", 404) and note["attempts"] > 1
+        report.hold("V1 a good change is accepted in the end", 200 <= note["status"] < 300 or was_deleted_before,
+                    note["asked"], lambda: str(note))
+    for record in verdicts(history):
+        rule = history.rules[record["rule"]]
+        if rule.like:
+            report.hold("V2 a version judges only the windows that end in its span",
+                        rule.since <= record["end"] < rule.may_last_until, record["seen"],
+                        lambda: f"{describe(record)} is outside {rule.since} to {rule.may_last_until}")
+
+
+CHECKS = [check_changes]
