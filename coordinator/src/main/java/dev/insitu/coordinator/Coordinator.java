@@ -274,7 +274,7 @@ public final class Coordinator {
       startRound(nowMs);
     }
     for (ShardOutput output; (output = outputs.poll()) != null; ) {
-      take(output);
+      take(output, nowMs);
     }
     if (liveness.isFit()) {
       bootstrap.poll(nowMs);
@@ -361,12 +361,12 @@ public final class Coordinator {
     overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
   }
 
-  private void take(ShardOutput output) {
+  private void take(ShardOutput output, long nowMs) {
     if (output instanceof ShardOutput.ToSite request) {
       router.request(request.site(), request.request(), request.urgent());
     } else if (output instanceof ShardOutput.Owed owed) {
       if (isActive()) {
-        gaps.note(owed.site(), owed.fromMs());
+        gaps.onWaiting(owed.site(), owed.fromMs(), nowMs);
       }
     } else if (output instanceof ShardOutput.NeedsAllKeys needs) {
       receiver.requestAllKeys(needs.shard(), needs.fromMs());

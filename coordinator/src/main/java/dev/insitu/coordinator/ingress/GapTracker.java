@@ -24,6 +24,13 @@ public final class GapTracker {
 
   private static final class Debt {
     long fromMs = Time.FOREVER;
+
+    /**
+     * The oldest pending window. If it is at the horizon already, a brief absence loses nothing
+     * more.
+     */
+    long pendingFromMs = Time.FOREVER;
+
     Command.@Nullable Gap gap;
     AlertProposer.@Nullable Ticket ticket;
   }
@@ -54,8 +61,15 @@ public final class GapTracker {
     this.streams = streams;
   }
 
-  /** Notes that windows from this instant on wait for the site. */
-  public void note(SiteId site, long fromMs) {
+  /** Notes that a shard's windows from this instant on wait for the site. */
+  public void onWaiting(SiteId site, long fromMs, long nowMs) {
+    SiteStream stream = streams.of(site);
+    note(site, stream.heard ? fromMs : Math.max(fromMs, nowMs - Time.JUDGED_MS));
+    Debt debt = Objects.requireNonNull(debts.get(stream));
+    debt.pendingFromMs = Math.min(debt.pendingFromMs, fromMs);
+  }
+
+  private void note(SiteId site, long fromMs) {
     Debt debt = debts.computeIfAbsent(streams.of(site), unused -> new Debt());
     debt.gap = fromMs < debt.fromMs ? null : debt.gap;
     debt.fromMs = Math.min(debt.fromMs, fromMs);
@@ -127,6 +141,9 @@ public final class GapTracker {
     Command due = null;
     if (isAway(stream)) {
       boolean longAway = !stream.heard && nowMs - stream.changedMs > MINUTE_MS / 4;
+      if (longAway) {
+        note(stream.site, debt.pendingFromMs);
+      }
       due =
           longAway && debt.fromMs < alertLog.owedFromMs(site)
               ? new Command.Owed(site, Math.floorDiv(debt.fromMs, MINUTE_MS) * MINUTE_MS)

@@ -227,10 +227,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
         dispatcher.owned() & (reports.first() == stream.cursor ? ~reports.shards() : Shards.ALL);
     if (started && lost != Shards.NONE) {
       stream.missed.add(lost, stream.closedBeat);
+      stream.missedAnswers = true;
       stream.allKeys.add(stream.allKeys.shards(), stream.allKeys.from());
       busy.add(stream);
       dispatcher.onMoved();
     }
+    stream.missedAnswers |= reports.answers() && stream.missed.unbegun() != Shards.NONE;
     // A shard that is recovering may already have these statements, and must not get them twice.
     dispatch(
         stream.site,
@@ -264,6 +266,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
     long missed = stream.missed.shards();
     long all = stream.allKeys.shards();
     if (stream.missed.receive(part, inPlace, nowMs)) {
+      stream.reconnectedMs = stream.missedAnswers ? nowMs : stream.reconnectedMs;
+      stream.missedAnswers = false;
       dispatcher.rescan(missed, part.allowancesChangedFromMs());
       dispatcher.onMoved();
       gaps.note(stream, part.lateMinutes(), nowMs);

@@ -26,6 +26,9 @@ final class SiteStream {
   long reconnectedMs = Time.DAWN;
   long busyMs = Time.DAWN;
 
+  /** Whether answers may be among what was missed. A restatement does not stand in for them. */
+  boolean missedAnswers;
+
   /** The shards that came with only a directory, whose recent events are yet to be asked for. */
   long withoutRecent;
 

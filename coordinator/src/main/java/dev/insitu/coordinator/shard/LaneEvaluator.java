@@ -318,6 +318,7 @@ final class LaneEvaluator {
       Proposal done = queue.remove();
       Command.Alert alert = done.alert();
       if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
+          && alert.unheard().equals(state.context().unheardNames())
           && !isStoodFor(alert)
           && state.openKey(alert.key()) == done.key()) {
         propose(done.key(), alert);

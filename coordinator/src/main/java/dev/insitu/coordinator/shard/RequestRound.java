@@ -21,10 +21,10 @@ final class RequestRound {
   private final Set<SiteId> unanswered = new HashSet<>();
   private final long askedMs;
   private final long timeoutMs;
+  private final int earlierTries;
+  private boolean timedOut;
 
-  /**
-   * Sends the requests. Each try that went unanswered before doubles the time that this one gets.
-   */
+  /** Sends the requests. Each try that timed out before doubles the time that this one gets. */
   RequestRound(
       Map<SiteId, ? extends Request> requests,
       boolean urgent,
@@ -32,6 +32,7 @@ final class RequestRound {
       long nowMs,
       Consumer<ShardOutput> output) {
     this.askedMs = nowMs;
+    this.earlierTries = earlierTries;
     this.timeoutMs =
         2
             * (urgent
@@ -80,9 +81,9 @@ final class RequestRound {
     return unanswered.isEmpty();
   }
 
-  /** How many tries in a row, this one included, have gone unanswered. */
+  /** How many tries in a row, this one included, have timed out. */
   int tries() {
-    return isAnswered() ? 0 : Long.numberOfTrailingZeros(timeoutMs / Timeouts.ROUND_TRIP_MS);
+    return isAnswered() ? 0 : earlierTries + (timedOut ? 1 : 0);
   }
 
   /** Whether a site has yet to answer, and may still be expected to. */
@@ -99,6 +100,7 @@ final class RequestRound {
    */
   private boolean mayBeLost(SitePosition site, long nowMs) {
     long sinceMs = Math.min(Math.max(askedMs, site.busyMs()), askedMs + Timeouts.ALERT_DEADLINE_MS);
-    return site.reconnectedMs() > askedMs || Math.abs(nowMs - sinceMs) > timeoutMs;
+    timedOut |= Math.abs(nowMs - sinceMs) > timeoutMs;
+    return timedOut || site.reconnectedMs() > askedMs;
   }
 }
