@@ -9,7 +9,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The stall that was no change of lane](changing-lanes.md).
 
 **Bytes on the wire**
-- [Teams, the standby and the beat](teams-and-takeover.md).
+- [Teams and the beat](teams-and-takeover.md), and [what a standby needs](standbys.md).
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
 - [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
 - [Beats as datagrams](datagram-beats.md).
@@ -27,11 +27,15 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Cluster time through restarts](cluster-time.md).
 - Memory and processor time of [a site](site-memory-and-cpu.md) and of [a coordinator](coordinator-memory.md).
 
+**Alerts on time**
+- [Shards and budgets](shards-and-budgets.md): why a costly key delays only itself.
+- [One source of truth on who is alive](liveness.md).
+
 **Finding bugs**
 - [The reference, the traffic and the checker](reference-and-checker.md).
 - [Making the simulator fast](simulator-speed.md).
 - [The ordeal](the-ordeal.md) in the simulator, and [faults on real processes](faults-on-real-processes.md).
-- [What a new judge must remember](pending-through-takeovers.md) of a site that is cut off.
+- [What a successor must remember](pending-through-takeovers.md) of a site that is cut off.
 - [When a coordinator has too much to do](overload.md): readers, needless takeovers and slow sites.
 - [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).
 

@@ -14,7 +14,7 @@ public final class Time {
   /** How far ahead of cluster time an event may be. */
   public static final long EARLIEST_MS = 60_000;
 
-  /** Coordinators judge the windows that ended up to this long ago: the hour, and some slack. */
+  /** Windows that ended up to this long ago are evaluated: the hour, and some slack. */
   public static final long JUDGED_MS = LATEST_MS + 300_000;
 
   /** Sites keep the events of the windows that ended up to this long ago. */

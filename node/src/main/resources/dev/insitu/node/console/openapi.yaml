@@ -473,7 +473,7 @@ components:
       type: object
       required: [active, records, sites, traffic]
       properties:
-        active: {type: string, description: The location of the coordinators that judge.}
+        active: {type: string, description: The location of the coordinators that evaluate keys.}
         records: {type: integer, description: The length of the alert log.}
         sites:
           type: array

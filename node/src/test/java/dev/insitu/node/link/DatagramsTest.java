@@ -82,7 +82,7 @@ class DatagramsTest {
     assertThat(count(Count.DATAGRAM_LOSSES)).isEqualTo(1);
   }
 
-  /** Nobody probes for a pulse, so on a link between leads nothing else would show its loss. */
+  /** Nobody probes for a heartbeat, so on a link between leads nothing else would show its loss. */
   @Test
   void aLostDatagramIsSentAgainEvenIfNothingFollowsIt() throws Exception {
     beatUntilOffTcp();
