@@ -45,19 +45,18 @@ final class ClockOffsetEstimates {
   }
 
   /**
-   * A wall clock may have been set while its machine was down, so its memory needs a second, and no
-   * dissent. Two clocks that were both set sometimes agree by chance.
+   * A wall clock may have been set while its machine was down, so its memory needs a second. That
+   * must be close, or two clocks that were both set would often agree by chance.
    */
   boolean areConvincing() {
     ClockOffsetEstimate best = best();
-    List<ClockOffsetEstimate> alike =
-        byNode.values().stream().filter(other -> other.trust() == best.trust()).toList();
     return best.trust() == ClockSourceRank.BOOT_MEMORY
         || (best.trust() == ClockSourceRank.WALL_MEMORY
-            && alike.size() > 1
-            && alike.stream()
-                .allMatch(
-                    other ->
-                        Math.abs(other.offsetMs() - best.offsetMs()) <= 3 * Time.CLOCK_NOISE_MS));
+            && byNode.values().stream()
+                    .filter(
+                        other ->
+                            Math.abs(other.offsetMs() - best.offsetMs()) <= 3 * Time.CLOCK_NOISE_MS)
+                    .count()
+                > 1);
   }
 }
