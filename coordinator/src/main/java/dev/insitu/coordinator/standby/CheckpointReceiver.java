@@ -75,7 +75,7 @@ public final class CheckpointReceiver {
     nextNumbers.put(from, checkpoint.number() + 1);
     for (ShardUpdate update : checkpoint.updates()) {
       if (update.kind() == ShardUpdate.Kind.RESET && !Shards.contains(owned, update.shard())) {
-        replicas.put(update.shard(), new Replica(from, true));
+        replicas.put(update.shard(), new Replica(from, isNeighbour.test(from)));
       }
       Replica replica = replicas.get(update.shard());
       if (replica != null && replica.owner.equals(from)) {

@@ -87,7 +87,7 @@ public final class CheckpointSender {
               Series own =
                   series.computeIfAbsent(
                       node,
-                      unused -> newSeries(node, true, nowBeat));
+                      unused -> newSeries(node, assignment.members().contains(node), nowBeat));
               standbys.add(own.standby);
               if (own.unsent.isEmpty()) {
                 ready.add(own.standby);
