@@ -106,7 +106,7 @@ class FloodTest {
   }
 
   @Test
-  void theStandbyKeepsTheSiteThrottledWhenItTakesOver() {
+  void theSiteStaysThrottledWhenOneMemberDies() {
     flood(400);
     world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
@@ -114,6 +114,19 @@ class FloodTest {
         .forEach(Machine::kill);
     int before = strangers;
 
+    flood(60);
+    assertThat(strangers).isEqualTo(before);
+  }
+
+  /** A standby holds no copy of the events, so the flood may go on until it is full as well. */
+  @Test
+  void aStandbyThatTakesOverThrottlesTheSiteInTheEnd() {
+    flood(400);
+    world.coordinators.stream()
+        .filter(machine -> machine.coordinator().isActive())
+        .forEach(Machine::kill);
+    flood(600);
+    int before = strangers;
     flood(60);
     assertThat(strangers).isEqualTo(before);
   }

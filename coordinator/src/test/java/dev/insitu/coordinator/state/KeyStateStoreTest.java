@@ -1,0 +1,140 @@
+package dev.insitu.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Backpressure relies on the store's estimate, so it is held against the heap in use. */
+class KeyStateStoreTest {
+  private static final int COUNT = 200_000;
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
+          CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
+          WHERE premium HAVING SUM(duration) > 2400 WITH PROBABILITY >= 0.8;""");
+  private static final Lane LANE =
+      new Lane(LaneSpec.of(0, Plan.ADAPTIVE, SCRIPT.rules()), SCRIPT.streams());
+  private static final SiteIds SITES =
+      new SiteIds(
+          new Topology(
+              IntStream.range(0, 400)
+                  .mapToObj(site -> new Topology.Group("s" + site, List.of("m" + site)))
+                  .toList(),
+              List.of(),
+              Topology.DEFAULT_BEAT_MS));
+
+  private final KeyStateStore store =
+      new KeyStateStore(SITES, new PackedKeys(), new KeyDirectory());
+
+  @Test
+  void termsComeBackAsTheyWentIn() {
+    Statement.Claim recent = claim("", Time.floor(1_799_000_000_000L));
+    Statement.Limit limit = new Statement.Limit(0, "", 0, 0, 10, Level.NONE);
+    for (int key = 0; key < 5_000; key++) {
+      take("+38é" + key, 399, recent);
+      take("+38é" + key, 3, claim("", Time.DAWN));
+      take("+38é" + key, 4, recent);
+      take("+38é" + key, 4, limit);
+    }
+
+    assertThat(store.size()).isEqualTo(5_000);
+    assertThat(store.peek(LANE, "+38é4321").parties())
+        .extracting(KeyState.Party::terms)
+        .containsExactly(
+            Terms.SILENT.after(recent),
+            Terms.SILENT.after(claim("", Time.DAWN)),
+            Terms.SILENT.after(recent).after(limit));
+  }
+
+  @Test
+  void aKeyWithOneClaim() {
+    assertThat(measure(i -> take(phone(i), 0, claim(phone(i), 0)))).isLessThan(100);
+  }
+
+  @Test
+  void aKeyWithTwoClaims() {
+    assertThat(measure(i -> List.of(0, 1).forEach(at -> take(phone(i), at, claim(phone(i), 0)))))
+        .isLessThan(100);
+  }
+
+  @Test
+  void anEventWhoseKeyIsSeenOnce() {
+    measure(i -> push(phone(i), 0, 0));
+  }
+
+  @Test
+  void anEventOfAKeyThatIsTooLargeToPack() {
+    measure(i -> push(phone(i / 1_000), i % 2, i));
+  }
+
+  @Test
+  void allThatIsCountedInIsCountedOut() {
+    for (int i = 0; i < 300; i++) {
+      push(phone(i < 200 ? 0 : i % 7), i % 2, i * 37 % 100);
+    }
+    assertThat(heldBytes()).isPositive();
+
+    IntStream.range(0, 7).forEach(key -> store.expire(LANE, phone(key), Time.KEPT_MS, Time.DAWN));
+    assertThat(store.size()).isZero();
+    assertThat(heldBytes()).isZero();
+  }
+
+  /** The bytes of heap that each of many steps leaves behind. */
+  private long measure(IntConsumer step) {
+    long before = heapBytes();
+    IntStream.range(0, COUNT).forEach(step);
+    long real = heapBytes() - before;
+    assertThat((double) heldBytes() / real).isBetween(0.8, 1.3);
+    return real / COUNT;
+  }
+
+  private long heldBytes() {
+    long[] bySeat = new long[SITES.seats()];
+    store.addHeldBytes(bySeat);
+    return Arrays.stream(bySeat).sum();
+  }
+
+  private void take(String key, int site, Statement.OfKey statement) {
+    KeyState state = store.open(LANE, key);
+    state.apply(LANE, SITES.all().get(site), statement);
+    store.close(state, Time.DAWN);
+  }
+
+  private void push(String key, int site, long timeMs) {
+    List<Value> values = List.of(Value.ABSENT, new Value.Int(600), new Value.Chance(0.9));
+    take(
+        key,
+        site,
+        new Statement.Push(
+            0, key, timeMs, 0, Statement.Push.NO_SEQ, values, LANE.allColumns(), null));
+  }
+
+  private static Statement.Claim claim(String key, long fromMs) {
+    return new Statement.Claim(0, key, Statement.ALL_RULES, fromMs, 20);
+  }
+
+  private static String phone(int number) {
+    return "+" + (38_640_000_000L + number);
+  }
+
+  private static long heapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
