@@ -1,7 +1,7 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Time;
-import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /**
  * Chooses, for one rule at this site, how to keep the filter's invariant at the least measured
@@ -19,6 +19,13 @@ final class FilterStrategy {
     /** Filtering does not pay on this traffic, so every event is pushed. */
     PUSHING
   }
+
+  /**
+   * The keys of the last horizon that rely on the allowance.
+   *
+   * @param novel those of them that had not been seen before: as many will come in the next horizon
+   */
+  record Unclaimed(double keys, double novel) {}
 
   // Typical sizes in bytes. Only their ratios matter.
   private static final double EVENT = 7;
@@ -63,6 +70,7 @@ final class FilterStrategy {
   /** What claiming the keys that rely on the allowance would cost, as last estimated. */
   private double claimsSpared;
 
+  private double sparedPerHorizon;
   private long estimatedMs = Time.DAWN;
   private long strayMs = Time.DAWN;
   private double recentIfPushed;
@@ -152,17 +160,16 @@ final class FilterStrategy {
    * @param alone whether only those made the report urgent
    * @param unclaimed how many keys would need a claim if the allowance went
    */
-  void recordStrays(int pulls, boolean alone, DoubleSupplier unclaimed, long nowMs) {
+  void recordStrays(int pulls, boolean alone, Supplier<Unclaimed> unclaimed, long nowMs) {
     if (Math.abs(nowMs - estimatedMs) > SETTLING_MS) {
       estimatedMs = nowMs;
       // A young lane has seen only the first of its keys.
-      claimsSpared =
-          unclaimed.getAsDouble()
-              * CLAIM
-              * COPIES
-              * Math.max(1, HORIZON_MS / (nowMs - startedMs + 1_000.0));
+      double bytesEach = CLAIM * COPIES * Math.max(1, HORIZON_MS / (nowMs - startedMs + 1_000.0));
+      Unclaimed estimate = unclaimed.get();
+      claimsSpared = estimate.keys() * bytesEach;
+      sparedPerHorizon = estimate.novel() * bytesEach;
     }
-    regret = Math.max(0, regret - claimsSpared * (nowMs - strayMs) / (2.0 * HORIZON_MS));
+    regret = Math.max(0, regret - sparedPerHorizon * (nowMs - strayMs) / HORIZON_MS);
     regret += pulls * (REQUEST + REPLY) + (alone ? EXCHANGE : 0);
     strayMs = nowMs;
     if (regret > claimsSpared + EXCHANGE) {

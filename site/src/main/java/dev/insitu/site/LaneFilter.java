@@ -9,6 +9,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.site.admission.AdmissionControl;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -277,15 +278,16 @@ final class LaneFilter {
   }
 
   /**
-   * About how many keys of the last window rely on the allowance. In a sample of events, each
-   * stands for its share of its key.
+   * About how many keys rely on the allowance. In a sample of events, each stands for its share of
+   * its key.
    */
-  private double estimateUnclaimed(LaneRule rule) {
+  private FilterStrategy.Unclaimed estimateUnclaimed(LaneRule rule) {
     Lane lane = cache.lane();
-    long fromMs = state.closedMs() - Math.max(rule.withinMs(), FilterStrategy.HORIZON_MS);
+    long fromMs = state.closedMs() - FilterStrategy.HORIZON_MS;
     long fromSeq = Math.min(state.store().firstSavedAfter(fromMs), state.closedSeq());
     long stride = 1 + (state.closedSeq() - fromSeq) / SAMPLED_EVENTS;
     double unclaimed = 0;
+    double novel = 0;
     for (long seq = fromSeq; seq < state.closedSeq(); seq += stride) {
       Event event = state.store().eventOf(lane.stream(), seq);
       if (event == null || !rule.isRelevant(event)) {
@@ -294,12 +296,15 @@ final class LaneFilter {
       String key = lane.keyOf(event);
       KeyHistory history = cache.find(key);
       if (history == null || history.terms.shared().last() == Level.NONE) {
-        unclaimed +=
-            (double) stride
-                / Math.max(1, cache.index().candidates(key, fromMs, Time.FOREVER).size());
+        LongList seqs =
+            cache.index().candidates(key, fromMs - FilterStrategy.HORIZON_MS, Time.FOREVER);
+        long recent = seqs.longStream().filter(other -> other >= fromSeq).count();
+        double keysLikeIt = (double) stride / Math.max(1, recent);
+        unclaimed += keysLikeIt;
+        novel += recent == seqs.size() ? keysLikeIt : 0;
       }
     }
-    return unclaimed;
+    return new FilterStrategy.Unclaimed(unclaimed, novel);
   }
 
   private boolean isIdle(KeyHistory history) {

@@ -7,7 +7,8 @@
  *       with its {@link KeyIndex} and a {@link KeyHistory} for some keys, which the {@link Indexer}
  *       fills.
  *   <li>The filter, on the leader: the {@link Reporter} runs a {@link LaneFilter} for each lane,
- *       and that a {@link KeyFilter} for each key in doubt, as its {@link FilterStrategy} say.
+ *       and that a {@link KeyFilter} for each key in doubt, as each rule's {@link FilterStrategy}
+ *       says. A {@link Responder} answers requests.
  *   <li>The way out: the {@link Feeds}, one for each team, send the reports in the {@link Backlog}.
  * </ul>
  */
