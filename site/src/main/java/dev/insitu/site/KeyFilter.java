@@ -101,7 +101,16 @@ final class KeyFilter {
     List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
     for (RuleFilter rule : rules) {
       long fromMs = Math.min(recheckFromMs.getOrDefault(rule, Time.FOREVER), admit(rule, fresh));
-      if (fromMs < Time.FOREVER) {
+      if (fromMs < Time.FOREVER
+          && !recheckFromMs.containsKey(rule)
+          && GiantKey.is(cache, rule.state(), history.key, fromMs)) {
+        fresh.stream()
+            .filter(
+                saved ->
+                    rule.rule().isRelevant(saved.event())
+                        && !pushes.isKnownTo(rule.rule(), saved.seq()))
+            .forEach(saved -> push(rule, saved));
+      } else if (fromMs < Time.FOREVER) {
         enforce(rule, Math.max(fromMs, nowMs - Time.KEPT_MS - rule.rule().withinMs()));
       }
     }

@@ -252,6 +252,10 @@ final class LaneCache {
     return events;
   }
 
+  @Nullable SavedEvent read(long seq) {
+    return store.get(seq);
+  }
+
   /** Those of these events that have not expired. */
   List<SavedEvent> read(LongList seqs) {
     return seqs.longStream().mapToObj(store::get).filter(Objects::nonNull).toList();
@@ -289,7 +293,8 @@ final class LaneCache {
           int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
           if (state.isOpen()
               && ceiling > Level.NONE
-              && !isUnderClaim(state, state.allowance(), history, nowMs)) {
+              && !isUnderClaim(state, state.allowance(), history, nowMs)
+              && !GiantKey.is(this, state, key, nowMs)) {
             events.bound(state, nowMs, Level.weight(ceiling));
           }
         }

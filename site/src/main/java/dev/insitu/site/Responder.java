@@ -30,7 +30,7 @@ final class Responder {
   private static final int TRIFLE = Level.atMost(1.0 / 64);
 
   /** All other keys wait behind an answer, so a giant key is sent in several rounds. */
-  private static final int MOST_PER_ANSWER = 8_192;
+  static final int MOST_PER_ANSWER = 8_192;
 
   private final LaneCache cache;
   private final List<RuleFilter> rules;
@@ -50,6 +50,10 @@ final class Responder {
 
   /** Returns whether the pull would not have come but for the allowance. */
   boolean pull(RuleFilter rule, Request.Pull pull) {
+    if (GiantKey.is(cache, rule.state(), key, pull.fromMs())) {
+      GiantKey.answer(cache, rule, filter, pull);
+      return false;
+    }
     UnsentEvents unsent = filter.unsent(rule.rule(), pull.fromMs());
     boolean empty = unsent.indexOf(pull.fromMs()) == unsent.size();
     boolean stray =
@@ -128,6 +132,10 @@ final class Responder {
    * Ends the claim of a visitor that has left. Any other is cut to this level, or to what it needs.
    */
   void shrink(int level) {
+    if (rules.stream()
+        .anyMatch(rule -> GiantKey.is(cache, rule.state(), key, nowMs - Time.KEPT_MS))) {
+      return;
+    }
     if (!isCheapToRead()) {
       return;
     }

@@ -11,7 +11,7 @@ final class WorkSlice {
   private static final long UNITS = 24 * WorkBudget.UNITS_PER_MILLISECOND;
 
   /** What reading an event costs, besides the rules' tests. */
-  private static final int READ_UNITS = 1_000;
+  static final int READ_UNITS = 1_000;
 
   /** The rules' cost is looked up for one event in so many. */
   private static final int SAMPLED = 8;
