@@ -23,7 +23,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What goes into a site's log](the-sites-log.md).
 - [Streams in the log, and a log that goes back in time](streams-and-restored-logs.md).
 - [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).
-- [What one event and one window may cost](sliding-windows.md).
+- [What one event and one window may cost](sliding-windows.md), and [refusing work before it is acknowledged](backpressure.md).
 - [Cluster time through restarts](cluster-time.md).
 - Memory and processor time of [a site](site-memory-and-cpu.md) and of [a coordinator](coordinator-memory.md).
 

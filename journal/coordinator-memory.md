@@ -25,7 +25,7 @@ Only the last was built. The others were reasoned about.
 ## What was built
 
 `Holdings` keeps an estimate for each site and lane, which changes as statements come and expire.
-When the sum is over the budget, `Budget` sends a `Throttle` to every member of each site that holds
+When the sum is over the budget, `Budget` sent a `Throttle` (since replaced by [backpressure](backpressure.md)) to every member of each site that holds
 more than the budget divided by the number of sites. Members then refuse new batches for 10 s, and
 the coordinator renews that every 2.5 s. Under the budget nothing is sent. A site that is cut off
 saves again when the lease ends.
