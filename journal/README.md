@@ -40,5 +40,5 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).
 
 **Running it**
-- [The console](console.md), [Kafka](kafka-exactly-once.md), and [adding and removing sites](changing-sites.md).
+- [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
 - [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).

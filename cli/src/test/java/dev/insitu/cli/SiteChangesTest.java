@@ -61,20 +61,22 @@ class SiteChangesTest {
 
   @Test
   @Timeout(600)
-  void everyMatchIsAlertedOnceAsASiteJoinsAnotherLeavesAndAllRestart(@TempDir Path root)
+  void everyMatchIsAlertedOnceAsSitesAndCoordinatorsJoinLeaveAndRestart(@TempDir Path root)
       throws Exception {
     folder = new DeploymentFolder(root);
     Path rules = Files.writeString(root.resolve("given.sql"), Calls.RULES);
     Path hosts = Files.writeString(root.resolve("hosts"), HOSTS.replace("@", network));
     insitu("deploy", "--insecure", "--dir", root, "--rules", rules, hosts);
-    List<String> coordinators = deployment().topology().coordinators();
+
     for (String name : deployment().addresses().keySet()) {
       start(name);
     }
     busySites.put("s0", any(members("s0")));
     busySites.put("s1", any(members("s1")));
     Future<?> load = thread.submit(this::call);
-    await(() -> !any(coordinators).alerts().isEmpty());
+    await(() -> !any(List.of("c0")).alerts().isEmpty());
+
+    List<String> coordinators = exchangeCoordinator(root);
 
     insitu("site", "add", "--dir", root, "s2", network + 1, network + 2, network + 3);
     for (String name : members("s2")) {
@@ -103,6 +105,22 @@ class SiteChangesTest {
     Calls.assertAlertedOnce(matches, any(coordinators).alerts());
     assertThat(any(coordinators).get("/v1/rules")).doesNotContain("s0");
     System.err.printf("%d events, %d alerts%n", calls.made(), matches.size());
+  }
+
+  /** Adds c4 and removes c3, and returns the coordinators. No other node is restarted. */
+  private List<String> exchangeCoordinator(Path root) throws Exception {
+    insitu("coordinator", "add", "--dir", root, "east", network + 8);
+    start("c4");
+    any(List.of("c4")).get("/ready");
+    assertThat(
+            Insitu.commandLine().execute("coordinator", "remove", "--dir", root.toString(), "c3"))
+        .isNotZero();
+    insitu("coordinator", "drain", "--dir", root, "c3");
+    await(() -> any(List.of("c0")).get("/v1/nodes").contains("drained"));
+    insitu("coordinator", "remove", "--dir", root, "c3");
+    await(nodes.get("c3").end()::isDone);
+    nodes.remove("c3").close();
+    return deployment().topology().coordinators();
   }
 
   private Void call() throws InterruptedException {

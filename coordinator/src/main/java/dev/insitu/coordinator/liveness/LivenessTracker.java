@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Sends and reads heartbeats, and keeps the {@link ClusterView}. Members of a location send to each
- * other. The first that is alive speaks for them all to one member of each other location, and
- * passes on what it hears from there, so the wide area carries the same for any number of them.
+ * other. The first that is fit speaks for them all to one member of each other location, and passes
+ * on what it hears from there, so the wide area carries the same for any number of them.
  *
  * <p>One thread calls {@link #receive} and {@link #poll}. Any thread may call the rest.
  */
@@ -270,8 +270,7 @@ public final class LivenessTracker {
       toldNearMs = awakeMs;
       sendNear(new Message.Heartbeat(status));
     }
-    // The next member speaks up early, or other locations would take this whole one for dead.
-    if (!table.near(own, suspicionMs()).get(0).node().equals(node)) {
+    if (!isSpeaker()) {
       toldDistant = List.of();
       return;
     }
@@ -291,6 +290,20 @@ public final class LivenessTracker {
         }
       }
     }
+  }
+
+  /**
+   * The first fit member speaks for the location, and the next speaks up early, or other locations
+   * would take this whole one for dead. One that has just started has yet to hear its neighbours,
+   * and would report them all as gone.
+   */
+  private boolean isSpeaker() {
+    for (MemberStatus member : table.near(own, suspicionMs())) {
+      if (member.fit()) {
+        return member.node().equals(node);
+      }
+    }
+    return !toldDistant.isEmpty() || topology.teams().get(location).members().size() == 1;
   }
 
   private void sendNear(Message.Heartbeat heartbeat) {

@@ -147,6 +147,10 @@ class MembershipTest {
       if (message instanceof Message.Recover recover) {
         assertThat(recover.scope()).isEqualTo(Message.Recover.Scope.MISSED);
         assertThat(recover.from()).isNotEqualTo(Message.Recover.EVERYTHING);
+      } else if (message instanceof Message.Heartbeat heartbeat) {
+        assertThat(heartbeat.members().get(0).fit())
+            .as("a member speaks before it is fit")
+            .isTrue();
       } else if (message instanceof Message.Requests requests) {
         assertThat(requests.requests()).noneMatch(Request.Fetch.class::isInstance);
       }
