@@ -75,6 +75,14 @@ class MembershipTest {
   }
 
   @Test
+  void neighboursThatNeverHearOfANewMemberCostNoAlert() {
+    String active = stage.judge().location;
+    changes.add(active, machine -> !machine.location.equals(active));
+    match(30_000);
+    assertOnTime();
+  }
+
+  @Test
   void membersThatAreListedAndNeverStartedAreNoLoss() {
     String active = stage.judge().location;
     Topology later = stage.world.topology;
