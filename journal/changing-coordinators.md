@@ -41,11 +41,21 @@ A team with empty seats is less even, as after a death, so a new member gets the
 
 ## What was measured
 
-LIVE
+A local cluster of four sites at round trips of 80 ms took a storm on a busy machine, while five coordinators were added
+and three removed. Every answer was checked against the reference.
+
+| run | events | records in the alert log | slowest alert | promises broken | needless takeovers |
+| --- | --- | --- | --- | --- | --- |
+| first; the second removal hung | 492,454 | 1,148 | 1,214 ms | 0 | 1 |
+| after the fix to draining | 503,699 | 1,389 | 923 ms | 0 | 1 |
+| after the fix to speaking | 476,343 | 946 | 1,130 ms | 0 | 0 |
+
+In the last run a new member had its share about a second after it joined its team, and a removal took
+about 7 s in all. The shards were small: a copy takes up to five minutes when they are large.
 
 `MembershipTest` checks in the simulator that only the one member's shards move, that nothing is fetched, and that alerts stay on
 time if the sites, or the other locations, never get the new file. A quarter of the ordeal's seeds add and remove
 coordinators during their faults, and give each machine the file up to 3 s late.
 
 It remains the operator's duty to copy the file before starting the new member. A neighbour with an old file refuses its
-link, and each then takes the other for dead.
+link, and each then takes the other for dead. In one simulated run of that, every alert was still on time.
