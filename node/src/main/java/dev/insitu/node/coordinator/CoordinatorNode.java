@@ -178,16 +178,18 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public boolean intercept(String from, Message message) {
     if (LivenessTracker.handles(message)) {
       livenessThread.execute(() -> coordinator.liveness().receive(from, message));
+    } else if (message instanceof Message.OfLog ofLog) {
+      logService.receive(from, ofLog);
+    } else {
+      return false;
     }
-    return LivenessTracker.handles(message);
+    return true;
   }
 
   @Override
   public void receive(String from, Message message) {
     if (message instanceof Message.ForPeople shown) {
       overviews.receive(from, shown, chassis.nowMs());
-    } else if (message instanceof Message.OfLog ofLog) {
-      logService.receive(from, ofLog);
     } else {
       coordinator.receive(from, message, chassis.nowMs());
     }

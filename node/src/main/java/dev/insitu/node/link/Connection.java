@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final CodecQueue codec;
-  private final Function<String, @Nullable Peer> welcome;
+  private final BiFunction<String, TrafficClass, @Nullable Peer> welcome;
   private final Inbox inbox;
   private final Datagrams datagrams;
   private final int beatMs;
@@ -59,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   Connection(
       Channel channel,
-      Function<String, @Nullable Peer> welcome,
+      BiFunction<String, TrafficClass, @Nullable Peer> welcome,
       @Nullable Peer dialed,
       Inbox inbox,
       Datagrams datagrams,
@@ -162,7 +162,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void identify(String name) {
-    Peer named = welcome.apply(name);
+    TrafficClass trafficClass =
+        dialed != null
+            ? dialed.trafficClass
+            : TrafficClass.ofServerName(
+                LinkSecurity.serverName(channel.pipeline().get(SslHandler.class)));
+    Peer named = welcome.apply(name, trafficClass);
     if (named == null || dialed != null && dialed != named) {
       refuse("its certificate names " + name);
       return;

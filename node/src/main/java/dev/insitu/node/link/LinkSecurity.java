@@ -23,6 +23,9 @@ import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -56,7 +59,24 @@ public final class LinkSecurity {
   }
 
   public SslHandler newHandler(Channel channel, boolean dialed) {
-    SslHandler handler = (dialed ? dialing : accepting).newHandler(channel.alloc());
+    return withTimeout((dialed ? dialing : accepting).newHandler(channel.alloc()));
+  }
+
+  /** A dialing end that names a server to the other, unless the name is empty. */
+  SslHandler newDialer(Channel channel, String serverName) {
+    return serverName.isEmpty()
+        ? newHandler(channel, true)
+        : withTimeout(dialing.newHandler(channel.alloc(), serverName, -1));
+  }
+
+  /** The server that the dialing end has named, or an empty string. */
+  static String serverName(SslHandler handler) {
+    List<SNIServerName> names =
+        ((ExtendedSSLSession) handler.engine().getSession()).getRequestedServerNames();
+    return !names.isEmpty() && names.get(0) instanceof SNIHostName host ? host.getAsciiName() : "";
+  }
+
+  private static SslHandler withTimeout(SslHandler handler) {
     handler.setHandshakeTimeoutMillis(LinkTimeouts.HANDSHAKE_MS);
     return handler;
   }

@@ -35,6 +35,8 @@ public final class Links implements Network, AutoCloseable {
   /** Accepted beyond two for each peer. A stranger holds one only until its handshake fails. */
   static final int SPARE_CONNECTIONS = 256;
 
+  private record PeerId(String node, TrafficClass trafficClass) {}
+
   private final NodeConfig config;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
@@ -42,7 +44,7 @@ public final class Links implements Network, AutoCloseable {
   private final LinkSecurity security;
   private final LinkCounters near = new LinkCounters();
   private final LinkCounters distant = new LinkCounters();
-  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<PeerId, Peer> peers = new ConcurrentHashMap<>();
   private final Datagrams datagrams = new Datagrams(this::resolve);
   private final EventLoopGroup thread;
   private final EventLoop loop;
@@ -105,12 +107,14 @@ public final class Links implements Network, AutoCloseable {
     Set<String> usual = Set.copyOf(later.peersOf(config.name()));
     loop.execute(
         () -> {
-          usual.forEach(this::peer);
+          for (TrafficClass trafficClass : TrafficClass.values()) {
+            usual.forEach(node -> peer(node, trafficClass));
+          }
           for (Peer peer : peers.values()) {
             if (later.mayLink(config.name(), peer.name)) {
               peer.setStanding(usual.contains(peer.name));
             } else {
-              peers.remove(peer.name);
+              peers.remove(new PeerId(peer.name, peer.trafficClass));
               peer.close();
             }
           }
@@ -122,7 +126,7 @@ public final class Links implements Network, AutoCloseable {
    */
   @Override
   public void send(String node, Message message) {
-    Peer peer = peer(node);
+    Peer peer = peer(node, TrafficClass.of(message));
     if (peer != null && !loop.isShuttingDown()) {
       peer.send(message);
     }
@@ -130,7 +134,7 @@ public final class Links implements Network, AutoCloseable {
 
   @Override
   public boolean isCongested(String node) {
-    Peer peer = peer(node);
+    Peer peer = peer(node, TrafficClass.DATA);
     return peer != null && peer.outbox.isCongested();
   }
 
@@ -152,11 +156,17 @@ public final class Links implements Network, AutoCloseable {
   }
 
   /** A link that is not one of the usual ones is made when it is first needed. */
-  private @Nullable Peer peer(String node) {
-    return peers.computeIfAbsent(node, this::newPeer);
+  private @Nullable Peer peer(String node, TrafficClass trafficClass) {
+    boolean amongCoordinators =
+        trafficClass != TrafficClass.DATA
+            && config.isCoordinator()
+            && Topology.indexOf(topology.teams(), node) >= 0;
+    return peers.computeIfAbsent(
+        new PeerId(node, amongCoordinators ? trafficClass : TrafficClass.DATA), this::newPeer);
   }
 
-  private @Nullable Peer newPeer(String node) {
+  private @Nullable Peer newPeer(PeerId id) {
+    String node = id.node();
     String own = config.name();
     if (node.equals(own) || !topology.mayLink(own, node)) {
       return null;
@@ -165,7 +175,14 @@ public final class Links implements Network, AutoCloseable {
         config.isCoordinator()
             ? !topology.isNeighbour(own, node)
             : !config.group().members().contains(node);
-    return new Peer(node, far, own.compareTo(node) < 0, far ? distant : near, loop, this::dial);
+    return new Peer(
+        node,
+        id.trafficClass(),
+        far,
+        own.compareTo(node) < 0,
+        far ? distant : near,
+        loop,
+        this::dial);
   }
 
   private CompletableFuture<InetSocketAddress> resolve(String peer) {
@@ -221,7 +238,11 @@ public final class Links implements Network, AutoCloseable {
         Sockets.watch(channel, dialed != null);
         channel
             .pipeline()
-            .addLast(new ByteMeter(), security.newHandler(channel, dialed != null))
+            .addLast(
+                new ByteMeter(),
+                dialed == null
+                    ? security.newHandler(channel, false)
+                    : security.newDialer(channel, dialed.trafficClass.serverName()))
             .addLast(new Frames(), connection);
       }
     };

@@ -14,10 +14,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
- * The link to one node, across any number of connections. Only {@link #send} and the outbox are for
- * other threads than the event loop.
+ * The link to one node for one class of traffic, across any number of connections. Only {@link
+ * #send} and the outbox are for other threads than the event loop.
  */
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
@@ -26,6 +27,7 @@ final class Peer {
   private static final long LINGER_MICROS = 1_000;
 
   final String name;
+  final TrafficClass trafficClass;
   final boolean distant;
   final LinkCounters counters;
   final Outbox outbox;
@@ -55,12 +57,14 @@ final class Peer {
    */
   Peer(
       String name,
+      TrafficClass trafficClass,
       boolean distant,
       boolean arbiter,
       LinkCounters counters,
       EventLoop loop,
       Consumer<Peer> dialer) {
     this.name = name;
+    this.trafficClass = trafficClass;
     this.distant = distant;
     this.arbiter = arbiter;
     this.counters = counters;
@@ -114,7 +118,7 @@ final class Peer {
     counters.add(Count.CONNECTIONS, 1);
     if (live.isEmpty()) {
       connectedAtMs = nowMs();
-      LOG.info("Linked to {}, in link format {}", name, newest.version());
+      LOG.atLevel(logLevel()).log("Linked to {}, in link format {}", name, newest.version());
     }
     live.addLast(newest);
     if (live.size() > 1) {
@@ -128,7 +132,7 @@ final class Peer {
 
   void onGone(Connection connection) {
     if (live.remove(connection) && live.isEmpty()) {
-      LOG.info("Lost the link to {}", name);
+      LOG.atLevel(logLevel()).log("Lost the link to {}", name);
       if (nowMs() - connectedAtMs > LinkTimeouts.REDIAL_MS) {
         downSinceMs = nowMs();
       }
@@ -140,6 +144,11 @@ final class Peer {
   void onDialEnded() {
     dialing = false;
     planDial();
+  }
+
+  /** The links to one node come and go together, so one speaks for all. */
+  private Level logLevel() {
+    return trafficClass == TrafficClass.DATA ? Level.INFO : Level.DEBUG;
   }
 
   private void retireBefore(Connection newest) {

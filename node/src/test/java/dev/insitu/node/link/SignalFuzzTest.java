@@ -36,7 +36,15 @@ class SignalFuzzTest {
       return;
     }
     EmbeddedChannel channel = new EmbeddedChannel();
-    Peer peer = new Peer("c0", true, true, new LinkCounters(), channel.eventLoop(), unused -> {});
+    Peer peer =
+        new Peer(
+            "c0",
+            TrafficClass.DATA,
+            true,
+            true,
+            new LinkCounters(),
+            channel.eventLoop(),
+            unused -> {});
     Datagrams datagrams =
         new Datagrams(
             name -> CompletableFuture.completedFuture(new InetSocketAddress("127.0.0.1", 1)));

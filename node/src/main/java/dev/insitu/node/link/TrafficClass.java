@@ -1,0 +1,35 @@
+package dev.insitu.node.link;
+
+import dev.insitu.protocol.Message;
+import java.util.Arrays;
+import java.util.Locale;
+
+/**
+ * Two coordinators keep a connection for each of these. On a single one, heartbeats would wait
+ * behind a backlog of reports and checkpoints, and a busy coordinator would be taken for dead.
+ * Messages keep their order only within a class.
+ */
+enum TrafficClass {
+  DATA,
+  HEARTBEATS,
+  ALERT_LOG;
+
+  static TrafficClass of(Message message) {
+    if (message instanceof Message.Heartbeat) {
+      return HEARTBEATS;
+    }
+    return message instanceof Message.OfLog ? ALERT_LOG : DATA;
+  }
+
+  /** The dialing end names the class as the server in its TLS handshake. Data needs no name. */
+  String serverName() {
+    return this == DATA ? "" : name().toLowerCase(Locale.ROOT).replace('_', '-') + ".insitu";
+  }
+
+  static TrafficClass ofServerName(String name) {
+    return Arrays.stream(values())
+        .filter(it -> it.serverName().equals(name))
+        .findAny()
+        .orElse(DATA);
+  }
+}
