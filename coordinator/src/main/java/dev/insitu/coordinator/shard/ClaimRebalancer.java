@@ -20,7 +20,7 @@ final class ClaimRebalancer {
   /** Claims are shrunk before they add up to so much that they alone would call for a pull. */
   private static final double CROWDED = 0.7;
 
-  private static final int CROWD = 5;
+  static final int CROWD = 5;
   private static final double AFTER_SHRINKING = 0.45;
 
   /** A key with this many events in a window is worth leaving alone while an alert stands. */

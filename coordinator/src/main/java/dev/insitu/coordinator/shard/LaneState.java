@@ -96,15 +96,21 @@ final class LaneState {
   }
 
   void apply(SiteId site, Statement.OfKey statement, ShardBatch.Kind kind, boolean inBulk) {
-    OpenKey key = open(statement.key());
-    key.onlyInBulk &= inBulk || kind != ShardBatch.Kind.NEWS;
-    boolean contributor = key.state.apply(lane(), site, statement);
+    OpenKey key = open.get(statement.key());
+    KeyState state = key != null ? key.state : store.open(lane(), statement.key());
+    boolean contributor = state.apply(lane(), site, statement);
     for (Listener listener : listeners) {
       listener.onChange(id(), statement.key());
       if (contributor) {
         listener.onContributor(id(), statement.key(), site);
       }
     }
+    if (key == null && statement instanceof Statement.Claim claim && isHarmless(state, claim)) {
+      store.close(state, evictBeforeMs());
+      return;
+    }
+    key = key != null ? key : open(statement.key());
+    key.onlyInBulk &= inBulk || kind != ShardBatch.Kind.NEWS;
     if (statement instanceof Statement.Resend resend) {
       reopen(key, Span.from(resend.changedFromMs()));
       if (key.fetch != null) {
@@ -134,6 +140,17 @@ final class LaneState {
         pull.requests.answeredBy(site);
       }
     }
+  }
+
+  /**
+   * Whether a claim leaves nothing to evaluate. Most do, and a cold start brings one for every key
+   * at once, so they are spared the queue of due keys.
+   */
+  private boolean isHarmless(KeyState state, Statement.Claim claim) {
+    Span ends = Span.from(claim.raisesFromMs()).within(context.horizonMs(), Time.FOREVER - 1);
+    return state.parties().size() < ClaimRebalancer.CROWD
+        && !ends.isEmpty()
+        && rulesInDoubt(state, ends).isEmpty();
   }
 
   /** Has the key's windows with these ends evaluated. */

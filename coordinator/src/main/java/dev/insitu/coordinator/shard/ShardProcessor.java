@@ -44,6 +44,12 @@ final class ShardProcessor {
   /** Every key sheds what has expired once in so many checkpoints. */
   private static final int EXPIRY_ROUNDS = 600;
 
+  /**
+   * A batch or a checkpoint looks at every open key, and earns the turn this much work for each.
+   * Otherwise those chores would grow with a backlog until no time was left to work it off.
+   */
+  private static final long UNITS_PER_OPEN_KEY = 500;
+
   private final int id;
   private final ShardEnvironment environment;
   private final Executor mailbox;
@@ -58,6 +64,7 @@ final class ShardProcessor {
 
   private Set<String> unheard = Set.of();
   private long nowMs;
+  private long earnedUnits;
 
   /** Windows from this instant on must be evaluated again for every notable key. */
   private long rescanFromMs = Time.FOREVER;
@@ -113,6 +120,7 @@ final class ShardProcessor {
     }
     if (batch.moved()) {
       evaluators.values().forEach(LaneEvaluator::wakeWaiting);
+      earnWork();
       revisions.wake();
       recovered.retry(unheard);
     }
@@ -158,7 +166,8 @@ final class ShardProcessor {
 
   /** Takes one turn, and returns whether there is more to do at once. */
   boolean work() {
-    long units = 0;
+    long units = -earnedUnits;
+    earnedUnits = 0;
     for (boolean due = true; due; ) {
       due = false;
       for (LaneEvaluator lane : evaluators.values()) {
@@ -195,6 +204,7 @@ final class ShardProcessor {
 
   void checkpoint(List<Shard.Standby> standbys, List<Shard.Standby> ready) {
     expireSome();
+    earnWork();
     writers.removeIf(writer -> !standbys.contains(writer.standby));
     for (Shard.Standby standby : standbys) {
       if (writers.stream().noneMatch(writer -> writer.standby.equals(standby))) {
@@ -246,6 +256,10 @@ final class ShardProcessor {
     }
     return new ShardStats(
         keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs);
+  }
+
+  private void earnWork() {
+    lanes.values().forEach(lane -> earnedUnits += UNITS_PER_OPEN_KEY * lane.openKeys().size());
   }
 
   private void updateLanes(List<EvaluationContext> contexts) {

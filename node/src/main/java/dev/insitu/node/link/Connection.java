@@ -33,6 +33,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A message of more bytes takes long enough to code that it is worth a change of threads. */
   private static final int LARGE_BYTES = 512;
 
+  /** Claims are coded in about a byte each, so a short payload may hold hundreds. */
+  private static final int LARGE_CODED_BYTES = LARGE_BYTES / 4;
+
   private final Channel channel;
   private final CodecQueue codec;
   private final BiFunction<String, TrafficClass, @Nullable Peer> welcome;
@@ -105,7 +108,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void read(String from, byte[] payload) {
     inbox.adjust(payload.length);
     codec.decode(
-        payload.length > LARGE_BYTES,
+        payload.length > LARGE_CODED_BYTES,
         () -> decode(payload),
         message -> {
           inbox.deliver(from, message);
