@@ -8,15 +8,15 @@ standby had to fetch everything. Yet the sites already hold all of it. A key tha
 ## Options
 
 All three were built and simulated on the main rule, with 50 sites and 30,000 phones, on two seeds. The figures are record bytes per 1,000 events
-in minutes 15 to 25. Then we killed the active coordinator. Within each row, the three gave the same number of alerts.
+in minutes 15 to 25. Then we killed the active coordinator. In the five runs that we compared, the three gave the same number of alerts.
 
 | traffic | no standby | directory (kept) | hot copy (041487f) |
 | --- | --- | --- | --- |
 | `ordinary` | 23 and 25 | 42 and 44 | 414 and 431 |
-| `storm`, one seed | 187 | 213 | 2,805 |
+| `storm` | 183 and 187 | 209 and 213 | 2,805 and 2,882 |
 | `waves` | 152 and 182 | 178 and 208 | 2,848 and 3,644 |
 | the minute of the takeover, `ordinary` | 1,996 and 2,046 | 1,073 and 1,097 | 6,242 and 6,344 |
-| the minute of the takeover, `storm` | 4,790 | 2,592 | 13,826 |
+| the minute of the takeover, `storm` | 4,538 and 4,790 | 2,592 and 2,643 | 13,826 and 13,862 |
 
 - **A hot copy, fed by the owner.** The owner sends each key that has changed. It loses by far, partly because it sends a key's whole packed state and not the change.
   Sending the statements would at best cost what the sites' own reports do, which is twice the first column. We kept this design within a location, where bytes are free,
