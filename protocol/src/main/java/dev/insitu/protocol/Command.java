@@ -90,7 +90,7 @@ public sealed interface Command {
   record Owed(String site, long fromMs) implements Command {}
 
   /** An event of an unreachable site that keeps some of a key's windows pending. */
-  record Known(int lane, String key, Event event) implements Command {}
+  record Known(int lane, String key, Event event, Projection columns) implements Command {}
 
   /** The webhook has accepted so many records of the alert log. */
   record Posted(long count) implements Command {}

@@ -17,6 +17,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -62,26 +63,33 @@ final class RecoveredEvents {
       return List.of();
     }
     Lane lane = context.lane();
-    List<Event> told = new ArrayList<>();
-    alertLog.knownEvents().of(lane.id(), state.key).forEach(known -> told.add(known.event()));
-    lane.members().forEach(member -> told.addAll(shown(context, member, state.key)));
+    List<Command.Known> told = new ArrayList<>(alertLog.knownEvents().of(lane.id(), state.key));
+    for (LaneRule member : lane.members()) {
+      for (Event event : shown(context, member, state.key)) {
+        told.add(
+            new Command.Known(
+                lane.id(), state.key, event, lane.allColumns().upTo(event.values().size())));
+      }
+    }
+    // An event may have been pushed again with more columns, and then counts for more rules.
+    told.sort(Comparator.comparingInt(known -> -known.columns().columns().cardinality()));
     List<PushedEvent> lacking = new ArrayList<>();
     Set<List<?>> places = new HashSet<>();
-    for (Event event : told) {
+    for (Command.Known known : told) {
+      Event event = known.event();
       SiteId site = unheardSiteOf(event, context);
       // Events are told apart by site and instant alone. To miss a twin only understates a window.
       if (site != null
           && span.contains(new Span(event.time(), event.time()))
           && places.add(List.of(site, event.time()))
           && PushedEvent.between(state.events(), event.time(), event.time()).stream()
-              .noneMatch(pushed -> pushed.site().equals(site))) {
+              .noneMatch(
+                  pushed ->
+                      pushed.site().equals(site)
+                          && (pushed.seq() >= 0 || pushed.columns().covers(known.columns())))) {
         lacking.add(
             new PushedEvent(
-                event,
-                site,
-                PushedEvent.NEVER,
-                Statement.Push.NO_SEQ,
-                lane.allColumns().upTo(event.values().size())));
+                event, site, PushedEvent.NEVER, Statement.Push.NO_SEQ, known.columns()));
       }
     }
     return lacking;
@@ -91,7 +99,8 @@ final class RecoveredEvents {
   void record(EvaluationContext context, KeyState state, Span span) {
     for (PushedEvent pushed : PushedEvent.between(state.events(), span.firstMs(), span.lastMs())) {
       if (!context.hears(pushed.site())) {
-        Command.Known known = new Command.Known(context.lane().id(), state.key, pushed.event());
+        Command.Known known =
+            new Command.Known(context.lane().id(), state.key, pushed.event(), pushed.columns());
         if (!alertLog.knownEvents().has(known)) {
           unlogged.computeIfAbsent(known, environment.proposer()::propose);
         }

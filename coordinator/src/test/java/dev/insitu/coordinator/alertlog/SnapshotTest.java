@@ -4,6 +4,7 @@ import static dev.insitu.coordinator.alertlog.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -52,7 +53,12 @@ class SnapshotTest {
               TestLog.TOPOLOGY.beatOf(nowMs), random.nextBoolean() ? Map.of("s1", 0L) : Map.of());
       case 1 -> new Command.Gap("s1", endMs, nowMs, nowMs);
       case 2 -> new Command.Owed("s1", endMs);
-      case 3 -> new Command.Known(0, key, new Event(endMs, "s1", List.of(new Value.Text(key))));
+      case 3 ->
+          new Command.Known(
+              0,
+              key,
+              new Event(endMs, "s1", List.of(new Value.Text(key))),
+              Projection.of(List.of()));
       case 4 ->
           random.nextBoolean() ? new Command.Posted(nowMs) : new Command.Trim(nowMs / STEP_MS);
       case 5 ->

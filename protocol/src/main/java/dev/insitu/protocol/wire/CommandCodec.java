@@ -107,6 +107,7 @@ public final class CommandCodec {
         out.writeVarLong(known.lane());
         out.writeKey(known.key());
         event(known.event(), new Value.Text(known.key()));
+        Plain.writeProjection(out, known.columns());
       } else if (command instanceof Command.Posted posted) {
         out.writeByte(POSTED);
         out.writeVarLong(posted.count());
@@ -231,7 +232,7 @@ public final class CommandCodec {
     private Command.Known known() {
       int lane = in.readVarInt();
       String key = in.readKey();
-      return new Command.Known(lane, key, event(new Value.Text(key)));
+      return new Command.Known(lane, key, event(new Value.Text(key)), Plain.readProjection(in));
     }
 
     private Event event(Value key) {

@@ -277,7 +277,9 @@ final class Samples {
         yield new Command.Settled(number(), laggards);
       }
       case 6 -> new Command.Owed(text(), time());
-      case 7 -> new Command.Known(lane(), text(), new Event(time(), text(), values()));
+      case 7 ->
+          new Command.Known(
+              lane(), text(), new Event(time(), text(), values()), Projection.of(values()));
       default ->
           new Command.Alert(
               flag(),
