@@ -44,7 +44,7 @@ def check_one_log(history, faults, report):
 def check_once(history, faults, report):
     ids = set()
     for (name, _), alerts in history.alerts.items():
-        for number, alert in enumerate(alerts):
+        for number, alert in ((n, alert) for n, alert in enumerate(alerts) if alert["rule"] == name):
             twins = [other for other in alerts[:number] if history.rules[name].stands_for(other["end"], alert["end"])]
             report.hold("E3 no match has two alerts, and QUIET holds", not twins and alert["id"] not in ids,
                         alert["seen"], lambda: describe(alert))

@@ -58,7 +58,8 @@ def check_matches(history, faults, report):
             report.measure(f"{'an added rule' if rule.like else rule.name} alert latency with no excuse, ms", seen - completed.moment)
         report.hold("M2 the alert comes in 2 s, or 5 s after its sites return", seen <= due, completed.moment,
                     lambda: f"{name} took {seen - completed.moment} ms, {seen - due:.0f} too many; sites "
-                            f"{sorted(sites)}, offset {alert['offset']}, unheard {alert['unheard']}")
+                            f"{sorted(sites)}, offset {alert['offset']}, unheard {alert['unheard']}, "
+                            f"as_of {alert['as_of']}, raised_at {alert.get('raised_at')}, seen {seen}")
         for outage in faults.outages:
             if outage.place != COORDINATORS and outage.has_begun < seen and completed.moment < outage.may_end:
                 check_without_site(rule, key, events, ends, in_force, seen, outage, listings, faults, report)

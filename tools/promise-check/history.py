@@ -102,11 +102,13 @@ class History:
 
     @cached_property
     def alerts(self):
-        """For each rule and key, its alerts in the log's order."""
+        """For each rule and key, its alerts in the log's order. The versions of a rule share them."""
         alerts = defaultdict(list)
         for record in self.log:
             if record["type"] == "alert":
-                alerts[record["rule"], record["key"]].append(record)
+                for name in self.rules:
+                    if name.partition("@")[0] == record["rule"].partition("@")[0]:
+                        alerts[name, record["key"]].append(record)
         return dict(alerts)
 
     @cached_property

@@ -83,6 +83,14 @@ class Record:
         window = {**verdict, "at_least": verdict["probability"], "waiting_for": ["s3"]}
         self.answer("pending", {"windows": [window]}, asked=asked, answered=asked + 10)
 
+    def add_rule(self, effective_at):
+        self.answer("change", {"version": 1, "effective_at": effective_at}, method="PUT", attempts=1,
+                    rule="added", like="burst_abroad", threshold=0.9)
+
+    def alert_too_early(self):
+        self.add_rule(58_000)
+        self.log.append({**self.burst, "rule": "added", "version": 1, "id": "added"})
+
     def name_while_saving(self, site):
         self.first.update(unheard=[site])
         for time in range(10_000, 13_000, 250):
@@ -165,6 +173,9 @@ DOCTORINGS = [
     ("P8", lambda r: r.key.update(probability=0.5)),
     ("P9", lambda r: r.list_as_pending(r.partial, 55_100)),
     ("P10", lambda r: r.list_as_pending(r.held, 58_000)),
+    ("V1", lambda r: r.answer("change", {}, method="PUT", attempts=1, status=409)),
+    ("V2", lambda r: r.alert_too_early()),
+    ("M1", lambda r: r.add_rule(50_000)),
     ("P11", lambda r: r.rules["rules"][0].update(unreachable=["s2", "s3"])),
 ]
 
