@@ -31,6 +31,11 @@ final class CheckpointWriter implements LaneState.Listener {
 
   private static final int LEAST_NEAR_KEYS = 16 * LEAST_DISTANT_KEYS;
 
+  /**
+   * A directory of at most so many keys is small, and is sent at the near pace to be of use sooner.
+   */
+  private static final int FEW_KEYS = 4 * LEAST_NEAR_KEYS;
+
   /** More are sent if it would otherwise take longer than so many checkpoints. */
   private static final int MOST_ROUNDS = 300;
 
@@ -114,7 +119,9 @@ final class CheckpointWriter implements LaneState.Listener {
   /** Tells of the next few of the older keys, and returns whether none are left. */
   private boolean listSome(KeyScan scan, Map<Integer, LaneState> lanes) {
     long quota =
-        Math.max(standby.near() ? LEAST_NEAR_KEYS : LEAST_DISTANT_KEYS, keys / MOST_ROUNDS);
+        Math.max(
+            standby.near() || keys <= FEW_KEYS ? LEAST_NEAR_KEYS : LEAST_DISTANT_KEYS,
+            keys / MOST_ROUNDS);
     int before = entries.size();
     while (inheritedParts < PackedKeys.PARTS && entries.size() - before < quota) {
       inherited.copyPart(inheritedParts++, entries);

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
@@ -276,7 +277,7 @@ final class LaneEvaluator {
     }
     if (key.pending != null && decision.pending() != null) {
       for (SiteId site : context.unheard()) {
-        environment.output().accept(new ShardOutput.Owed(site, key.pending.firstMs()));
+        environment.output().accept(new ShardOutput.Owed(site, owedFromMs(key.state, key.pending)));
       }
       state.recordPending(key.state, key.pending);
     }
@@ -298,6 +299,18 @@ final class LaneEvaluator {
         && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
+  }
+
+  /**
+   * Ends that begin at the horizon were opened from the beginning of time, and not by an event
+   * there.
+   */
+  private long owedFromMs(KeyState key, Span pending) {
+    if (pending.firstMs() > state.context().horizonMs()) {
+      return pending.firstMs();
+    }
+    int first = PushedEvent.indexOf(key.events(), pending.firstMs());
+    return first < key.events().size() ? key.events().get(first).timeMs() : state.context().nowMs();
   }
 
   private void propose(OpenKey key, Command.Alert alert) {

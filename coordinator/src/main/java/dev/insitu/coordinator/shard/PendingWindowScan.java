@@ -35,10 +35,30 @@ final class PendingWindowScan {
   private final List<PendingWindow> found = new ArrayList<>();
 
   private @Nullable PriorityQueue<Place> places;
+  private @Nullable List<OpenKey> fetching;
 
   PendingWindowScan(Page page, Collection<LaneEvaluator> lanes) {
     this.page = page;
     this.lanes = lanes;
+  }
+
+  /**
+   * Whether every key that waits for an unheard site is known as such. Just after a takeover, that
+   * takes a watermark, and the fetches that were under way then.
+   */
+  boolean isReady() {
+    if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())) {
+      return false;
+    }
+    if (fetching == null) {
+      fetching = new ArrayList<>();
+      for (LaneEvaluator lane : lanes) {
+        fetching.addAll(
+            lane.state.context().unheard().isEmpty() ? List.of() : lane.state.openKeys());
+      }
+    }
+    fetching.removeIf(key -> key.fetch == null || key.openFromMs() == Time.FOREVER);
+    return fetching.isEmpty();
   }
 
   /** Looks at one more key. Returns the windows once there are enough, or no more. */

@@ -80,10 +80,8 @@ final class QueryExecutor {
     keys.forEach(question -> question.window.cancel());
   }
 
-  /** A page waits until every key that waits for an unheard site is known as such. */
   boolean hasDue() {
-    return !due.isEmpty()
-        || !pages.isEmpty() && lanes.stream().allMatch(lane -> lane.context().hasWatermark());
+    return !due.isEmpty() || !pages.isEmpty() && pages.element().scan().isReady();
   }
 
   void advanceNext() {
