@@ -40,7 +40,7 @@ final class ExtremeKeys {
 
   /** The rules that this traffic is meant for. The run's other rules read it too. */
   String rules() {
-    return (hasCostlyKey ? rule("costly", "SUM(seconds) > 130000") : "")
+    return (hasCostlyKey ? rule("costly", "SUM(seconds) > 400020") : "")
         + (hasManyKeys ? rule("many", "COUNT(DISTINCT site) >= 2") : "");
   }
 
@@ -54,7 +54,7 @@ final class ExtremeKeys {
     for (int batch = 0; hasCostlyKey && batch < 12; batch++) {
       timeline.after(
           random.nextLong(spanMs),
-          () -> sender.accept(batch("costly", 10, i -> SUBJECT_OF_COSTLY_KEY, clock.getAsLong())));
+          () -> sender.accept(batch("costly", 5, i -> SUBJECT_OF_COSTLY_KEY, clock.getAsLong())));
     }
     if (hasManyKeys) {
       int first = SUBJECT_OF_COSTLY_KEY + 1;
@@ -77,7 +77,9 @@ final class ExtremeKeys {
     for (int i = 0; i < count; i++) {
       List<Value> row = new ArrayList<>(values.eventValues(keyAt.applyAsInt(i)));
       row.set(LABEL, new Value.Text(label));
-      row.set(SECONDS, new Value.Int(random.nextInt(3_000)));
+      // The evaluator's table has a cell for every sum, while the reference visits the few that
+      // occur.
+      row.set(SECONDS, new Value.Int(10_000 + random.nextInt(2)));
       row.set(RISKY, new Value.Chance(random.nextDouble(0.8, 0.95)));
       events.add(new Event(nowMs - random.nextInt(50), site, row));
     }
