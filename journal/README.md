@@ -39,6 +39,9 @@ One file for each key decision: the problem, the options with their numbers, and
 - [When a coordinator has too much to do](overload.md): readers, needless takeovers and slow sites.
 - [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).
 
+**The language**
+- [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies.
+
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
 - [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).

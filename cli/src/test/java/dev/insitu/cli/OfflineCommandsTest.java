@@ -18,7 +18,7 @@ class OfflineCommandsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"rules", "wangiri", "sim_box"})
+  @ValueSource(strings = {"rules", "wangiri", "sim_box", "cards", "roaming"})
   void theExamplesPassTheirTests(String name) {
     Run run = insitu("rules", "test", EXAMPLES.resolve(name + ".test.yaml"));
 

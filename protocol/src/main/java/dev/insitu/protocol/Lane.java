@@ -66,7 +66,7 @@ public final class Lane {
   /** Whether two rules belong in the same lane. */
   public static boolean canShare(Rule one, Rule other) {
     return one.stream().name().equals(other.stream().name())
-        && one.keyColumn() == other.keyColumn()
+        && one.key().equals(other.key())
         && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()));
   }
 
@@ -121,8 +121,7 @@ public final class Lane {
   public Projection allColumns() {
     BitSet columns = new BitSet();
     columns.set(0, stream().columns().size());
-    columns.clear(anyRule().keyColumn());
-    return new Projection(columns);
+    return new Projection(anyRule().key().toSend(columns));
   }
 
   /** What the allowances of all sites weigh together for one rule, at most. It is below 1. */
@@ -147,12 +146,8 @@ public final class Lane {
 
   /** The event that a site pushed, with its key back in place: a copy that others can share. */
   public Event restore(String site, String key, Statement.Push push) {
-    int keyColumn = anyRule().keyColumn();
     Value[] values = push.values().toArray(Value[]::new);
-    values[keyColumn] =
-        stream().columns().get(keyColumn).type() == Schema.Type.INT
-            ? new Value.Int(Long.parseLong(key))
-            : new Value.Text(key);
+    anyRule().key().restore(key, values);
     return new Event(push.timeMs(), site, List.of(values));
   }
 

@@ -6,7 +6,6 @@ import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,9 +49,7 @@ public final class LaneRule {
         certain && countsSites()
             ? Math.min(1, JUST_UNDER * Level.weight(Lane.STANDARD_CLAIM) / inUse().heaviest())
             : 1;
-    BitSet read = (BitSet) evaluator.columns().clone();
-    read.clear(rule.keyColumn());
-    this.columns = new Projection(read);
+    this.columns = new Projection(rule.key().toSend(evaluator.columns()));
   }
 
   public LaneSpec.Member spec() {

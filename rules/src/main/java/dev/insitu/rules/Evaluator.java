@@ -1,7 +1,9 @@
 package dev.insitu.rules;
 
+import dev.insitu.rules.probability.CompoundEvaluator;
 import dev.insitu.rules.probability.HavingEvaluator;
 import dev.insitu.rules.probability.PatternEvaluator;
+import dev.insitu.rules.probability.SequenceEvaluator;
 import java.util.BitSet;
 import java.util.List;
 
@@ -11,9 +13,14 @@ import java.util.List;
  */
 public interface Evaluator {
   static Evaluator of(Rule rule) {
-    return rule.body() instanceof Rule.Having having
-        ? new HavingEvaluator(rule, having)
-        : new PatternEvaluator(rule, (Rule.Pattern) rule.body());
+    if (rule.body() instanceof Rule.Having having) {
+      return new HavingEvaluator(rule, having);
+    } else if (rule.body() instanceof Rule.Compound compound) {
+      return new CompoundEvaluator(rule, compound);
+    } else if (rule.body() instanceof Rule.Sequence sequence) {
+      return new SequenceEvaluator(rule, sequence);
+    }
+    return new PatternEvaluator(rule, (Rule.Pattern) rule.body());
   }
 
   /** Whether the event is at a covered site, has a key, and may satisfy the WHERE or a step. */

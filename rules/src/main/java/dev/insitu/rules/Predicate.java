@@ -1,6 +1,7 @@
 package dev.insitu.rules;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A test on the columns of one event. As in SQL, a test of a missing value is neither true nor
@@ -10,6 +11,21 @@ public sealed interface Predicate {
   /** Stands for the event's site wherever a column's position is expected. */
   int SITE = -1;
 
+  /** The same for the event's time. */
+  int TIME = -2;
+
+  /** Both predicates, without a needless {@link Always}. */
+  static Predicate both(Predicate left, Predicate right) {
+    return left instanceof Always ? right : right instanceof Always ? left : new And(left, right);
+  }
+
+  /** The predicates that this one joins with AND, or else itself. */
+  default Stream<Predicate> conjuncts() {
+    return this instanceof And and
+        ? Stream.concat(and.left().conjuncts(), and.right().conjuncts())
+        : Stream.of(this);
+  }
+
   /** Holds for every event: a missing WHERE. */
   record Always() implements Predicate {}
 
@@ -18,11 +34,15 @@ public sealed interface Predicate {
 
   record Compare(Operand left, Operator operator, Operand right) implements Predicate {}
 
-  record In(int column, List<Value> values) implements Predicate {}
+  record In(Operand operand, List<Value> values) implements Predicate {
+    public In(int column, List<Value> values) {
+      this(new ColumnRef(column), values);
+    }
+  }
 
   record StartsWith(int column, String prefix) implements Predicate {}
 
-  record IsNull(int column) implements Predicate {}
+  record IsNull(Operand operand) implements Predicate {}
 
   record Not(Predicate operand) implements Predicate {}
 
@@ -30,12 +50,17 @@ public sealed interface Predicate {
 
   record Or(Predicate left, Predicate right) implements Predicate {}
 
-  /** One side of a comparison. Both sides are numbers, or both are text. */
+  /** An expression, which is a number or a text. Both sides of a comparison are of one kind. */
   sealed interface Operand {}
 
   record ColumnRef(int column) implements Operand {}
 
   record Literal(Value value) implements Operand {}
+
+  /** A column of the event that an earlier step of a pattern took. */
+  record EarlierRef(int column) implements Operand {}
+
+  record Call(ScalarFunction function, List<Operand> arguments) implements Operand {}
 
   enum Operator {
     EQUAL,

@@ -1,12 +1,13 @@
 package dev.insitu.rules;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A parsed and checked rule.
  *
  * @param sites the sites that it covers; empty for all
- * @param keyColumn the position of the certain column that it is partitioned by
+ * @param threshold 1 if the rule gives none
  * @param quietMs the least distance between two alerts of a key; 1 without a QUIET clause
  * @param text the CREATE RULE statement, which parses to an equal rule
  */
@@ -14,7 +15,7 @@ public record Rule(
     String name,
     Schema stream,
     List<String> sites,
-    int keyColumn,
+    PartitionKey key,
     long withinMs,
     Body body,
     double threshold,
@@ -35,8 +36,54 @@ public record Rule(
 
   public record Step(String name, Predicate predicate) {}
 
-  /** An aggregate that must reach {@code atLeast}. COUNT ignores {@code column}. */
-  public record Demand(Aggregate aggregate, int column, long atLeast) {}
+  /**
+   * Holds if the events that satisfy {@code where} reach the goal. It is the general form of {@link
+   * Having}, for what doesn't fit one table of totals.
+   */
+  public record Compound(Predicate where, Goal goal) implements Body {}
+
+  /** Lower bounds, joined by AND and OR. */
+  public sealed interface Goal {
+    default Stream<Bound> bounds() {
+      return this instanceof Junction junction
+          ? junction.parts().stream().flatMap(Goal::bounds)
+          : Stream.of((Bound) this);
+    }
+  }
+
+  public record Junction(boolean needsAll, List<Goal> parts) implements Goal {}
+
+  /**
+   * A demand on the events that also satisfy {@code filter}. MAX(x) &gt; 5 is the demand for one
+   * event with x &gt; 5.
+   *
+   * @param text the comparison as it was written
+   */
+  public record Bound(Predicate filter, Demand demand, String text) implements Goal {}
+
+  /**
+   * The general form of {@link Pattern}. The stages follow each other, and the steps of one stage
+   * come in any order. Every step has an instant of its own. If there are links, each stage has one
+   * step.
+   */
+  public record Sequence(List<List<Step>> stages, List<Link> links) implements Body {
+    public List<Step> steps() {
+      return stages.stream().flatMap(List::stream).toList();
+    }
+  }
+
+  /** A test of certain values between the events of two steps, which are given by position. */
+  public record Link(int earlier, int step, Predicate test) {}
+
+  /** An aggregate that must reach {@code atLeast}. COUNT ignores {@code value}. */
+  public record Demand(Aggregate aggregate, Predicate.Operand value, long atLeast) {
+    public Demand(Aggregate aggregate, int column, long atLeast) {
+      this(
+          aggregate,
+          new Predicate.ColumnRef(aggregate == Aggregate.COUNT ? Predicate.SITE : column),
+          atLeast);
+    }
+  }
 
   public enum Aggregate {
     COUNT,
@@ -50,14 +97,16 @@ public record Rule(
 
   /** An event whose key is missing is irrelevant to the rule. */
   public boolean hasKey(Event event) {
-    return !(event.values().get(keyColumn) instanceof Value.Absent);
+    return key.isPresent(event);
   }
 
   /** The key of a relevant event, as alerts name it. */
   public String keyOf(Event event) {
-    Value key = event.values().get(keyColumn);
-    return key instanceof Value.Int number
-        ? Long.toString(number.number())
-        : ((Value.Text) key).text();
+    return key.of(event);
+  }
+
+  /** The position of the column that is the whole key, or {@link PartitionKey#COMPUTED}. */
+  public int keyColumn() {
+    return key.column();
   }
 }

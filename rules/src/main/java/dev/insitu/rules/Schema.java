@@ -2,8 +2,10 @@ package dev.insitu.rules;
 
 import static java.util.stream.Collectors.joining;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's name and declared columns. Every event also has a time and a site. */
@@ -13,8 +15,53 @@ public record Schema(String name, List<Column> columns) {
    *
    * @param fallback what an event gets if it gives no value: the DEFAULT, or {@link Value#ABSENT}
    *     for a column declared NULL. It is null if every event must give a value.
+   * @param precision the most digits of a DECIMAL, and otherwise 0
+   * @param scale how many of those follow the point
    */
-  public record Column(String name, Type type, @Nullable Value fallback) {
+  public record Column(String name, Type type, @Nullable Value fallback, int precision, int scale) {
+    /** So many digits fit in 64 bits. */
+    public static final int MOST_DIGITS = 18;
+
+    private static final Pattern DECIMAL =
+        Pattern.compile("-?([0-9]{1,40}(\\.[0-9]{1,40})?|\\.[0-9]{1,40})([eE][+-]?[0-9]{1,2})?");
+
+    public Column(String name, Type type, @Nullable Value fallback) {
+      this(name, type, fallback, 0, 0);
+    }
+
+    public Column withFallback(@Nullable Value other) {
+      return new Column(name, type, other, precision, scale);
+    }
+
+    /** Reads a BOOLEAN or a DECIMAL, unless the text is not exactly one of this column's values. */
+    public Optional<Value.Int> parse(String text) {
+      if (type == Type.BOOLEAN) {
+        return text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
+            ? Optional.of(new Value.Int(Boolean.parseBoolean(text) ? 1 : 0))
+            : Optional.empty();
+      }
+      return Optional.of(text)
+          .filter(DECIMAL.asMatchPredicate())
+          .map(plain -> new BigDecimal(plain).movePointRight(scale).stripTrailingZeros())
+          .filter(digits -> digits.scale() <= 0 && digits.precision() - digits.scale() <= precision)
+          .map(digits -> new Value.Int(digits.longValueExact()));
+    }
+
+    /** What {@link #parse} accepts, in words. */
+    public String expected() {
+      return type == Type.BOOLEAN
+          ? "true or false"
+          : "a number with at most %d digits before the point and %d after it"
+              .formatted(precision - scale, scale);
+    }
+
+    /** A whole number, a BOOLEAN or a DECIMAL as JSON and SQL write it. */
+    public String format(Value.Int held) {
+      return type == Type.BOOLEAN
+          ? Boolean.toString(held.number() != 0)
+          : BigDecimal.valueOf(held.number(), scale).toPlainString();
+    }
+
     public Column(String name, Type type) {
       this(name, type, null);
     }
@@ -30,11 +77,12 @@ public record Schema(String name, List<Column> columns) {
 
     /** The column as CREATE STREAM declares it. */
     public String text() {
-      String typed = name + " " + type.name().replace('_', ' ');
+      String digits = type == Type.DECIMAL ? "(" + precision + ", " + scale + ")" : "";
+      String typed = name + " " + type.name().replace('_', ' ') + digits;
       if (fallback instanceof Value.Text text) {
         return typed + " DEFAULT '" + text.text().replace("'", "''") + "'";
       } else if (fallback instanceof Value.Int number) {
-        return typed + " DEFAULT " + number.number();
+        return typed + " DEFAULT " + format(number);
       } else if (fallback instanceof Value.Chance chance) {
         return typed + " DEFAULT " + chance.probability();
       }
@@ -47,10 +95,12 @@ public record Schema(String name, List<Column> columns) {
     INT,
     UNCERTAIN_BOOLEAN,
     UNCERTAIN_TEXT,
-    UNCERTAIN_INT;
+    UNCERTAIN_INT,
+    BOOLEAN,
+    DECIMAL;
 
     public boolean isCertain() {
-      return this == TEXT || this == INT;
+      return this == TEXT || this == INT || this == BOOLEAN || this == DECIMAL;
     }
   }
 

@@ -44,7 +44,7 @@ public final class SchemaEvolution {
     List<Schema.Column> columns = new ArrayList<>(stream.columns());
     for (Schema.Column column : other.columns()) {
       if (stream.indexOf(column.name()) < 0) {
-        columns.add(new Schema.Column(column.name(), column.type(), column.whenMissing()));
+        columns.add(column.withFallback(column.whenMissing()));
       }
     }
     return new Schema(stream.name(), List.copyOf(columns));
@@ -71,7 +71,10 @@ public final class SchemaEvolution {
 
   private static int sourceOf(Schema.Column column, Schema saved) {
     int position = saved.indexOf(column.name());
-    return position >= 0 && saved.columns().get(position).type() == column.type() ? position : -1;
+    return position >= 0
+            && saved.columns().get(position).withFallback(null).equals(column.withFallback(null))
+        ? position
+        : -1;
   }
 
   private static List<Schema.Column> required(Schema stream) {

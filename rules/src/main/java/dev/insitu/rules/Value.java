@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import java.math.BigInteger;
 import java.util.List;
 
 /** What one column of one event holds. */
@@ -10,8 +11,14 @@ public sealed interface Value {
   /** A TEXT, or an UNCERTAIN TEXT that was sent as a plain value. */
   record Text(String text) implements Value {}
 
-  /** An INT, or an UNCERTAIN INT that was sent as a plain value. */
+  /**
+   * An INT, or an UNCERTAIN INT that was sent as a plain value. A DECIMAL is held as its digits
+   * without the point, and a BOOLEAN as 1 or 0.
+   */
   record Int(long number) implements Value {}
+
+  /** A result of arithmetic that is no {@link Int}, in lowest terms. No event holds one. */
+  record Fraction(BigInteger numerator, BigInteger denominator) implements Value {}
 
   /** An UNCERTAIN BOOLEAN: true with this probability. */
   record Chance(double probability) implements Value {}

@@ -28,18 +28,26 @@ class MistakesTest {
       textBlock =
           """
           CREATE STREAM | CREATE ^TABLE             | unexpected TABLE         | RULE or STREAM
+          CREATE RULE two | CREATE ^LIST l; CREATE RULE two | lists are not available | IN
           CREATE RULE one | ^RULE one               | unexpected RULE          | CREATE
           n INT         | n ^FLOAT                  | unexpected FLOAT         | INT, TEXT or UNCERTAIN
-          n INT         | n ^BOOLEAN                | unexpected BOOLEAN       | UNCERTAIN
+          n INT         | n DECIMAL(^19, 2)         | 1 to 18 digits           | DECIMAL(5, 2)
+          n INT         | n DECIMAL(4, 2) DEFAULT ^1.234 | not of the column's type | 2 after it
+          n INT         | n BOOLEAN DEFAULT ^0.5    | not of the column's type | true or false
           n INT         | ^k INT                    | already a column k       | rename
           n INT         | ^time INT                 | time is reserved         | saved_at
           n INT         | ^Site TEXT                | Site is reserved         | every event
           RULE two      | RULE ^one                 | already a rule one       | rename
           one ON s      | one ON ^z                 | no stream z              | use s
           BY k          | BY ^t                     | t can't be a key         | TEXT or INT
-          BY k          | BY ^site                  | site can't be a key      | declared
-          BY k          | BY ^within                | unexpected within        | expected a name
-          10 MINUTES    | 10 ^DAYS                  | unexpected DAYS          | HOURS, MILLISECONDS
+          BY k          | BY k, ^n / 3              | n / 3 can't be a key     | don't divide
+          BY k          | BY k, n, k, n, ^k         | at most 4 parts          | remove
+          one ON s      | one ON s, ^z              | several streams          | one stream
+          BY k          | BY ^within                | unexpected within        | a name
+          10 MINUTES    | 10 ^WEEKS                 | unexpected WEEKS         | HOURS, MILLISECONDS
+          10 MINUTES    | ^2 DAYS                   | too long                 | 24 HOURS
+          QUIET         | ^SETTLE 1 SECOND QUIET    | SETTLE is not available  | remove
+          b WITH PROBABILITY >= 0.5 | ^b            | reads the uncertain b    | WITH PROBABILITY
           10 MINUTES    | ^25 HOURS                 | too long                 | 24 HOURS
           10 MINUTES    | ^9223372036854775807 HOURS | too long                | 24 HOURS
           10 MINUTES    | ^0 SECONDS                | no length                | longer
@@ -50,14 +58,24 @@ class MistakesTest {
           0.8           | ^0                        | above 0                  | write 0.8
           0.8           | ^1e-12                    | too small                | 1e-9
           >= 0.8        | ^> 0.8                    | unexpected >             | '>='
-          WHERE b       | WHERE ^c                  | no column c              | k, n, b, t, u, v, w or site
+          WHERE b       | WHERE ^c                  | no column c              | k, n, b, t, u, v, w, time or site
           WHERE b       | WHERE ^n                  | n is not true or false   | compare
           WHERE b       | WHERE n = ^'1'            | n is a number            | without quotes
           WHERE b       | WHERE k IN ('a', ^1)      | k is text                | single quotes
           WHERE b       | WHERE b > ^0.5            | b is true or false       | WITH PROBABILITY
           WHERE b       | WHERE b ^> FALSE          | no order                 | = or <>
           WHERE b       | WHERE ^n LIKE '1%'        | n is not text            | text column
-          WHERE b       | WHERE k LIKE ^'%1'        | only prefixes            | at the end
+          WHERE b       | WHERE k IN ^LIST l        | lists are not available  | IN
+          WHERE b       | WHERE ^k + 1 > 2          | k is not a number        | without quotes
+          WHERE b       | WHERE ^UPPER(k) = 'A'     | no function UPPER        | LOWER
+          WHERE b       | WHERE LEFT^(k) = 'A'      | arguments of LEFT        | text, and then a number
+          WHERE b       | WHERE LEFT(k, ^n / 2) = '' | may not be a whole      | always is
+          WHERE b       | WHERE HOUR(time, ^'Zagreb') > 1 | not a time zone    | Europe/Zagreb
+          WHERE b       | WHERE n > ^1 / 0          | never has a value        | divide by 0
+          WHERE b       | WHERE n > ^1e99999        | too many digits          | 18 at most
+          WHERE b       | WHERE (^n > 1) + 1 > 2    | can't be used as a value | AND and OR
+          WHERE b       | WHERE ^x.n > 1            | only a pattern's steps   | column alone
+          WHERE b       | WHERE ^COUNT(*) > 1       | in HAVING                | COUNT(*) >= 10
           WHERE b       | WHERE ^1 IN (1)           | test a column            | name
           WHERE b       | WHERE k = ^'a             | never closed             | same line
           WHERE b       | WHERE k = ^"a"            | unexpected "             | single quotes
@@ -65,15 +83,38 @@ class MistakesTest {
           WHERE b       | WHERE n = ^99999999999999999999 | 64 bits            | 18 at most
           WHERE b       | ^WHERE (u < v OR t = 'a') AND (v < w OR t = 'b') AND (w < u OR t = 'c') | every combination | one place
           COUNT(*) > 2  | COUNT(*) ^< 2             | can't be compared with < | late event
-          COUNT(*) > 2  | ^AVG(n) > 2               | unexpected AVG           | COUNT or SUM
-          COUNT(*) > 2  | COUNT(^n) > 2             | unexpected n             | '*' or DISTINCT
+          COUNT(*) > 2  | ^AVG(n) > 2               | undo an average          | SETTLE
+          COUNT(*) > 2  | NOT COUNT(*) ^> 2         | with > under NOT         | SETTLE
+          COUNT(*) > 2  | MIN(n) ^> 2               | can't be compared with > | use < or <=
+          COUNT(*) > 2  | 2 ^>= MAX(n)              | can't be compared with >= | SETTLE
+          COUNT(*) > 2  | ^COUNT(*) BETWEEN 2 AND 5 | not a lower bound        | SETTLE
+          COUNT(*) > 2  | 2 * ^SUM(n) > COUNT(*)    | compared with a constant | SETTLE
+          COUNT(*) > 2  | COUNT(*) > ^n             | compared with a constant | number
+          COUNT(*) > 2  | ^n > 2                    | not a lower bound        | WHERE
+          COUNT(*) > 2  | SUM(^n - 1) > 2           | may be negative          | SETTLE
+          COUNT(*) > 2  | SUM(^1 / n) > 2           | can't be summed exactly  | constants
+          COUNT(*) > 2  | ^SUM(n) > 999 OR COUNT(*) > 99 | more than 65,536    | coarser units
+          COUNT(*) > 2  | SUM^(*) > 2               | takes one expression     | only COUNT
           COUNT(*) > 2  | SUM(^k) > 2               | k is not a number        | INT
           COUNT(*) > 2  | COUNT(DISTINCT ^t) > 2    | uncertain t              | TEXT or INT
           COUNT(*) > 2  | COUNT(DISTINCT k) > 2 AND ^COUNT(DISTINCT n) > 2 | two COUNT(DISTINCT) | keep one
           COUNT(*) > 2  | ^SUM(n) > 9999 AND SUM(u) > 9999 | 16,777,216 states | coarser units
-          COUNT(*) > 2  | ^SUM(n) > 9223372036854775807 | 16,777,216 states    | lower
-          (x x)         | (x ^y)                    | y is not defined         | use x
-          (x x)         | (x^, x)                   | unexpected ,             | ')' or a name
+          COUNT(*) > 2  | ^SUM(n) >= 9223372036854775807 | 16,777,216 states   | lower
+          COUNT(*) > 2  | SUM(n) > ^9223372036854775807 | more than 64 bits    | lower
+          (x x)         | (x{^0})                   | at least once            | remove
+          (x x)         | (^x{999999999999})        | at most 100 steps        | COUNT(*)
+          (x x)         | (x ^NOT y x)              | undo an absence          | SETTLE
+          PATTERN       | ^STRICT PATTERN           | undo a strict order      | SETTLE
+          (x x)         | (PERMUTE(x, x, x, x, ^x)) | at most 4 steps          | FILTER
+          x AS          | x ON ^z AS                | several streams          | one stream
+          AS NOT b      | AS n > ^y.n               | y is not an earlier step | PATTERN
+          (x x) DEFINE  | (y y z x) DEFINE z AS n > ^y.n, | occurs once        | name of its own
+          (x x) DEFINE  | (x z) DEFINE z AS n > ^x.n, | step x is uncertain    | last step that compares
+          (x x) DEFINE  | (y z x) DEFINE z AS u > ^y.n, | only on certain columns | AND
+          (x x) DEFINE  | (y c z x) DEFINE z AS y.n > ^c.n, | only one earlier step | remove
+          (x x) DEFINE  | (y c z d x) DEFINE z AS n > y.n, d AS n > ^c.n, | every combination | the one before it
+          (x x) DEFINE  | (y PERMUTE(z, x)) DEFINE z AS n > ^y.n, | with PERMUTE | each order
+          (x x)         | (x^, x)                   | unexpected ,             | a name
           AS NOT b      | AS NOT b, ^y AS b         | y is never used          | remove
           AS NOT b      | AS NOT b, ^x AS b         | already a step x         | rename
           """)

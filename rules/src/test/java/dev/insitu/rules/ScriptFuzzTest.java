@@ -35,7 +35,8 @@ class ScriptFuzzTest {
   private static Value sample(Schema.Column column) {
     return switch (column.type()) {
       case TEXT, UNCERTAIN_TEXT -> new Value.Text("a");
-      case INT, UNCERTAIN_INT -> new Value.Int(3);
+      case INT, DECIMAL, UNCERTAIN_INT -> new Value.Int(3);
+      case BOOLEAN -> new Value.Int(1);
       case UNCERTAIN_BOOLEAN -> new Value.Chance(0.5);
     };
   }

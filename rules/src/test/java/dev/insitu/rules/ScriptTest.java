@@ -39,7 +39,7 @@ class ScriptTest {
                 "r",
                 Calls.EXAMPLES.streams().get(0),
                 List.of("s0", "o's-1"),
-                1,
+                PartitionKey.of(Calls.EXAMPLES.streams().get(0), 1),
                 90_000,
                 new Rule.Having(PREMIUM, demands),
                 0.5,

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.link.LinkEncoder;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's link as a good centralizer would use it: each relevant event once, with only the
@@ -34,13 +36,16 @@ public final class CentralBaselineEstimator {
 
   public void add(Event event, long beat) {
     BitSet needed = columnsNeeded(event);
-    if (!needed.isEmpty()) {
-      needed.clear(rules.get(0).keyColumn());
+    if (needed != null) {
+      Rule first = rules.get(0);
+      if (first.keyColumn() != PartitionKey.COMPUTED) {
+        needed.clear(first.keyColumn());
+      }
       List<Value> values =
           IntStream.range(0, event.values().size())
               .mapToObj(column -> needed.get(column) ? event.values().get(column) : Value.ABSENT)
               .toList();
-      String key = rules.get(0).keyOf(event);
+      String key = first.keyColumn() >= 0 && first.hasKey(event) ? first.keyOf(event) : "";
       pushes.add(new Statement.Push(0, key, event.time(), beat, Statement.Push.NO_SEQ, values));
     }
   }
@@ -59,12 +64,14 @@ public final class CentralBaselineEstimator {
     return encoder.encode(report);
   }
 
-  private BitSet columnsNeeded(Event event) {
-    BitSet needed = new BitSet();
+  /** Null if the event is relevant to no rule. */
+  private @Nullable BitSet columnsNeeded(Event event) {
+    BitSet needed = null;
     for (int i = 0; i < rules.size(); i++) {
       if (evaluators.get(i).isRelevant(event)) {
+        needed = needed == null ? new BitSet() : needed;
         needed.or(evaluators.get(i).columns());
-        needed.set(rules.get(i).keyColumn());
+        needed.or(rules.get(i).key().columns());
       }
     }
     return needed;

@@ -10,6 +10,7 @@ import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.SummedColumns;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.LoadEstimate;
 import java.util.ArrayList;
@@ -147,10 +148,8 @@ public final class Site {
 
     BitSet columns = new BitSet();
     for (Rule rule : rules()) {
-      if (rule.stream().name().equals(stream) && rule.body() instanceof Rule.Having having) {
-        having.demands().stream()
-            .filter(demand -> demand.aggregate() == Rule.Aggregate.SUM)
-            .forEach(demand -> columns.set(demand.column()));
+      if (rule.stream().name().equals(stream)) {
+        columns.or(SummedColumns.of(rule));
       }
     }
     return columns;

@@ -49,6 +49,10 @@ final class StreamVersions {
         column -> {
           out.writeString(column.name());
           out.writeByte(column.type().ordinal());
+          if (column.type() == Schema.Type.DECIMAL) {
+            out.writeByte(column.precision());
+            out.writeByte(column.scale());
+          }
         });
     return out.toByteArray();
   }
@@ -65,8 +69,14 @@ final class StreamVersions {
 
   private static Schema decode(byte[] encoded) {
     ByteReader in = new ByteReader(encoded);
-    return new Schema(
-        in.readString(),
-        in.readList(() -> new Schema.Column(in.readString(), Schema.Type.values()[in.readByte()])));
+    return new Schema(in.readString(), in.readList(() -> decodeColumn(in)));
+  }
+
+  private static Schema.Column decodeColumn(ByteReader in) {
+    String name = in.readString();
+    Schema.Type type = Schema.Type.values()[in.readByte()];
+    return type == Schema.Type.DECIMAL
+        ? new Schema.Column(name, type, null, in.readByte(), in.readByte())
+        : new Schema.Column(name, type);
   }
 }

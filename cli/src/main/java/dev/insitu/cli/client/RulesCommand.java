@@ -74,7 +74,7 @@ public final class RulesCommand {
     List<Map<String, Object>> checked = new ArrayList<>();
     for (Path file : files) {
       for (Rule rule : RulesFile.parse(file).rules()) {
-        String key = rule.stream().columns().get(rule.keyColumn()).name();
+        String key = rule.key().describe(rule.stream());
         List<String> filters = Filter.of(rule).stream().map(Filter::describe).toList();
         rows.add(List.of(file.toString(), rule.name(), rule.stream().name(), key));
         checked.add(Map.of("file", file.toString(), "name", rule.name(), "filters", filters));

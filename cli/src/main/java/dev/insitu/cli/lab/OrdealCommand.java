@@ -22,7 +22,11 @@ public final class OrdealCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
 
-  @Option(names = "--seed", description = "The first seed. The same seed gives the same run.")
+  @Option(
+      names = "--seed",
+      description =
+          "The first seed. The same seed gives the same run. Those from 1000000000 on"
+              + " draw rules from the whole language.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")

@@ -1,7 +1,9 @@
 package dev.insitu.lab.reference;
 
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
+import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
@@ -44,13 +46,7 @@ final class AggregateModel implements Model {
   AggregateModel(Rule.Having having) {
     demands = having.demands().stream().filter(it -> it.atLeast() > 0).toArray(Demand[]::new);
     distinct = with(Aggregate.COUNT_DISTINCT).stream().findAny().orElse(null);
-    where =
-        new Worlds(
-            having.where(),
-            Stream.of(demands)
-                .filter(AggregateModel::readsColumn)
-                .mapToInt(Demand::column)
-                .toArray());
+    where = new Worlds(having.where(), Stream.of(demands).map(Demand::value));
     strides = new long[demands.length];
     long stride = 2;
     for (int i = 0; i < demands.length; i++) {
@@ -58,10 +54,6 @@ final class AggregateModel implements Model {
       stride = Math.multiplyExact(stride, demands[i].atLeast() + 1);
     }
     goal = stride - 2;
-  }
-
-  private static boolean readsColumn(Demand demand) {
-    return demand.aggregate() != Aggregate.COUNT && demand.column() != Predicate.SITE;
   }
 
   private List<Demand> with(Aggregate aggregate) {
@@ -127,8 +119,7 @@ final class AggregateModel implements Model {
     }
     Map<Object, List<Event>> groups = new LinkedHashMap<>();
     for (Event event : window) {
-      int column = distinct.column();
-      Object value = column == Predicate.SITE ? event.site() : event.values().get(column);
+      Value value = Expressions.evaluate(distinct.value(), event);
       groups.computeIfAbsent(value, unused -> new ArrayList<>(2)).add(event);
     }
     return groups.values();
@@ -140,8 +131,7 @@ final class AggregateModel implements Model {
     int i = 0;
     for (List<Event> group : groups) {
       for (Event event : group) {
-        if (!readsColumn(demands[0])
-            || !Value.ABSENT.equals(event.values().get(demands[0].column()))) {
+        if (amount(demands[0], event) > 0) {
           coins[i] += (1 - coins[i]) * chance(event);
         }
       }
@@ -205,22 +195,26 @@ final class AggregateModel implements Model {
     return next;
   }
 
-  private static long amount(Demand demand, Value[] world) {
-    if (readsColumn(demand) && Value.ABSENT.equals(world[demand.column()])) {
-      return 0;
-    }
-    if (demand.aggregate() != Aggregate.SUM) {
+  /** What an event that is counted adds to the total, unless it repeats a DISTINCT value. */
+  static long amount(Demand demand, Row world) {
+    if (demand.aggregate() == Aggregate.COUNT) {
       return 1;
     }
-    long number = ((Value.Int) world[demand.column()]).number();
-    if (number < 0) {
-      throw new IllegalArgumentException("a column that is summed holds " + number);
+    Value value = Expressions.evaluate(demand.value(), world);
+    if (Value.ABSENT.equals(value)) {
+      return 0;
+    } else if (demand.aggregate() != Aggregate.SUM) {
+      return 1;
+    } else if (Numbers.signum(value) < 0) {
+      throw new IllegalArgumentException("a column that is summed holds a negative value");
     }
-    return Math.min(number, demand.atLeast());
+    return value instanceof Value.Int small
+        ? Math.min(small.number(), demand.atLeast())
+        : demand.atLeast();
   }
 
   /** The most that one event adds to this total. */
-  private static double unit(Demand demand) {
+  static double unit(Demand demand) {
     return demand.aggregate() == Aggregate.SUM ? demand.atLeast() : 1;
   }
 }

@@ -4,7 +4,7 @@ import dev.insitu.rules.Event;
 import java.util.List;
 
 /** The probability of one kind of rule body. Windows hold relevant events, in time order. */
-sealed interface Model permits AggregateModel, PatternModel {
+sealed interface Model permits AggregateModel, CompoundModel, PatternModel, SequenceModel {
   /**
    * A probability lies between these two.
    *
@@ -28,5 +28,8 @@ sealed interface Model permits AggregateModel, PatternModel {
   double probability(List<Event> window);
 
   /** Bounds that leave {@code target} outside, or else are both the probability. */
-  Bounds decide(List<Event> window, double target);
+  default Bounds decide(List<Event> window, double target) {
+    double probability = probability(window);
+    return new Bounds(probability, probability);
+  }
 }

@@ -62,10 +62,4 @@ final class PatternModel implements Model {
     }
     return taken[steps.length];
   }
-
-  @Override
-  public Bounds decide(List<Event> window, double target) {
-    double probability = probability(window);
-    return new Bounds(probability, probability);
-  }
 }

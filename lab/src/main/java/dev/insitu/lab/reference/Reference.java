@@ -10,7 +10,8 @@ import java.util.Map;
 
 /**
  * What a rule means, worked out in one place with all events at hand. The engine is held against
- * this, so it takes nothing from the engine but the parsed rule. Safe for concurrent use.
+ * this, so it takes nothing from the engine but the parsed rule and its scalar functions. Safe for
+ * concurrent use.
  */
 public final class Reference {
   private final Rule rule;
@@ -19,10 +20,15 @@ public final class Reference {
 
   public Reference(Rule rule) {
     this.rule = rule;
-    this.model =
-        rule.body() instanceof Rule.Having having
-            ? new AggregateModel(having)
-            : new PatternModel((Rule.Pattern) rule.body());
+    if (rule.body() instanceof Rule.Having having) {
+      model = new AggregateModel(having);
+    } else if (rule.body() instanceof Rule.Compound compound) {
+      model = new CompoundModel(rule.stream(), compound);
+    } else if (rule.body() instanceof Rule.Sequence sequence) {
+      model = new SequenceModel(sequence);
+    } else {
+      model = new PatternModel((Rule.Pattern) rule.body());
+    }
     this.needs = model.needs();
   }
 

@@ -1,11 +1,17 @@
 package dev.insitu.lab.reference;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Row;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /** Lists the possible worlds of one event in which a predicate holds, by trying them all. */
 final class Worlds {
@@ -17,19 +23,25 @@ final class Worlds {
   private final Predicate predicate;
   private final int[] columns;
 
-  /** The worlds also settle {@code otherColumns}, so that these stay tied to the predicate. */
-  Worlds(Predicate predicate, int... otherColumns) {
+  Worlds(Predicate predicate) {
+    this(predicate, Stream.of());
+  }
+
+  /**
+   * The worlds also settle what the other expressions read, so that these stay tied to the
+   * predicate.
+   */
+  Worlds(Predicate predicate, Stream<Predicate.Operand> others) {
     BitSet read = new BitSet();
-    collect(predicate, read);
-    for (int column : otherColumns) {
-      read.set(column);
-    }
+    Stream.concat(Expressions.operands(predicate), others)
+        .map(Expressions::columns)
+        .forEach(read::or);
     this.predicate = predicate;
     this.columns = read.stream().toArray();
   }
 
-  /** Gives each world's certain values, by column, and its probability, if that is above 0. */
-  void forEach(Event event, ObjDoubleConsumer<Value[]> action) {
+  /** Gives each world's certain values, and its probability, if that is above 0. */
+  void forEach(Event event, ObjDoubleConsumer<Row> action) {
     branch(event, new Value[event.values().size()], 0, 1, action);
   }
 
@@ -41,13 +53,14 @@ final class Worlds {
   }
 
   private void branch(
-      Event event, Value[] world, int settled, double weight, ObjDoubleConsumer<Value[]> action) {
+      Event event, Value[] world, int settled, double weight, ObjDoubleConsumer<Row> action) {
     if (weight <= 0) {
       return;
     }
     if (settled == columns.length) {
-      if (truth(predicate, event, world) == YES) {
-        action.accept(world, weight);
+      Row row = column -> column < 0 ? event.value(column) : world[column];
+      if (holds(predicate, row)) {
+        action.accept(row, weight);
       }
       return;
     }
@@ -69,28 +82,37 @@ final class Worlds {
     }
   }
 
+  boolean isCertain(Schema stream) {
+    return Arrays.stream(columns).allMatch(it -> stream.columns().get(it).type().isCertain());
+  }
+
+  static boolean holds(Predicate predicate, Row world) {
+    return truth(predicate, world) == YES;
+  }
+
   /** SQL's three truth values, in an order that makes AND the lower and OR the higher of two. */
-  private static int truth(Predicate predicate, Event event, Value[] world) {
+  private static int truth(Predicate predicate, Row world) {
     if (predicate instanceof Predicate.And and) {
-      return Math.min(truth(and.left(), event, world), truth(and.right(), event, world));
+      return Math.min(truth(and.left(), world), truth(and.right(), world));
     } else if (predicate instanceof Predicate.Or or) {
-      return Math.max(truth(or.left(), event, world), truth(or.right(), event, world));
+      return Math.max(truth(or.left(), world), truth(or.right(), world));
     } else if (predicate instanceof Predicate.Not not) {
-      return -truth(not.operand(), event, world);
+      return -truth(not.operand(), world);
     } else if (predicate instanceof Predicate.IsNull isNull) {
-      return truth(Value.ABSENT.equals(read(isNull.column(), event, world)));
+      return truth(Value.ABSENT.equals(Expressions.evaluate(isNull.operand(), world)));
     } else if (predicate instanceof Predicate.IsTrue isTrue) {
-      return test(world[isTrue.column()], value -> truth(TRUE.equals(value)));
+      return test(world.value(isTrue.column()), value -> truth(TRUE.equals(value)));
     } else if (predicate instanceof Predicate.In in) {
-      return test(read(in.column(), event, world), value -> truth(in.values().contains(value)));
+      return test(
+          Expressions.evaluate(in.operand(), world), value -> truth(in.values().contains(value)));
     } else if (predicate instanceof Predicate.StartsWith like) {
       return test(
-          read(like.column(), event, world),
+          world.value(like.column()),
           value -> truth(((Value.Text) value).text().startsWith(like.prefix())));
     } else if (predicate instanceof Predicate.Compare compare) {
-      Value right = read(compare.right(), event, world);
+      Value right = Expressions.evaluate(compare.right(), world);
       return test(
-          read(compare.left(), event, world),
+          Expressions.evaluate(compare.left(), world),
           left ->
               test(right, present -> truth(compares(compare.operator(), order(left, present)))));
     }
@@ -117,51 +139,8 @@ final class Worlds {
   }
 
   private static int order(Value left, Value right) {
-    return left instanceof Value.Int number
-        ? Long.compare(number.number(), ((Value.Int) right).number())
-        : ((Value.Text) left).text().compareTo(((Value.Text) right).text());
-  }
-
-  private static Value read(Predicate.Operand operand, Event event, Value[] world) {
-    return operand instanceof Predicate.ColumnRef reference
-        ? read(reference.column(), event, world)
-        : ((Predicate.Literal) operand).value();
-  }
-
-  private static Value read(int column, Event event, Value[] world) {
-    return column == Predicate.SITE ? new Value.Text(event.site()) : world[column];
-  }
-
-  private static void collect(Predicate predicate, BitSet read) {
-    if (predicate instanceof Predicate.IsTrue isTrue) {
-      collect(isTrue.column(), read);
-    } else if (predicate instanceof Predicate.IsNull isNull) {
-      collect(isNull.column(), read);
-    } else if (predicate instanceof Predicate.And and) {
-      collect(and.left(), read);
-      collect(and.right(), read);
-    } else if (predicate instanceof Predicate.Or or) {
-      collect(or.left(), read);
-      collect(or.right(), read);
-    } else if (predicate instanceof Predicate.Not not) {
-      collect(not.operand(), read);
-    } else if (predicate instanceof Predicate.In in) {
-      collect(in.column(), read);
-    } else if (predicate instanceof Predicate.StartsWith like) {
-      collect(like.column(), read);
-    } else if (predicate instanceof Predicate.Compare compare) {
-      if (compare.left() instanceof Predicate.ColumnRef left) {
-        collect(left.column(), read);
-      }
-      if (compare.right() instanceof Predicate.ColumnRef right) {
-        collect(right.column(), read);
-      }
-    }
-  }
-
-  private static void collect(int column, BitSet read) {
-    if (column != Predicate.SITE) {
-      read.set(column);
-    }
+    return left instanceof Value.Text text
+        ? text.text().compareTo(((Value.Text) right).text())
+        : Numbers.compare(left, right);
   }
 }

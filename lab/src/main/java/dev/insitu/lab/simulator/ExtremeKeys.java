@@ -29,10 +29,10 @@ final class ExtremeKeys {
   private final boolean hasCostlyKey;
   private final boolean hasManyKeys;
 
-  ExtremeKeys(SplittableRandom random, List<String> sites, long spanMs) {
+  ExtremeKeys(SplittableRandom random, List<String> sites, long spanMs, boolean extended) {
     this.random = random;
     this.sites = sites;
-    this.values = new RandomRules(random, sites, spanMs);
+    this.values = RandomRules.of(random, sites, spanMs, extended);
     this.spanMs = Math.min(spanMs, 240_000);
     this.hasCostlyKey = random.nextInt(8) == 0;
     this.hasManyKeys = random.nextInt(8) == 0;

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * promise. The seed decides everything, so a failure replays exactly.
  */
 public final class Ordeal {
+  /** From this seed on, rules also have expressions, compound goals, PERMUTE and linked steps. */
+  public static final long FIRST_EXTENDED_SEED = 1_000_000_000;
+
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
 
@@ -69,13 +72,15 @@ public final class Ordeal {
             ? random.nextLong(5_000_000, 9_000_000)
             : random.nextLong(40_000, 240_000);
     List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
-    this.workload = new Workload(random.split(), sites, spanMs);
+    boolean extended = seed >= FIRST_EXTENDED_SEED;
+    this.workload = new Workload(random.split(), sites, spanMs, extended);
     Plan plan =
         random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
     Topology topology =
         World.topology(
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
-    this.extremeKeys = new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs);
+    this.extremeKeys =
+        new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs, extended);
     this.world =
         new World(topology, workload.script(extremeKeys.rules()), plan, true, random.nextLong());
     this.streamChanges = new StreamChanges(world, new SplittableRandom(~seed), this.diary);
@@ -198,7 +203,7 @@ public final class Ordeal {
                 .filter(one -> one.name().equals(status.name()))
                 .findFirst()
                 .orElseThrow();
-        String key = (rule.keyColumn() == 0 ? "k" : "") + random.nextInt(4);
+        String key = workload.keyOf(rule, random.nextInt(4));
         machine
             .coordinator()
             .keyStatus(rule.name(), key, machine.nowMs())

@@ -1,8 +1,11 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PartitionKey;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -30,12 +33,12 @@ final class Workload {
   /** The mean time between batches, over all sites. */
   final long gapMs;
 
-  Workload(SplittableRandom random, List<String> sites, long spanMs) {
+  Workload(SplittableRandom random, List<String> sites, long spanMs, boolean extended) {
     this.random = random;
     this.sites = sites;
     this.gapMs = Math.max(1, spanMs / random.nextInt(200, 1500));
     this.withinMs = Math.min(1_200_000, gapMs * random.nextInt(5, 200));
-    this.source = new RandomRules(random, sites, withinMs);
+    this.source = RandomRules.of(random, sites, withinMs, extended);
     this.harmlessShare = List.of(0.0, 0.7, 0.9, 0.97).get(random.nextInt(4));
     this.keys = 1 + (int) (2 * withinMs / gapMs / random.nextDouble(1, 3 / (1.05 - harmlessShare)));
     this.mobility = List.of(0.02, 0.3, 1.0).get(random.nextInt(3));
@@ -44,7 +47,7 @@ final class Workload {
   }
 
   Script script(String furtherRules) {
-    StringBuilder text = new StringBuilder(RandomRules.SCHEMA_TEXT);
+    StringBuilder text = new StringBuilder(source.schemaText());
     for (int rules = hasCrowd ? 0 : random.nextInt(1, 4); rules > 0; rules--) {
       text.append(ruleText("rule" + rules));
     }
@@ -57,7 +60,7 @@ final class Workload {
   }
 
   String ruleText(String name) {
-    if (random.nextDouble() >= harmlessShare) {
+    if (source instanceof RandomExtendedRules || random.nextDouble() >= harmlessShare) {
       return source.ruleText(name);
     }
     String body =
@@ -73,6 +76,15 @@ final class Workload {
             withinMs,
             body,
             random.nextBoolean() ? "QUIET " + withinMs + " MILLISECONDS" : "");
+  }
+
+  /** A key that some events of this subject have. It draws nothing from the run's own stream. */
+  String keyOf(Rule rule, int subject) {
+    RandomRules sample = RandomRules.of(new SplittableRandom(subject), sites, withinMs, true);
+    Event event = new Event(0, sites.get(0), sample.eventValues(subject));
+    return rule.keyColumn() == PartitionKey.COMPUTED
+        ? rule.keyOf(event)
+        : (rule.keyColumn() == 0 ? "k" : "") + subject;
   }
 
   boolean allowsNewRules() {

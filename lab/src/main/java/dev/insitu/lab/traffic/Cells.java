@@ -26,16 +26,21 @@ public final class Cells {
       throw new IllegalArgumentException(
           "the value is missing, and the column is not declared NULL or with a DEFAULT");
     }
-    return text == null ? column.whenMissing() : parse(column.type(), text);
+    return text == null ? column.whenMissing() : present(column, text);
   }
 
-  private static Value parse(Schema.Type type, String text) {
-    return switch (type) {
+  private static Value present(Schema.Column column, String text) {
+    return switch (column.type()) {
+      case BOOLEAN, DECIMAL ->
+          column
+              .parse(text)
+              .orElseThrow(
+                  () -> new IllegalArgumentException("'" + text + "' is not " + column.expected()));
       case TEXT -> new Value.Text(text);
       case INT -> new Value.Int(wholeNumber(text));
       case UNCERTAIN_BOOLEAN -> new Value.Chance(probability(text));
-      case UNCERTAIN_TEXT -> uncertain(Schema.Type.TEXT, text);
-      case UNCERTAIN_INT -> uncertain(Schema.Type.INT, text);
+      case UNCERTAIN_TEXT -> uncertain(new Schema.Column(column.name(), Schema.Type.TEXT), text);
+      case UNCERTAIN_INT -> uncertain(new Schema.Column(column.name(), Schema.Type.INT), text);
     };
   }
 
@@ -105,15 +110,16 @@ public final class Cells {
     return probability;
   }
 
-  private static Value uncertain(Schema.Type type, String text) {
+  private static Value uncertain(Schema.Column certain, String text) {
     if (!text.startsWith("{")) {
-      return parse(type, text);
+      return present(certain, text);
     }
     List<Value.Outcome> outcomes = new ArrayList<>();
     try {
       for (Map.Entry<String, JsonNode> entry : JSON.readTree(text).properties()) {
         outcomes.add(
-            new Value.Outcome(parse(type, entry.getKey()), probability(entry.getValue().asText())));
+            new Value.Outcome(
+                present(certain, entry.getKey()), probability(entry.getValue().asText())));
       }
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("'" + text + "' is not a JSON object");

@@ -10,10 +10,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Random rules that use the whole language, and events for them. Columns have few values and bounds
- * are low, so that a handful of events of one key is often a hit.
+ * Random rules that use the core of the language, and events for them. Columns have few values and
+ * bounds are low, so that a handful of events of one key is often a hit.
  */
-public final class RandomRules {
+public sealed class RandomRules permits RandomExtendedRules {
   /** Rules are partitioned by {@code subject} or {@code account}, which go together. */
   public static final String SCHEMA_TEXT =
       """
@@ -26,10 +26,10 @@ public final class RandomRules {
   private static final List<String> TEXTS = List.of("a", "ab", "b", "ba");
   private static final int NUMBERS = 4;
 
-  private final SplittableRandom random;
+  final SplittableRandom random;
   private final List<String> sites;
   private final long withinMs;
-  private final boolean nullable;
+  final boolean nullable;
 
   public RandomRules(SplittableRandom random, List<String> sites, long withinMs) {
     this(random, sites, withinMs, false);
@@ -43,13 +43,21 @@ public final class RandomRules {
     this.withinMs = withinMs;
   }
 
+  /** With {@code extended}, they are {@link RandomExtendedRules}, on a wider stream. */
+  public static RandomRules of(
+      SplittableRandom random, List<String> sites, long withinMs, boolean extended) {
+    return extended
+        ? new RandomExtendedRules(random, sites, withinMs, false)
+        : new RandomRules(random, sites, withinMs);
+  }
+
   /** A CREATE RULE statement on the stream of {@link #SCHEMA_TEXT}. */
   public String ruleText(String name) {
-    return "CREATE RULE %s ON things%s\nPARTITION BY %s WITHIN %s MILLISECONDS\n%s\nWITH PROBABILITY >= %s%s%s;\n"
+    return "CREATE RULE %s ON things%s\n%s WITHIN %s MILLISECONDS\n%s\nWITH PROBABILITY >= %s%s%s;\n"
         .formatted(
             name,
             oneIn(6) ? " AT SITES (" + several(sites.size() + 1, ", ", this::site) + ")" : "",
-            oneOf("subject", "subject", "account"),
+            key(),
             withinMs,
             oneIn(3) ? pattern() : having(),
             oneOf("0.01", "0.2", "0.5", "0.51", "0.8", "0.95", "1"),
@@ -73,7 +81,16 @@ public final class RandomRules {
         .toList();
   }
 
-  private String having() {
+  /** The stream that the rules are on. */
+  public String schemaText() {
+    return SCHEMA_TEXT;
+  }
+
+  String key() {
+    return "PARTITION BY " + oneOf("subject", "subject", "account");
+  }
+
+  String having() {
     List<String> demands = new ArrayList<>();
     if (oneIn(2)) {
       demands.add(demand("COUNT(DISTINCT " + oneOf("site", "site", "label", "amount") + ")", 3));
@@ -97,7 +114,7 @@ public final class RandomRules {
     return aggregate + oneOf(" > ", " >= ") + random.nextInt(below);
   }
 
-  private String pattern() {
+  String pattern() {
     List<String> steps =
         Stream.generate(() -> oneOf("x", "y", "z")).limit(random.nextInt(1, 5)).toList();
     return "PATTERN (%s) DEFINE %s"
@@ -109,7 +126,7 @@ public final class RandomRules {
                 .collect(Collectors.joining(", ")));
   }
 
-  private String predicate(int depth) {
+  String predicate(int depth) {
     if (depth == 0 || oneIn(3)) {
       return test();
     }
@@ -117,7 +134,7 @@ public final class RandomRules {
     return (oneIn(4) ? "NOT (" : "(") + joined + ")";
   }
 
-  private String test() {
+  String test() {
     String flag = oneOf("risky", "remote");
     String number = oneOf("size", "size", "amount");
     String text = oneOf("kind", "kind", "label");
@@ -177,17 +194,17 @@ public final class RandomRules {
     return new Value.Choice(List.copyOf(outcomes));
   }
 
-  private String several(int most, String separator, Supplier<String> part) {
+  String several(int most, String separator, Supplier<String> part) {
     return Stream.generate(part)
         .limit(random.nextInt(2, most + 1))
         .collect(Collectors.joining(separator));
   }
 
-  private boolean oneIn(int odds) {
+  boolean oneIn(int odds) {
     return random.nextInt(odds) == 0;
   }
 
-  private String oneOf(String... choices) {
+  String oneOf(String... choices) {
     return oneOf(List.of(choices));
   }
 

@@ -8,6 +8,7 @@ import dev.insitu.protocol.Command.Alert;
 import dev.insitu.protocol.Command.Exhibit;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -266,7 +267,17 @@ class CheckerTest {
         new Rule.Having(
             new Predicate.IsTrue(1), List.of(new Rule.Demand(Rule.Aggregate.COUNT, 0, 2)));
     Rule rule =
-        new Rule("twice", calls, List.of(), 0, 60_000, body, 0.8, 60_000, waitsForAllSites, "");
+        new Rule(
+            "twice",
+            calls,
+            List.of(),
+            PartitionKey.of(calls, 0),
+            60_000,
+            body,
+            0.8,
+            60_000,
+            waitsForAllSites,
+            "");
     History started = new History(List.of(rule));
     started.saved("calls", List.of(first), 9_010);
     started.saved("calls", List.of(second), 10_010);

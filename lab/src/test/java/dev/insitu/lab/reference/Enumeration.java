@@ -1,6 +1,7 @@
 package dev.insitu.lab.reference;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
@@ -42,7 +43,18 @@ final class Enumeration {
     List<String> sites = random.nextInt(4) == 0 ? List.of("s0", "s1") : List.of();
     double threshold = random.nextDouble(0.05, 0.95);
     long quietMs = random.nextBoolean() ? 1 : 15;
-    rule = new Rule("rule", SCHEMA, sites, 0, 20, body, threshold, quietMs, false, "");
+    rule =
+        new Rule(
+            "rule",
+            SCHEMA,
+            sites,
+            PartitionKey.of(SCHEMA, 0),
+            20,
+            body,
+            threshold,
+            quietMs,
+            false,
+            "");
   }
 
   static List<Event> events(Random random, int count, int spanMs, int keys) {
@@ -113,7 +125,10 @@ final class Enumeration {
       case COUNT -> rows.size();
       case SUM -> rows.stream().mapToLong(Row::size).sum();
       case COUNT_DISTINCT ->
-          rows.stream().map(demand.column() == 1 ? Row::tag : Row::site).distinct().count();
+          rows.stream()
+              .map(demand.value().equals(new Predicate.ColumnRef(1)) ? Row::tag : Row::site)
+              .distinct()
+              .count();
     };
   }
 

@@ -32,6 +32,16 @@ class OrdealTest {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
 
+  static LongStream extendedSeeds() {
+    return LongStream.range(0, 6).map(seed -> Ordeal.FIRST_EXTENDED_SEED + seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("extendedSeeds")
+  void everyPromiseHoldsForTheRestOfTheLanguage(long seed) {
+    assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
+  }
+
   /** Seeds that once gave a wrong answer. */
   @ParameterizedTest
   @ValueSource(longs = {400_674, 600_049, 7_100_344})

@@ -2,6 +2,7 @@ package dev.insitu.lab.worlds;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -20,12 +21,21 @@ final class PossibleWorlds {
   }
 
   static boolean isRelevant(Rule rule, Event event) {
-    List<Predicate> predicates =
-        rule.body() instanceof Rule.Having having
-            ? List.of(having.where())
-            : ((Rule.Pattern) rule.body()).steps().stream().map(Rule.Step::predicate).toList();
+    List<Predicate> predicates;
+    if (rule.body() instanceof Rule.Having having) {
+      predicates = List.of(having.where());
+    } else if (rule.body() instanceof Rule.Compound compound) {
+      predicates = List.of(compound.where());
+    } else {
+      List<Rule.Step> steps =
+          rule.body() instanceof Rule.Sequence sequence
+              ? sequence.steps()
+              : ((Rule.Pattern) rule.body()).steps();
+      predicates = steps.stream().map(Rule.Step::predicate).toList();
+    }
     return rule.covers(event.site())
-        && !read(rule.keyColumn(), event).equals(Value.ABSENT)
+        && rule.key().parts().stream()
+            .noneMatch(part -> Scalars.read(part.value(), event).equals(Value.ABSENT))
         && settle(event).stream()
             .anyMatch(way -> predicates.stream().anyMatch(test -> holds(test, way.event())));
   }
@@ -83,7 +93,28 @@ final class PossibleWorlds {
       List<Event> kept = world.stream().filter(event -> holds(having.where(), event)).toList();
       return having.demands().stream().allMatch(demand -> total(demand, kept) >= demand.atLeast());
     }
+    if (rule.body() instanceof Rule.Compound compound) {
+      return holds(compound.goal(), passing(compound.where(), world));
+    }
+    if (rule.body() instanceof Rule.Sequence sequence) {
+      List<List<Event>> candidates =
+          sequence.steps().stream().map(step -> passing(step.predicate(), world)).toList();
+      return matches(sequence, candidates, new ArrayList<>());
+    }
     return matches(((Rule.Pattern) rule.body()).steps(), world, Long.MIN_VALUE);
+  }
+
+  private static List<Event> passing(Predicate predicate, List<Event> world) {
+    return world.stream().filter(event -> holds(predicate, event)).toList();
+  }
+
+  private static boolean holds(Rule.Goal goal, List<Event> events) {
+    if (goal instanceof Rule.Bound bound) {
+      return total(bound.demand(), passing(bound.filter(), events)) >= bound.demand().atLeast();
+    }
+    Rule.Junction junction = (Rule.Junction) goal;
+    long holding = junction.parts().stream().filter(part -> holds(part, events)).count();
+    return holding >= (junction.needsAll() ? junction.parts().size() : 1);
   }
 
   private static long total(Rule.Demand demand, List<Event> events) {
@@ -95,7 +126,7 @@ final class PossibleWorlds {
   }
 
   private static Stream<Value> present(Rule.Demand demand, List<Event> events) {
-    return events.stream().map(e -> read(demand.column(), e)).filter(v -> !v.equals(Value.ABSENT));
+    return events.stream().map(e -> read(demand.value(), e)).filter(v -> !v.equals(Value.ABSENT));
   }
 
   private static boolean matches(List<Rule.Step> steps, List<Event> world, long afterMs) {
@@ -105,17 +136,50 @@ final class PossibleWorlds {
             .anyMatch(event -> matches(steps.subList(1, steps.size()), world, event.time()));
   }
 
-  private static boolean holds(Predicate predicate, Event event) {
+  /**
+   * Tries every candidate for the next step, given the events that were chosen for those before it.
+   */
+  private static boolean matches(
+      Rule.Sequence pattern, List<List<Event>> candidates, List<Event> chosen) {
+    int step = chosen.size();
+    if (step == candidates.size()) {
+      return true;
+    }
+    int stageStart = 0;
+    for (int stage = 0; stageStart + pattern.stages().get(stage).size() <= step; stage++) {
+      stageStart += pattern.stages().get(stage).size();
+    }
+    for (Event event : candidates.get(step)) {
+      boolean fits = true;
+      for (int other = 0; other < step; other++) {
+        long gapMs = event.time() - chosen.get(other).time();
+        fits &= other < stageStart ? gapMs > 0 : gapMs != 0;
+      }
+      for (Rule.Link link : pattern.links()) {
+        if (fits && link.step() == step) {
+          fits = holds(link.test(), new Row.Pair(event, chosen.get(link.earlier())));
+        }
+      }
+      chosen.add(event);
+      if (fits && matches(pattern, candidates, chosen)) {
+        return true;
+      }
+      chosen.remove(step);
+    }
+    return false;
+  }
+
+  private static boolean holds(Predicate predicate, Row event) {
     if (isUnknown(predicate, event)) {
       return false;
     } else if (predicate instanceof Predicate.IsNull test) {
-      return read(test.column(), event).equals(Value.ABSENT);
+      return read(test.operand(), event).equals(Value.ABSENT);
     } else if (predicate instanceof Predicate.IsTrue test) {
       return read(test.column(), event).equals(new Value.Chance(1));
     } else if (predicate instanceof Predicate.Compare compare) {
       return holds(compare, event);
     } else if (predicate instanceof Predicate.In in) {
-      return in.values().contains(read(in.column(), event));
+      return in.values().contains(read(in.operand(), event));
     } else if (predicate instanceof Predicate.StartsWith like) {
       return ((Value.Text) read(like.column(), event)).text().startsWith(like.prefix());
     } else if (predicate instanceof Predicate.Not not) {
@@ -128,7 +192,7 @@ final class PossibleWorlds {
     return true;
   }
 
-  private static boolean fails(Predicate predicate, Event event) {
+  private static boolean fails(Predicate predicate, Row event) {
     if (predicate instanceof Predicate.Not not) {
       return holds(not.operand(), event);
     } else if (predicate instanceof Predicate.And and) {
@@ -140,21 +204,21 @@ final class PossibleWorlds {
   }
 
   /** Whether this is a single test of a missing value. */
-  private static boolean isUnknown(Predicate predicate, Event event) {
+  private static boolean isUnknown(Predicate predicate, Row event) {
     List<Value> tested = List.of();
     if (predicate instanceof Predicate.IsTrue test) {
       tested = List.of(read(test.column(), event));
     } else if (predicate instanceof Predicate.Compare compare) {
       tested = List.of(read(compare.left(), event), read(compare.right(), event));
     } else if (predicate instanceof Predicate.In in) {
-      tested = List.of(read(in.column(), event));
+      tested = List.of(read(in.operand(), event));
     } else if (predicate instanceof Predicate.StartsWith like) {
       tested = List.of(read(like.column(), event));
     }
     return tested.contains(Value.ABSENT);
   }
 
-  private static boolean holds(Predicate.Compare compare, Event event) {
+  private static boolean holds(Predicate.Compare compare, Row event) {
     Value left = read(compare.left(), event);
     Value right = read(compare.right(), event);
     return switch (compare.operator()) {
@@ -170,16 +234,14 @@ final class PossibleWorlds {
   private static boolean isLess(Value left, Value right) {
     return left instanceof Value.Text text
         ? text.text().compareTo(((Value.Text) right).text()) < 0
-        : ((Value.Int) left).number() < ((Value.Int) right).number();
+        : Scalars.isLess(left, right);
   }
 
-  private static Value read(Predicate.Operand operand, Event event) {
-    return operand instanceof Predicate.ColumnRef reference
-        ? read(reference.column(), event)
-        : ((Predicate.Literal) operand).value();
+  private static Value read(int column, Row event) {
+    return event.value(column);
   }
 
-  private static Value read(int column, Event event) {
-    return column == Predicate.SITE ? new Value.Text(event.site()) : event.values().get(column);
+  private static Value read(Predicate.Operand operand, Row event) {
+    return Scalars.read(operand, event);
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.lab.worlds;
 
+import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -15,8 +16,11 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
 
   static Trial of(long seed, int mostEvents) {
     SplittableRandom random = new SplittableRandom(seed);
-    RandomRules rules = new RandomRules(random, SITES, 1000, seed % 2 == 0);
-    Rule rule = Script.parse(RandomRules.SCHEMA_TEXT + rules.ruleText("r")).rules().get(0);
+    RandomRules rules =
+        random.nextBoolean()
+            ? new RandomRules(random, SITES, 1000, seed % 2 == 0)
+            : new RandomExtendedRules(random, SITES, 1000, seed % 2 == 0);
+    Rule rule = Script.parse(rules.schemaText() + rules.ruleText("r")).rules().get(0);
     List<Event> events = new ArrayList<>();
     long time = 0;
     for (int left = random.nextInt(mostEvents); left >= 0; left--) {
@@ -33,7 +37,8 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
   /** As many of the relevant events as can be enumerated quickly. */
   List<Event> enumerable() {
     List<Event> window = new ArrayList<>();
-    long worlds = 1;
+    // Expressions and compound bodies take about ten times as long in each world.
+    long worlds = rule.stream().indexOf("price") < 0 ? 1 : 10;
     for (Event event : relevant()) {
       if (worlds * PossibleWorlds.count(event) <= MOST_WORLDS) {
         worlds *= PossibleWorlds.count(event);
@@ -49,7 +54,7 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
         rule.name(),
         rule.stream(),
         rule.sites(),
-        rule.keyColumn(),
+        rule.key(),
         rule.withinMs(),
         rule.body(),
         Math.min(1, Math.max(1e-9, threshold)),

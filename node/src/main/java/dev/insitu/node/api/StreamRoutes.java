@@ -92,9 +92,13 @@ final class StreamRoutes {
       json.writeStartObject();
       json.writeStringField("name", column.name());
       json.writeStringField("type", column.type().name());
+      if (column.type() == Schema.Type.DECIMAL) {
+        json.writeNumberField("precision", column.precision());
+        json.writeNumberField("scale", column.scale());
+      }
       if (!column.isRequired()) {
         json.writeFieldName("default");
-        Json.writeValue(json, column.whenMissing());
+        Json.writeValue(json, column, column.whenMissing());
       }
       json.writeEndObject();
     }

@@ -64,7 +64,7 @@ public record Explanation(
   }
 
   private Explanation inWords(Rule parsed, Lane lane) {
-    String key = parsed.stream().columns().get(parsed.keyColumn()).name();
+    String key = parsed.key().describe(parsed.stream());
     List<Paragraph> text = new ArrayList<>();
     text.add(new Paragraph("Filter", filterInUse(key, parsed.withinMs())));
     if (filters.size() > 1) {

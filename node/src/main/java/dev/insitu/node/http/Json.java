@@ -71,15 +71,16 @@ public final class Json {
         column < Math.min(stream.columns().size(), event.values().size());
         column++) {
       json.writeFieldName(stream.columns().get(column).name());
-      writeValue(json, event.values().get(column));
+      writeValue(json, stream.columns().get(column), event.values().get(column));
     }
   }
 
-  public static void writeValue(JsonGenerator json, Value value) throws IOException {
+  public static void writeValue(JsonGenerator json, Schema.Column column, Value value)
+      throws IOException {
     if (value instanceof Value.Text text) {
       json.writeString(text.text());
     } else if (value instanceof Value.Int number) {
-      json.writeNumber(number.number());
+      json.writeRawValue(column.format(number));
     } else if (value instanceof Value.Chance chance) {
       json.writeNumber(chance.probability());
     } else if (value instanceof Value.Choice choice) {

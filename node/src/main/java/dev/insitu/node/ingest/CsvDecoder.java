@@ -78,6 +78,7 @@ final class CsvDecoder {
     return switch (events.columns().get(column).type()) {
       case TEXT -> events.text(column, cell);
       case INT -> number(column, cell);
+      case BOOLEAN, DECIMAL -> events.exact(column, cell);
       case UNCERTAIN_BOOLEAN -> new Value.Chance(chance(column, cell));
       case UNCERTAIN_TEXT ->
           cell.startsWith("{") ? choice(column, cell) : events.text(column, cell);

@@ -153,6 +153,17 @@ final class EventBuilder {
     return new Value.Int(number);
   }
 
+  /** Reads a BOOLEAN or a DECIMAL. Nothing is rounded. */
+  Value exact(int column, String text) {
+    Schema.Column declared = columns.get(column);
+    Value.Int held =
+        declared
+            .parse(text)
+            .orElseThrow(
+                () -> bad(column, "must be " + declared.expected() + ", not " + quote(text)));
+    return number(column, held.number());
+  }
+
   double probability(int column, double probability) {
     if (!(probability >= 0 && probability <= 1)) {
       throw bad(column, "needs a probability from 0 to 1, not " + probability);

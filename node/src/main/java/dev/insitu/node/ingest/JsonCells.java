@@ -35,6 +35,7 @@ final class JsonCells {
     return switch (events.columns().get(column).type()) {
       case TEXT -> text(json, column);
       case INT -> number(json, column);
+      case BOOLEAN, DECIMAL -> exact(json, column);
       case UNCERTAIN_BOOLEAN -> new Value.Chance(chance(json, column));
       case UNCERTAIN_TEXT -> uncertain ? choice(json, column) : text(json, column);
       case UNCERTAIN_INT -> uncertain ? choice(json, column) : number(json, column);
@@ -51,6 +52,14 @@ final class JsonCells {
 
   private Value number(JsonParser json, int column) throws IOException {
     return events.number(column, wholeNumber(json, column));
+  }
+
+  /** Takes a number's own digits, so that it never passes through a double. */
+  private Value exact(JsonParser json, int column) throws IOException {
+    if (json.currentToken() == JsonToken.VALUE_STRING) {
+      throw mismatch(json, column, events.columns().get(column).expected());
+    }
+    return events.exact(column, json.getText());
   }
 
   private Value text(JsonParser json, int column) throws IOException {

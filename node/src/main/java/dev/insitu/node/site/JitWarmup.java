@@ -109,6 +109,8 @@ final class JitWarmup {
     return switch (column.type()) {
       case TEXT, UNCERTAIN_TEXT -> "\"+" + (10_000_000_000L + serial % 2_003) + "\"";
       case INT, UNCERTAIN_INT -> Integer.toString(serial % 701);
+      case BOOLEAN -> Boolean.toString(serial % 2 == 0);
+      case DECIMAL -> "0";
       case UNCERTAIN_BOOLEAN -> serial % 31 == 0 ? "0.9" : "0.0012";
     };
   }

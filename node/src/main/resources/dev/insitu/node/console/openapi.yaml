@@ -308,7 +308,9 @@ components:
             required: [name, type]
             properties:
               name: {type: string}
-              type: {enum: [TEXT, INT, UNCERTAIN_BOOLEAN, UNCERTAIN_TEXT, UNCERTAIN_INT]}
+              type: {enum: [TEXT, INT, BOOLEAN, DECIMAL, UNCERTAIN_BOOLEAN, UNCERTAIN_TEXT, UNCERTAIN_INT]}
+              precision: {type: integer, description: The most digits of a DECIMAL.}
+              scale: {type: integer, description: How many of those follow the point.}
               default: {description: What an event without a value gets. It is null for a NULL column.}
     Receipt:
       type: object

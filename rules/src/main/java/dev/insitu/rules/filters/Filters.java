@@ -1,7 +1,9 @@
 package dev.insitu.rules.filters;
 
+import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.ImpliedRules;
 import dev.insitu.rules.probability.Measure;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +17,14 @@ public final class Filters {
    * need, the less of it an ordinary event is likely to meet.
    */
   public static List<Filter> of(Rule rule) {
+    if (rule.body() instanceof Rule.Compound || rule.body() instanceof Rule.Sequence) {
+      Evaluator evaluator = Evaluator.of(rule);
+      List<Filter> implied =
+          ImpliedRules.of(rule.stream(), rule.body()).stream()
+              .<Filter>map(bounds -> new ImpliedFilter(rule, evaluator, bounds))
+              .toList();
+      return implied.isEmpty() ? List.of(new AnyEventFilter()) : implied;
+    }
     int measures = Measure.of(rule).size();
     if (measures == 0) {
       return List.of(new AnyEventFilter());

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ sealed interface Clause {
   /** The uncertain columns that it reads. The caller must not change the set. */
   BitSet reads();
 
+  /** The work of {@link #condition}, in simple tests. */
   int tests();
 
   Condition condition();
@@ -24,7 +26,8 @@ sealed interface Clause {
   record Test(Predicate predicate, boolean wanted, BitSet reads) implements Clause {
     @Override
     public int tests() {
-      return 1;
+      return 1
+          + Expressions.operands(predicate).mapToInt(Expressions::units).sum() / Formula.TEST_UNITS;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
 import java.util.BitSet;
@@ -10,7 +11,7 @@ final class Columns {
 
   static BitSet of(Predicate predicate) {
     BitSet columns = new BitSet();
-    collect(predicate, columns);
+    Expressions.operands(predicate).map(Expressions::columns).forEach(columns::or);
     return columns;
   }
 
@@ -22,40 +23,5 @@ final class Columns {
 
   static boolean isUncertain(Schema stream, int column) {
     return !stream.columns().get(column).type().isCertain();
-  }
-
-  static void add(int column, BitSet columns) {
-    if (column != Predicate.SITE) {
-      columns.set(column);
-    }
-  }
-
-  private static void collect(Predicate predicate, BitSet columns) {
-    if (predicate instanceof Predicate.IsTrue test) {
-      add(test.column(), columns);
-    } else if (predicate instanceof Predicate.Compare compare) {
-      collect(compare.left(), columns);
-      collect(compare.right(), columns);
-    } else if (predicate instanceof Predicate.In in) {
-      add(in.column(), columns);
-    } else if (predicate instanceof Predicate.StartsWith like) {
-      add(like.column(), columns);
-    } else if (predicate instanceof Predicate.IsNull test) {
-      add(test.column(), columns);
-    } else if (predicate instanceof Predicate.Not not) {
-      collect(not.operand(), columns);
-    } else if (predicate instanceof Predicate.And and) {
-      collect(and.left(), columns);
-      collect(and.right(), columns);
-    } else if (predicate instanceof Predicate.Or or) {
-      collect(or.left(), columns);
-      collect(or.right(), columns);
-    }
-  }
-
-  private static void collect(Predicate.Operand operand, BitSet columns) {
-    if (operand instanceof Predicate.ColumnRef reference) {
-      add(reference.column(), columns);
-    }
   }
 }

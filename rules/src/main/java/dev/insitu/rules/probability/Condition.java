@@ -1,6 +1,9 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Row;
 import dev.insitu.rules.Value;
 import java.util.HashSet;
 import java.util.Set;
@@ -8,7 +11,7 @@ import java.util.function.Function;
 
 /** A predicate compiled for a world in which every column that it reads is settled. */
 interface Condition {
-  boolean holds(World world);
+  boolean holds(Row world);
 
   /**
    * Holds if a single test comes out as wanted. A test of a missing value comes out neither way.
@@ -19,8 +22,8 @@ interface Condition {
           world.value(test.column()) instanceof Value.Chance chance
               && (chance.probability() == 1) == wanted;
     } else if (predicate instanceof Predicate.Compare compare) {
-      Function<World, Value> left = operand(compare.left());
-      Function<World, Value> right = operand(compare.right());
+      Function<Row, Value> left = operand(compare.left());
+      Function<Row, Value> right = operand(compare.right());
       return world -> {
         Value one = left.apply(world);
         Value other = right.apply(world);
@@ -31,7 +34,7 @@ interface Condition {
     } else if (predicate instanceof Predicate.In in) {
       Set<Value> values = new HashSet<>(in.values());
       return world -> {
-        Value value = world.value(in.column());
+        Value value = Expressions.evaluate(in.operand(), world);
         return isPresent(value) && values.contains(value) == wanted;
       };
     } else if (predicate instanceof Predicate.StartsWith like) {
@@ -39,7 +42,7 @@ interface Condition {
           world.value(like.column()) instanceof Value.Text text
               && text.text().startsWith(like.prefix()) == wanted;
     } else if (predicate instanceof Predicate.IsNull test) {
-      return world -> isPresent(world.value(test.column())) != wanted;
+      return world -> isPresent(Expressions.evaluate(test.operand(), world)) != wanted;
     }
     return world -> wanted;
   }
@@ -59,18 +62,20 @@ interface Condition {
     return !(value instanceof Value.Absent);
   }
 
-  private static Function<World, Value> operand(Predicate.Operand operand) {
+  private static Function<Row, Value> operand(Predicate.Operand operand) {
     if (operand instanceof Predicate.ColumnRef reference) {
       return world -> world.value(reference.column());
+    } else if (operand instanceof Predicate.Literal literal) {
+      Value value = literal.value();
+      return world -> value;
     }
-    Value value = ((Predicate.Literal) operand).value();
-    return world -> value;
+    return world -> Expressions.evaluate(operand, world);
   }
 
   private static int order(Value left, Value right) {
-    return left instanceof Value.Int number
-        ? Long.compare(number.number(), ((Value.Int) right).number())
-        : ((Value.Text) left).text().compareTo(((Value.Text) right).text());
+    return left instanceof Value.Text text
+        ? text.text().compareTo(((Value.Text) right).text())
+        : Numbers.compare(left, right);
   }
 
   private static boolean admits(Predicate.Operator operator, int order) {

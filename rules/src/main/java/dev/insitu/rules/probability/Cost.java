@@ -1,6 +1,7 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.Schema;
@@ -35,14 +36,25 @@ public final class Cost {
   public Cost(Schema stream, Rule.Body body) {
     this.stream = stream;
     List<Demand> binding = List.of();
+    List<Rule.Bound> joint = List.of();
     if (body instanceof Rule.Having having) {
       binding = Demands.binding(having.demands());
       // A coordinator settles all summed columns together. A site has less to do for relevance.
-      tests.add(new Odds(stream, List.of(), having.where(), Demands.summedColumns(binding)));
+      tests.add(new Odds(stream, List.of(), having.where(), Demands.values(binding)));
       for (Demand demand : binding) {
-        tests.add(
-            new Odds(stream, List.of(), having.where(), Demands.summedColumns(List.of(demand))));
+        tests.add(new Odds(stream, List.of(), having.where(), Demands.values(List.of(demand))));
       }
+    } else if (body instanceof Rule.Compound compound) {
+      joint = jointBounds(stream, compound);
+      tests.add(JointTable.odds(stream, List.of(), compound.where(), joint));
+      compound.goal().bounds().forEach(bound -> addTest(compound.where(), bound));
+      addImplied(body);
+    } else if (body instanceof Rule.Sequence sequence) {
+      sequence.stages().stream()
+          .distinct()
+          .forEach(stage -> tests.add(PermutedSteps.odds(stream, List.of(), stage)));
+      sequence.links().forEach(link -> tests.add(new Odds(stream, List.of(), link.test())));
+      addImplied(body);
     } else {
       ((Rule.Pattern) body)
           .steps().stream()
@@ -51,8 +63,30 @@ public final class Cost {
               .map(predicate -> new Odds(stream, List.of(), predicate))
               .forEach(odds -> tests.addAll(List.of(odds, odds)));
     }
-    states = states(binding);
-    rows = binding.isEmpty() ? 1 : states / (binding.get(0).atLeast() + 1.0);
+    // A table of bounds with filters of their own has no rows to skip: every cell is visited.
+    states = states(binding) * JointTable.states(joint);
+    rows =
+        binding.isEmpty()
+            ? (joint.size() > 1 ? states : 1)
+            : states / (binding.get(0).atLeast() + 1.0);
+  }
+
+  private static List<Rule.Bound> jointBounds(Schema stream, Rule.Compound body) {
+    return body.goal()
+        .bounds()
+        .filter(bound -> CompoundEvaluator.isUncertain(stream, body, bound))
+        .toList();
+  }
+
+  private void addImplied(Rule.Body body) {
+    ImpliedRules.of(stream, body).stream()
+        .flatMap(List::stream)
+        .forEach(bound -> addTest(new Predicate.Always(), bound));
+  }
+
+  private void addTest(Predicate where, Rule.Bound bound) {
+    Predicate both = Predicate.both(where, bound.filter());
+    tests.add(new Odds(stream, List.of(), both, List.of(bound.demand().value())));
   }
 
   public static Cost of(Rule rule) {
@@ -77,6 +111,9 @@ public final class Cost {
     List<Demand> binding =
         rule.body() instanceof Rule.Having having ? Demands.binding(having.demands()) : List.of();
     long states = (long) states(binding);
+    if (rule.body() instanceof Rule.Compound compound) {
+      states = (long) JointTable.states(jointBounds(rule.stream(), compound));
+    }
     long checkpoints = Math.min(CheckpointCache.MOST_CELLS, MOST_COPIES * states);
     return Double.BYTES * (checkpoints + (binding.size() > 1 ? states : 0));
   }

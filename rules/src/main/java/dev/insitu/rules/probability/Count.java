@@ -1,6 +1,7 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
@@ -24,33 +25,37 @@ public final class Count implements Measure {
 
   private static final Odds HEADS = new Odds(COINS, List.of(), new Predicate.IsTrue(0));
 
+  static final Predicate.Operand SITE = new Predicate.ColumnRef(Predicate.SITE);
+
   private final String name;
   private final Odds odds;
   private final Totals total;
   private final Totals totalOfCoins;
 
   /** What a COUNT(DISTINCT) counts by; null for other counts. */
-  private final @Nullable Integer column;
+  private final Predicate.@Nullable Operand counted;
 
-  private Count(String name, Odds odds, Totals total, @Nullable Integer column) {
+  private final boolean countsSites;
+
+  private Count(String name, Odds odds, Totals total, Predicate.@Nullable Operand counted) {
     this.name = name;
     this.odds = odds;
     this.total = total;
-    this.column = column;
+    this.counted = counted;
+    this.countsSites = SITE.equals(counted);
     this.totalOfCoins =
         new Totals(
             COINS.name(), HEADS, List.of(new Demand(Aggregate.COUNT, 0, need())), Event::site);
   }
 
   static Count of(Rule rule, Predicate where, Demand demand) {
-    Odds odds = new Odds(rule, where);
+    Odds odds = new Odds(rule, where, List.of(demand.value()));
     Totals total = Totals.of(rule, odds, List.of(demand));
     if (demand.aggregate() == Aggregate.COUNT) {
       return new Count("COUNT(*)", odds, total, null);
     }
-    int column = demand.column();
-    String name = column == Predicate.SITE ? "site" : rule.stream().columns().get(column).name();
-    return new Count("COUNT(DISTINCT " + name + ")", odds, total, column);
+    String name = Expressions.text(demand.value(), rule.stream());
+    return new Count("COUNT(DISTINCT " + name + ")", odds, total, demand.value());
   }
 
   /** Steps with the same predicate need as many different times at which it holds. */
@@ -64,17 +69,19 @@ public final class Count implements Measure {
   }
 
   public boolean countsSites() {
-    return column != null && column == Predicate.SITE;
+    return countsSites;
   }
 
   /** Whether it is a COUNT(DISTINCT). */
   public boolean countsValues() {
-    return column != null;
+    return counted != null;
   }
 
   /** The value that a COUNT(DISTINCT) counts the event by; null for other counts. */
   public @Nullable Object valueOf(Event event) {
-    return column == null ? null : countsSites() ? event.site() : event.values().get(column);
+    return counted == null
+        ? null
+        : countsSites ? event.site() : Expressions.evaluate(counted, event);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
 import java.util.ArrayList;
@@ -24,16 +25,14 @@ final class Demands {
     return binding;
   }
 
-  static int[] summedColumns(List<Demand> demands) {
-    return demands.stream()
-        .filter(demand -> demand.aggregate() == Aggregate.SUM)
-        .mapToInt(Demand::column)
-        .toArray();
+  /** The expressions that these demands sum or count. */
+  static List<Predicate.Operand> values(List<Demand> demands) {
+    return demands.stream().map(Demand::value).toList();
   }
 
   private static boolean implies(Demand higher, Demand lower) {
     return lower.aggregate() == Aggregate.COUNT
         ? higher.aggregate() != Aggregate.SUM
-        : higher.aggregate() == lower.aggregate() && higher.column() == lower.column();
+        : higher.aggregate() == lower.aggregate() && higher.value().equals(lower.value());
   }
 }

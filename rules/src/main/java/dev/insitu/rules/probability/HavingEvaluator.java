@@ -2,6 +2,7 @@ package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
@@ -33,7 +34,7 @@ public final class HavingEvaluator implements Evaluator {
     odds = new Odds(rule, where);
     threshold = Threshold.of(rule);
     demands = Demands.binding(having.demands());
-    jointOdds = new Odds(rule, where, Demands.summedColumns(demands));
+    jointOdds = new Odds(rule, where, Demands.values(demands));
     measures = Measure.of(rule);
   }
 
@@ -46,9 +47,7 @@ public final class HavingEvaluator implements Evaluator {
   public BitSet columns() {
     BitSet columns = Columns.of(where);
     for (Demand demand : ((Rule.Having) rule.body()).demands()) {
-      if (demand.aggregate() != Rule.Aggregate.COUNT) {
-        Columns.add(demand.column(), columns);
-      }
+      columns.or(Expressions.columns(demand.value()));
     }
     return columns;
   }

@@ -1,6 +1,8 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The probability that one event satisfies a predicate, jointly with the values of its sums. */
 final class Odds {
@@ -22,22 +25,52 @@ final class Odds {
 
   private static final int WAY_UNITS = 20;
 
+  private final Schema stream;
   private final Set<String> sites;
   private final int[] summed;
+  private final double wayUnits;
   private final Formula formula;
   private final List<OutcomeMask.Table> tables;
 
   /** The cost of every event, or -1 if it depends on the number of outcomes. */
   private final long fixedCost;
 
-  Odds(Rule rule, Predicate predicate, int... summed) {
-    this(rule.stream(), rule.sites(), predicate, summed);
+  Odds(Rule rule, Predicate predicate) {
+    this(rule, predicate, List.of());
   }
 
-  Odds(Schema stream, List<String> sites, Predicate predicate, int... summed) {
+  Odds(Rule rule, Predicate predicate, List<Predicate.Operand> values) {
+    this(rule.stream(), rule.sites(), predicate, values);
+  }
+
+  Odds(Schema stream, List<String> sites, Predicate predicate) {
+    this(stream, sites, predicate, List.of());
+  }
+
+  Odds(Schema stream, List<String> sites, Predicate predicate, List<Predicate.Operand> values) {
+    this(stream, sites, predicate, values, List.of());
+  }
+
+  /** For ways in each of which all these expressions and further tests are evaluated. */
+  Odds(
+      Schema stream,
+      List<String> sites,
+      Predicate predicate,
+      List<Predicate.Operand> values,
+      List<Predicate> tests) {
+    this.stream = stream;
+    this.wayUnits =
+        WAY_UNITS
+            + values.stream().mapToDouble(Expressions::units).sum()
+            + Formula.TEST_UNITS
+                * tests.stream().mapToDouble(test -> Clause.of(stream, test, true).tests()).sum();
     this.sites = Set.copyOf(sites);
     this.summed =
-        IntStream.of(summed).filter(column -> Columns.isUncertain(stream, column)).toArray();
+        Stream.concat(values.stream(), tests.stream().flatMap(Expressions::operands))
+            .flatMapToInt(value -> Expressions.columns(value).stream())
+            .distinct()
+            .filter(column -> Columns.isUncertain(stream, column))
+            .toArray();
     BitSet settled = new BitSet();
     IntStream.of(this.summed).forEach(settled::set);
     FormulaCompiler compiler = new FormulaCompiler(stream);
@@ -47,14 +80,14 @@ final class Odds {
     fixedCost = fewest == mostUnits(stream) ? (long) fewest : -1;
   }
 
-  /**
-   * A summed column's value; what it adds beyond the need makes no difference. A missing one adds
-   * 0.
-   */
-  static int amount(World world, int column, int need) {
-    return world.value(column) instanceof Value.Int amount
-        ? (int) Math.max(0, Math.min(need, amount.number()))
-        : 0;
+  /** A summed value; what it adds beyond the need makes no difference. A missing one adds 0. */
+  static int amount(World world, Predicate.Operand summed, int need) {
+    return (int) Numbers.amount(Expressions.evaluate(summed, world), need);
+  }
+
+  /** A test for the worlds of {@link #forEachWay}, which must settle all that it reads. */
+  Condition condition(Predicate predicate) {
+    return Clause.of(stream, predicate, true).condition();
   }
 
   /** Above 0 whenever the predicate can hold, and 0 at a site that the rule doesn't cover. */
@@ -89,7 +122,7 @@ final class Odds {
   }
 
   private double units(IntUnaryOperator outcomes) {
-    double units = WAY_UNITS + formula.units(outcomes);
+    double units = wayUnits + formula.units(outcomes);
     for (int column : summed) {
       units *= outcomes.applyAsInt(column);
     }

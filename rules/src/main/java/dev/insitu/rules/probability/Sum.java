@@ -1,24 +1,25 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.List;
 
-/** The sum of a column over the events that satisfy a predicate. */
+/** The sum of an expression over the events that satisfy a predicate. */
 public final class Sum implements Measure {
   private final String name;
   private final int need;
   private final Odds odds;
-  private final int column;
+  private final Predicate.Operand value;
   private final Totals total;
 
   Sum(Rule rule, Predicate where, Rule.Demand demand) {
-    column = demand.column();
-    name = "SUM(" + rule.stream().columns().get(column).name() + ")";
+    value = demand.value();
+    name = "SUM(" + Expressions.text(value, rule.stream()) + ")";
     need = Math.toIntExact(demand.atLeast());
-    odds = new Odds(rule, where, column);
+    odds = new Odds(rule, where, List.of(value));
     total = Totals.of(rule, odds, List.of(demand));
   }
 
@@ -31,7 +32,7 @@ public final class Sum implements Measure {
   public double expected(Event event) {
     double[] expected = {0};
     odds.forEachWay(
-        event, (chance, world) -> expected[0] += chance * Odds.amount(world, column, need));
+        event, (chance, world) -> expected[0] += chance * Odds.amount(world, value, need));
     return expected[0] < need ? expected[0] : need;
   }
 

@@ -1,6 +1,7 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
@@ -45,17 +46,17 @@ final class Totals {
 
   /** The totals of a HAVING's demands. The odds must settle the columns that they sum. */
   static Totals of(Rule rule, Odds odds, List<Demand> demands) {
-    int column =
+    Predicate.Operand counted =
         demands.stream()
             .filter(demand -> demand.aggregate() == Aggregate.COUNT_DISTINCT)
-            .mapToInt(Demand::column)
+            .map(Demand::value)
             .findAny()
-            .orElse(Predicate.SITE);
+            .orElse(Count.SITE);
     return new Totals(
         (rule.text() + demands).intern(),
         odds,
         demands,
-        column == Predicate.SITE ? Event::site : event -> event.values().get(column));
+        counted.equals(Count.SITE) ? Event::site : event -> Expressions.evaluate(counted, event));
   }
 
   /** Accumulates a window. The result is valid until the next call for this kind. */
@@ -102,7 +103,7 @@ final class Totals {
                 switch (demand.aggregate()) {
                   case COUNT -> 1;
                   case COUNT_DISTINCT -> 0;
-                  case SUM -> Odds.amount(world, demand.column(), needs[i]);
+                  case SUM -> Odds.amount(world, demand.value(), needs[i]);
                 });
           }
         });

@@ -1,14 +1,14 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Row;
 import dev.insitu.rules.Value;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One event, with some of its uncertain columns settled on one of their outcomes. */
-final class World {
+final class World implements Row {
   private static final Value TRUE = new Value.Chance(1);
   private static final Value FALSE = new Value.Chance(0);
 
@@ -43,9 +43,10 @@ final class World {
     return product == 0 && left > 0 && right > 0 ? Double.MIN_VALUE : product;
   }
 
-  Value value(int column) {
-    if (column == Predicate.SITE) {
-      return new Value.Text(event.site());
+  @Override
+  public Value value(int column) {
+    if (column < 0) {
+      return event.value(column);
     }
     Value outcome = state == null ? null : state.values[column];
     return outcome == null ? event.values().get(column) : outcome;

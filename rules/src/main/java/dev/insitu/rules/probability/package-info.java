@@ -6,5 +6,8 @@
  * joint {@link Distribution} for the rest, and {@link PatternEvaluator} needs only one pass.
  * Windows that are sublists of one {@link EventSeries} share their work by {@link
  * SlidingAggregation}.
+ *
+ * <p>{@link CompoundEvaluator} and {@link SequenceEvaluator} take the general forms of the two
+ * bodies, and {@link ImpliedRules} reduces those to simple ones for their filters.
  */
 package dev.insitu.rules.probability;

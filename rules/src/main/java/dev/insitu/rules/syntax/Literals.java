@@ -1,11 +1,13 @@
 package dev.insitu.rules.syntax;
 
+import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.grammar.RulesParser;
 import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.LiteralContext;
-import dev.insitu.rules.syntax.grammar.RulesParser.NumberContext;
+import java.math.BigDecimal;
 import java.util.concurrent.TimeUnit;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
 
 /** Reads numbers, texts and durations. */
@@ -14,8 +16,21 @@ final class Literals {
 
   static Value value(LiteralContext literal) {
     return literal.STRING() == null
-        ? new Value.Int(wholeNumber(literal.number()))
+        ? number(literal.number())
         : new Value.Text(text(literal.STRING()));
+  }
+
+  /** A whole number of 64 bits, or a decimal of about as many digits. */
+  static Value number(ParserRuleContext number) {
+    String text = number.getText();
+    if (text.matches("-?[0-9]+")) {
+      return new Value.Int(wholeNumber(number));
+    }
+    if (!text.matches("-?[0-9]{0,18}(\\.[0-9]{1,18})?([eE][+-]?1?[0-9])?")) {
+      throw Mistakes.at(
+          number, "this number has too many digits", "write 18 at most on each side of the point");
+    }
+    return Numbers.of(new BigDecimal(text));
   }
 
   static String text(TerminalNode quoted) {
@@ -23,7 +38,7 @@ final class Literals {
     return text.substring(1, text.length() - 1).replace("''", "'");
   }
 
-  static long wholeNumber(NumberContext number) {
+  static long wholeNumber(ParserRuleContext number) {
     try {
       return Long.parseLong(number.getText());
     } catch (NumberFormatException notWhole) {
@@ -40,6 +55,7 @@ final class Literals {
     }
     TimeUnit unit =
         switch (duration.unit.getType()) {
+          case RulesParser.DAYS -> TimeUnit.DAYS;
           case RulesParser.HOURS -> TimeUnit.HOURS;
           case RulesParser.MINUTES -> TimeUnit.MINUTES;
           case RulesParser.SECONDS -> TimeUnit.SECONDS;

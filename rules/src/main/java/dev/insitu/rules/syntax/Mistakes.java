@@ -11,12 +11,37 @@ import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Recognizer;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.atn.ATN;
+import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.misc.IntervalSet;
 import org.jspecify.annotations.Nullable;
 
 /** Explains mistakes to the person who wrote the rule, and stops the parser at the first one. */
 final class Mistakes extends BaseErrorListener {
+  /** The end of a hint about something that a late event can undo. */
+  static final String NEEDS_SETTLE = "%s needs SETTLE, which is not available yet";
+
   private static final int LONGEST_QUOTE = 40;
+
+  static RuleException noLists(Token place) {
+    return at(place, "lists are not available yet", "give the values with IN (...) or LIKE");
+  }
+
+  static RuleException noJoins(ParserRuleContext place) {
+    return at(
+        place,
+        "a rule on several streams is not available yet",
+        "send both kinds of event to one stream, with a column that tells them apart");
+  }
+
+  /** The text as it was written, with its spaces. */
+  static String source(ParserRuleContext place) {
+    Interval span = Interval.of(place.getStart().getStartIndex(), place.getStop().getStopIndex());
+    return place.getStart().getInputStream().getText(span);
+  }
+
+  static String quote(ParserRuleContext place) {
+    return shortened(source(place));
+  }
 
   static RuleException at(ParserRuleContext place, String reason, String hint) {
     return at(place.getStart(), reason, hint);
@@ -59,7 +84,10 @@ final class Mistakes extends BaseErrorListener {
     if (token.getType() == Token.EOF) {
       return "end of text";
     }
-    String text = token.getText();
+    return shortened(token.getText());
+  }
+
+  private static String shortened(String text) {
     return text.length() > LONGEST_QUOTE ? text.substring(0, LONGEST_QUOTE) + "..." : text;
   }
 

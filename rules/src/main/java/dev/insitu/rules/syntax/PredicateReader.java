@@ -1,45 +1,47 @@
 package dev.insitu.rules.syntax;
 
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Predicate.ColumnRef;
+import dev.insitu.rules.Predicate.Literal;
+import dev.insitu.rules.Predicate.Operand;
 import dev.insitu.rules.Predicate.Operator;
+import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.syntax.Typed.Kind;
+import dev.insitu.rules.syntax.grammar.RulesParser.ComparisonContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ConjunctionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.LiteralContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NegationContext;
-import dev.insitu.rules.syntax.grammar.RulesParser.OperandContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PredicateContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves and type-checks the predicates of one rule. */
 final class PredicateReader {
   private static final int MOST_TESTS = 1000;
-
-  private enum Kind {
-    NUMBER("a number", "use a whole number, without quotes"),
-    TEXT("text", "use text, in single quotes"),
-    TRUTH("true or false", "use TRUE or FALSE; only WITH PROBABILITY tests a probability");
-
-    private final String words;
-    private final String hint;
-
-    Kind(String words, String hint) {
-      this.words = words;
-      this.hint = hint;
-    }
-  }
+  private static final Literal ONE = new Literal(new Value.Int(1));
 
   private final Scope scope;
+  private final ExpressionReader expressions;
   private int tests;
 
-  PredicateReader(Scope scope) {
+  PredicateReader(Scope scope, ExpressionReader expressions) {
     this.scope = scope;
+    this.expressions = expressions;
   }
 
-  Predicate read(PredicateContext predicate) {
-    return join(predicate.conjunction().stream().map(this::read).toList(), Predicate.Or::new);
+  /** A predicate that is left out always holds. */
+  Predicate read(@Nullable PredicateContext predicate) {
+    return predicate == null
+        ? new Predicate.Always()
+        : join(predicate.conjunction().stream().map(this::read).toList(), Predicate.Or::new);
   }
 
   private Predicate read(ConjunctionContext conjunction) {
@@ -47,9 +49,9 @@ final class PredicateReader {
   }
 
   /** Joins by halves, so that a long chain doesn't make a deep tree. */
-  private static Predicate join(List<Predicate> parts, BinaryOperator<Predicate> connective) {
-    if (parts.size() == 1) {
-      return parts.get(0);
+  static Predicate join(List<Predicate> parts, BinaryOperator<Predicate> connective) {
+    if (parts.size() <= 1) {
+      return parts.isEmpty() ? new Predicate.Always() : parts.get(0);
     }
     int half = (parts.size() + 1) / 2;
     return connective.apply(
@@ -57,9 +59,16 @@ final class PredicateReader {
         join(parts.subList(half, parts.size()), connective));
   }
 
+  /** What is inside, if the test is nothing but a pair of parentheses. */
+  static @Nullable PredicateContext inner(TestContext test) {
+    PrimaryContext term = test.getChildCount() == 1 ? ExpressionReader.sole(test.left) : null;
+    return term == null ? null : term.predicate();
+  }
+
   private Predicate read(NegationContext negation) {
-    Predicate inner = negation.test() == null ? read(negation.predicate()) : read(negation.test());
-    return negateIf(negation.NOT().size() % 2 == 1, inner);
+    PredicateContext inner = inner(negation.test());
+    return negateIf(
+        negation.NOT().size() % 2 == 1, inner == null ? read(negation.test()) : read(inner));
   }
 
   private Predicate read(TestContext test) {
@@ -67,123 +76,129 @@ final class PredicateReader {
       throw Mistakes.at(
           test, "a rule has at most " + MOST_TESTS + " tests", "list alternatives with IN");
     }
+    if (test.LIST() != null) {
+      throw Mistakes.noLists(test.LIST().getSymbol());
+    }
+    Typed left = expressions.read(test.left);
     if (test.comparison() != null) {
-      return comparison(test);
-    }
-    if (test.IS() != null) {
-      return negateIf(test.NOT() != null, new Predicate.IsNull(column(test.left)));
-    }
-    if (test.IN() != null || test.LIKE() != null) {
-      return negateIf(test.NOT() != null, test.IN() == null ? like(test) : in(test));
-    }
-    if (kind(test.left) != Kind.TRUTH) {
+      return comparison(left, test.comparison(), expressions.read(test.right));
+    } else if (test.getChildCount() > 1) {
+      return negateIf(test.NOT() != null, keywordTest(left, test));
+    } else if (left.kind() != Kind.TRUTH) {
       throw Mistakes.at(
-          test, test.getText() + " is not true or false", "compare it with something");
+          test, Mistakes.quote(test) + " is not true or false", "compare it with something");
     }
-    return truth(test.left);
+    return truth(left.operand());
   }
 
-  private Predicate comparison(TestContext test) {
-    Kind kind = kind(test.left);
-    requireKind(test.left, test.right, kind(test.right));
-    Operator operator =
-        switch (test.comparison().getText()) {
-          case "=" -> Operator.EQUAL;
-          case "<" -> Operator.LESS;
-          case "<=" -> Operator.LESS_OR_EQUAL;
-          case ">" -> Operator.GREATER;
-          case ">=" -> Operator.GREATER_OR_EQUAL;
-          default -> Operator.NOT_EQUAL;
-        };
-    if (kind != Kind.TRUTH) {
-      return new Predicate.Compare(operand(test.left), operator, operand(test.right));
+  private Predicate keywordTest(Typed left, TestContext test) {
+    if (test.BETWEEN() != null) {
+      return new Predicate.And(
+          compare(left, Operator.GREATER_OR_EQUAL, expressions.read(test.low)),
+          compare(left, Operator.LESS_OR_EQUAL, expressions.read(test.high)));
+    } else if (left.operand() instanceof Literal) {
+      throw Mistakes.at(test, "IN, LIKE and IS NULL test a column", "put its name here");
+    } else if (test.IS() != null) {
+      return new Predicate.IsNull(left.operand());
     }
+    return test.IN() == null ? like(left, test) : in(left, test);
+  }
+
+  static Operator operator(ComparisonContext comparison) {
+    return switch (comparison.getText()) {
+      case "=" -> Operator.EQUAL;
+      case "<" -> Operator.LESS;
+      case "<=" -> Operator.LESS_OR_EQUAL;
+      case ">" -> Operator.GREATER;
+      case ">=" -> Operator.GREATER_OR_EQUAL;
+      default -> Operator.NOT_EQUAL;
+    };
+  }
+
+  private Predicate comparison(Typed left, ComparisonContext comparison, Typed right) {
+    Operator operator = operator(comparison);
+    if (left.kind() != Kind.TRUTH) {
+      return compare(left, operator, right);
+    }
+    left.requireSameKind(right);
     if (operator != Operator.EQUAL && operator != Operator.NOT_EQUAL) {
-      throw Mistakes.at(test.comparison(), "true and false have no order", "use = or <>");
+      throw Mistakes.at(comparison, "true and false have no order", "use = or <>");
     }
-    return negateIf(operator == Operator.NOT_EQUAL, sameTruth(test.left, test.right));
+    return negateIf(operator == Operator.NOT_EQUAL, sameTruth(left.operand(), right.operand()));
   }
 
-  private Predicate sameTruth(OperandContext left, OperandContext right) {
-    if (right.name() == null) {
-      return negateIf(right.FALSE() != null, truth(left));
+  /** A DECIMAL column is compared with a constant as it is held, without its point. */
+  static Predicate compare(Typed left, Operator operator, Typed right) {
+    left.requireSameKind(right);
+    if (left.kind() == Kind.TRUTH) {
+      throw Mistakes.at(left.place(), "true and false have no order", "use = or <>");
     }
-    if (left.name() == null) {
+    BigInteger factor = right.operand() instanceof Literal ? heldTimes(left) : BigInteger.ONE;
+    return new Predicate.Compare(
+        Expressions.times(left.operand(), factor),
+        operator,
+        Expressions.times(right.operand(), factor));
+  }
+
+  /** The factor that turns the expression into a bare column, or 1 if there is none. */
+  private static BigInteger heldTimes(Typed value) {
+    return value.denominator().signum() > 0
+            && Expressions.times(value.operand(), value.denominator()) instanceof ColumnRef
+        ? value.denominator()
+        : BigInteger.ONE;
+  }
+
+  private Predicate sameTruth(Operand left, Operand right) {
+    if (right instanceof Literal) {
+      return negateIf(!right.equals(ONE), truth(left));
+    }
+    if (left instanceof Literal) {
       return sameTruth(right, left);
+    }
+    if (scope.isCertain(left) && scope.isCertain(right)) {
+      return new Predicate.Compare(left, Operator.EQUAL, right);
     }
     Predicate both = new Predicate.And(truth(left), truth(right));
     Predicate either = new Predicate.Or(truth(left), truth(right));
     return new Predicate.Or(both, new Predicate.Not(either));
   }
 
-  private Predicate in(TestContext test) {
-    int column = column(test.left);
+  private static Predicate in(Typed left, TestContext test) {
+    BigInteger factor = heldTimes(left);
+    List<Value> values = new ArrayList<>();
     for (LiteralContext literal : test.literal()) {
-      requireKind(test.left, literal, kind(literal));
+      Value value = Literals.value(literal);
+      left.requireSameKind(Typed.constant(literal, value));
+      values.add(left.kind() == Kind.TEXT ? value : Numbers.multiply(value, Numbers.of(factor)));
     }
-    return new Predicate.In(column, test.literal().stream().map(Literals::value).toList());
+    return new Predicate.In(Expressions.times(left.operand(), factor), List.copyOf(values));
   }
 
-  private Predicate like(TestContext test) {
-    int column = column(test.left);
-    if (kind(test.left) != Kind.TEXT) {
-      throw Mistakes.at(test, test.left.getText() + " is not text", "use LIKE on a text column");
+  private static Predicate like(Typed left, TestContext test) {
+    if (left.kind() != Kind.TEXT) {
+      throw Mistakes.at(
+          test, Mistakes.quote(test.left) + " is not text", "use LIKE on a text column");
     }
     String pattern = Literals.text(test.STRING());
     int wildcard = pattern.indexOf('%');
     if (wildcard < 0) {
-      return new Predicate.In(column, List.of(new Value.Text(pattern)));
+      return new Predicate.In(left.operand(), List.of(new Value.Text(pattern)));
     }
-    if (wildcard < pattern.length() - 1) {
-      throw Mistakes.at(
-          test.STRING().getSymbol(), "LIKE matches only prefixes", "put one % at the end");
+    if (wildcard == pattern.length() - 1 && left.operand() instanceof ColumnRef text) {
+      return new Predicate.StartsWith(text.column(), pattern.substring(0, wildcard));
     }
-    return new Predicate.StartsWith(column, pattern.substring(0, wildcard));
+    Literal wanted = new Literal(new Value.Text(pattern));
+    return new Predicate.Compare(
+        Expressions.call(ScalarFunction.LIKE, left.operand(), wanted), Operator.EQUAL, ONE);
   }
 
-  private int column(OperandContext operand) {
-    if (operand.name() == null) {
-      throw Mistakes.at(operand, "IN, LIKE and IS NULL test a column", "put its name here");
+  private Predicate truth(Operand operand) {
+    if (operand instanceof Literal) {
+      return negateIf(!operand.equals(ONE), new Predicate.Always());
     }
-    return scope.column(operand.name());
-  }
-
-  private Predicate truth(OperandContext operand) {
-    return operand.name() == null
-        ? negateIf(operand.FALSE() != null, new Predicate.Always())
-        : new Predicate.IsTrue(column(operand));
-  }
-
-  private Predicate.Operand operand(OperandContext operand) {
-    return operand.name() == null
-        ? new Predicate.Literal(Literals.value(operand.literal()))
-        : new Predicate.ColumnRef(column(operand));
-  }
-
-  private void requireKind(OperandContext left, ParserRuleContext right, Kind found) {
-    Kind wanted = kind(left);
-    if (found != wanted) {
-      throw Mistakes.at(
-          right,
-          "%s is %s, and can't be compared with %s"
-              .formatted(left.getText(), wanted.words, found.words),
-          wanted.hint);
-    }
-  }
-
-  private Kind kind(OperandContext operand) {
-    if (operand.name() == null) {
-      return operand.literal() == null ? Kind.TRUTH : kind(operand.literal());
-    }
-    return switch (scope.type(column(operand))) {
-      case TEXT, UNCERTAIN_TEXT -> Kind.TEXT;
-      case INT, UNCERTAIN_INT -> Kind.NUMBER;
-      case UNCERTAIN_BOOLEAN -> Kind.TRUTH;
-    };
-  }
-
-  private static Kind kind(LiteralContext literal) {
-    return literal.STRING() == null ? Kind.NUMBER : Kind.TEXT;
+    return operand instanceof ColumnRef flag && !scope.isCertain(flag)
+        ? new Predicate.IsTrue(flag.column())
+        : new Predicate.Compare(operand, Operator.EQUAL, ONE);
   }
 
   private static Predicate negateIf(boolean negated, Predicate predicate) {

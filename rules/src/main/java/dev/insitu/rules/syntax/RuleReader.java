@@ -1,6 +1,8 @@
 package dev.insitu.rules.syntax;
 
-import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
@@ -8,9 +10,10 @@ import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NumberContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SiteContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
-import org.antlr.v4.runtime.misc.Interval;
 
 /** Checks the clauses that every rule has. */
 final class RuleReader {
@@ -20,22 +23,54 @@ final class RuleReader {
   /** A thousand times the tolerance, and the precision that an alert's probability is given to. */
   private static final double LOWEST_THRESHOLD = 1e-9;
 
+  private static final int MOST_KEY_PARTS = 4;
+
+  /** A site works out an event's key several times, so that has to be cheap. */
+  private static final int MOST_UNITS_A_KEY_PART = 5_000;
+
   private RuleReader() {}
 
   static Rule read(CreateRuleContext rule, List<Schema> streams) {
+    if (!rule.joined.isEmpty()) {
+      throw Mistakes.noJoins(rule.joined.get(0));
+    }
     Scope scope = new Scope(stream(rule.streamName, streams));
-    BodyReader body = new BodyReader(scope);
-    return new Rule(
-        rule.ruleName.getText(),
-        scope.stream(),
-        rule.site().stream().map(RuleReader::site).distinct().toList(),
-        key(rule.key, scope),
-        withinMs(rule.within),
-        rule.having() == null ? body.pattern(rule.pattern()) : body.having(rule.having()),
-        threshold(rule.threshold),
-        rule.quiet == null ? 1 : quietMs(rule.quiet),
-        rule.WAIT() != null,
-        text(rule));
+    Rule read =
+        new Rule(
+            rule.ruleName.getText(),
+            scope.stream(),
+            rule.site().stream().map(RuleReader::site).distinct().toList(),
+            key(rule.sum(), scope),
+            withinMs(rule.within),
+            rule.having() == null
+                ? PatternReader.read(rule.pattern(), scope)
+                : HavingReader.read(rule.having(), scope),
+            rule.threshold == null ? 1 : threshold(rule.threshold),
+            rule.quiet == null ? 1 : quietMs(rule.quiet),
+            rule.WAIT() != null,
+            "CREATE " + Mistakes.source(rule) + ";");
+    if (rule.SETTLE() != null) {
+      throw Mistakes.at(
+          rule.SETTLE().getSymbol(),
+          "SETTLE is not available yet",
+          "remove it: no late event can undo this rule");
+    }
+    if (rule.threshold == null) {
+      requireCertain(rule, read);
+    }
+    return read;
+  }
+
+  private static void requireCertain(CreateRuleContext text, Rule rule) {
+    for (int position : Evaluator.of(rule).columns().stream().toArray()) {
+      Schema.Column column = rule.stream().columns().get(position);
+      if (!column.type().isCertain()) {
+        throw Mistakes.at(
+            (text.having() == null ? text.pattern() : text.having()).getStop(),
+            "the rule reads the uncertain " + column.name() + ", so it needs a threshold",
+            "add WITH PROBABILITY >= 0.8, or another number, after this");
+      }
+    }
   }
 
   private static Schema stream(NameContext name, List<Schema> streams) {
@@ -56,13 +91,36 @@ final class RuleReader {
     return site.STRING() == null ? site.getText() : Literals.text(site.STRING());
   }
 
-  private static int key(NameContext name, Scope scope) {
-    int column = scope.column(name);
-    if (column == Predicate.SITE || !scope.type(column).isCertain()) {
+  private static PartitionKey key(List<SumContext> texts, Scope scope) {
+    if (texts.size() > MOST_KEY_PARTS) {
       throw Mistakes.at(
-          name, name.getText() + " can't be a key", "partition by a declared TEXT or INT column");
+          texts.get(MOST_KEY_PARTS),
+          "a key has at most " + MOST_KEY_PARTS + " parts",
+          "remove some");
     }
-    return column;
+    ExpressionReader expressions = new ExpressionReader(scope);
+    return new PartitionKey(
+        texts.stream().map(text -> keyPart(expressions.read(text), scope)).toList());
+  }
+
+  private static PartitionKey.Part keyPart(Typed part, Scope scope) {
+    String reason = Mistakes.quote(part.place()) + " can't be a key";
+    if (!scope.isCertain(part.operand())) {
+      throw Mistakes.at(part.place(), reason, "partition by certain columns, such as TEXT or INT");
+    } else if (Expressions.units(part.operand()) > MOST_UNITS_A_KEY_PART) {
+      throw Mistakes.at(part.place(), reason, "use a simpler expression");
+    } else if (part.kind() != Typed.Kind.NUMBER) {
+      Schema.Type type = part.kind() == Typed.Kind.TEXT ? Schema.Type.TEXT : Schema.Type.BOOLEAN;
+      return new PartitionKey.Part(part.operand(), type, 0);
+    }
+    for (int scale = 0; scale <= Schema.Column.MOST_DIGITS; scale++) {
+      BigInteger unit = BigInteger.TEN.pow(scale);
+      if (part.denominator().signum() > 0 && unit.mod(part.denominator()).signum() == 0) {
+        Schema.Type type = scale == 0 ? Schema.Type.INT : Schema.Type.DECIMAL;
+        return new PartitionKey.Part(Expressions.times(part.operand(), unit), type, scale);
+      }
+    }
+    throw Mistakes.at(part.place(), reason, "its decimals may never end, so don't divide");
   }
 
   private static long withinMs(DurationContext duration) {
@@ -98,10 +156,5 @@ final class RuleReader {
       throw Mistakes.at(number, "the threshold is too small to tell from 0", "use at least 1e-9");
     }
     return threshold;
-  }
-
-  private static String text(CreateRuleContext rule) {
-    Interval span = Interval.of(rule.getStart().getStartIndex(), rule.getStop().getStopIndex());
-    return "CREATE " + rule.getStart().getInputStream().getText(span) + ";";
   }
 }

@@ -1,6 +1,7 @@
 package dev.insitu.rules.syntax;
 
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -30,6 +31,9 @@ public final class ScriptReader {
 
   public static Script script(String text) {
     ScriptContext script = parser(text).script();
+    if (!script.createList().isEmpty()) {
+      throw Mistakes.noLists(script.createList(0).getStart());
+    }
     List<Schema> streams = new ArrayList<>();
     Set<String> streamNames = new HashSet<>();
     for (CreateStreamContext stream : script.createStream()) {
@@ -97,26 +101,49 @@ public final class ScriptReader {
             "every event already has " + String.join(", ", BUILT_IN_COLUMNS));
       }
       requireNew(names, column.name(), "column");
-      columns.add(new Schema.Column(name, type(column), fallback(column)));
+      Schema.Column typed =
+          column.DECIMAL() == null ? new Schema.Column(name, type(column)) : decimal(column);
+      columns.add(typed.withFallback(fallback(column, typed)));
     }
     return new Schema(stream.name().getText(), List.copyOf(columns));
   }
 
-  private static @Nullable Value fallback(ColumnContext column) {
+  private static Schema.Column decimal(ColumnContext column) {
+    long precision = Literals.wholeNumber(column.precision);
+    long scale = column.scale == null ? 0 : Literals.wholeNumber(column.scale);
+    if (precision < 1 || precision > Schema.Column.MOST_DIGITS || scale < 0 || scale > precision) {
+      throw Mistakes.at(
+          column.precision,
+          "a DECIMAL has 1 to " + Schema.Column.MOST_DIGITS + " digits",
+          "give all digits, and then those after the point: DECIMAL(5, 2) holds up to 999.99");
+    }
+    return new Schema.Column(
+        column.name().getText(), Schema.Type.DECIMAL, null, (int) precision, (int) scale);
+  }
+
+  private static @Nullable Value fallback(ColumnContext column, Schema.Column typed) {
     if (column.DEFAULT() == null) {
       return column.NULL() != null && column.NOT() == null ? Value.ABSENT : null;
     }
-    if (column.BOOLEAN() != null) {
+    if (typed.type() == Schema.Type.UNCERTAIN_BOOLEAN) {
       return new Value.Chance(defaultChance(column));
+    }
+    if (typed.type() == Schema.Type.BOOLEAN || typed.type() == Schema.Type.DECIMAL) {
+      String text = column.getChild(column.getChildCount() - 1).getText();
+      return typed.parse(text).orElseThrow(() -> wrongDefault(column, "use " + typed.expected()));
     }
     boolean wantsText = column.TEXT() != null;
     if (column.literal() == null || wantsText != (column.literal().STRING() != null)) {
-      throw Mistakes.at(
-          column.getStop(),
-          "the default is not of the column's type",
-          wantsText ? "use text, in single quotes" : "use a whole number, without quotes");
+      throw wrongDefault(
+          column, wantsText ? "use text, in single quotes" : "use a whole number, without quotes");
     }
-    return Literals.value(column.literal());
+    return wantsText
+        ? Literals.value(column.literal())
+        : new Value.Int(Literals.wholeNumber(column.literal()));
+  }
+
+  private static RuleException wrongDefault(ColumnContext column, String hint) {
+    return Mistakes.at(column.getStop(), "the default is not of the column's type", hint);
   }
 
   private static double defaultChance(ColumnContext column) {
@@ -142,6 +169,6 @@ public final class ScriptReader {
     if (column.INT() != null) {
       return certain ? Schema.Type.INT : Schema.Type.UNCERTAIN_INT;
     }
-    return Schema.Type.UNCERTAIN_BOOLEAN;
+    return certain ? Schema.Type.BOOLEAN : Schema.Type.UNCERTAIN_BOOLEAN;
   }
 }

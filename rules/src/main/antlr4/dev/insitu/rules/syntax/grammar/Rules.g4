@@ -1,68 +1,85 @@
 // One token of lookahead decides nearly everything here, so errors point at the word at fault.
+// SETTLE, STRICT, NOT in a pattern, lists and joins are parsed only to be refused with a reason.
 grammar Rules;
 
 options { caseInsensitive = true; }
 
-script     : (CREATE (createStream | createRule) ';'?)* EOF ;
+script     : (CREATE (createStream | createRule | createList) ';'?)* EOF ;
 singleRule : CREATE createRule ';'? EOF ;
 singleStream : CREATE createStream ';'? EOF ;
 
+createList   : LIST name ;
 createStream : STREAM name '(' column (',' column)* ')' ;
 column
-  : name (TEXT | INT | UNCERTAIN (BOOLEAN | TEXT | INT))
+  : name
+    (TEXT | INT | BOOLEAN | DECIMAL '(' precision=number (',' scale=number)? ')'
+    | UNCERTAIN (BOOLEAN | TEXT | INT))
     (NOT? NULL)? (DEFAULT (literal | TRUE | FALSE))?
   ;
 
 createRule
-  : RULE ruleName=name ON streamName=name (AT SITES '(' site (',' site)* ')')?
-    PARTITION BY key=name WITHIN within=duration
+  : RULE ruleName=name ON streamName=name (',' joined+=name)* (AT SITES '(' site (',' site)* ')')?
+    (PARTITION BY sum (',' sum)*)? WITHIN within=duration
     (having | pattern)
-    WITH PROBABILITY '>=' threshold=number
+    (WITH PROBABILITY '>=' threshold=number)?
+    (SETTLE duration)?
     (QUIET quiet=duration)?
     (WAIT FOR ALL SITES)?
   ;
 
 site     : name | STRING ;
-duration : number unit=(MILLISECONDS | SECONDS | MINUTES | HOURS) ;
+duration : number unit=(MILLISECONDS | SECONDS | MINUTES | HOURS | DAYS) ;
 
-having    : (WHERE predicate)? HAVING demand (AND demand)* ;
-demand    : aggregate comparison number ;
-aggregate : COUNT '(' ('*' | DISTINCT name) ')' | SUM '(' name ')' ;
+having : (WHERE where=predicate)? HAVING goal=predicate ;
 
-pattern    : PATTERN '(' name+ ')' DEFINE definition (',' definition)* ;
-definition : name AS predicate ;
+pattern    : STRICT? PATTERN '(' stage+ ')' (DEFINE definition (',' definition)*)? ;
+stage      : NOT? (PERMUTE '(' name (',' name)* ')' | name) ('{' repeats=number '}')? ;
+definition : step=name (ON stream=name)? AS predicate ;
 
 predicate   : conjunction (OR conjunction)* ;
 conjunction : negation (AND negation)* ;
-negation    : NOT* ('(' predicate ')' | test) ;
+negation    : NOT* test ;
 test
-  : left=operand
-    (comparison right=operand | NOT? (IN '(' literal (',' literal)* ')' | LIKE STRING)
+  : left=sum
+    (comparison right=sum
+    | NOT? (IN ('(' literal (',' literal)* ')' | LIST name) | LIKE STRING
+      | BETWEEN low=sum AND high=sum | STARTS WITH LIST name)
     | IS NOT? NULL)?
   ;
 comparison : '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=' ;
-operand    : name | literal | TRUE | FALSE ;
-literal    : number | STRING ;
-number     : NUMBER ;
+
+sum     : product (operators+=('+' | '-') product)* ;
+product : factor (operators+=('*' | '/') factor)* ;
+factor  : minus='-'? primary ;
+primary : '(' predicate ')' | NUMBER | STRING | TRUE | FALSE | first=name ('.' field=name | arguments)? ;
+arguments
+  : '(' (star='*' | DISTINCT? sum (',' sum)*) ')' (FILTER '(' WHERE predicate ')')?
+  ;
+literal : number | STRING ;
+number  : '-'? NUMBER ;
 
 // Keywords that are likely names of columns and steps stay usable as names.
 name
-  : NAME | ALL | AT | BOOLEAN | COUNT | HOURS | INT | MILLISECONDS | MINUTES | PATTERN | PROBABILITY
-  | QUIET | RULE | SECONDS | SITES | STREAM | SUM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
+  : NAME | ALL | AT | BOOLEAN | HOURS | INT | MILLISECONDS | MINUTES | PATTERN | PROBABILITY
+  | QUIET | RULE | SECONDS | SITES | STREAM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
+  | BETWEEN | DAYS | DECIMAL | FILTER | LIST | PERMUTE | SETTLE | STARTS | STRICT
   ;
 
 ALL          : 'ALL' ;
 AND          : 'AND' ;
 AS           : 'AS' ;
 AT           : 'AT' ;
+BETWEEN      : 'BETWEEN' ;
 BOOLEAN      : 'BOOLEAN' ;
 BY           : 'BY' ;
-COUNT        : 'COUNT' ;
 CREATE       : 'CREATE' ;
+DAYS         : 'DAY' 'S'? ;
+DECIMAL      : 'DECIMAL' ;
 DEFAULT      : 'DEFAULT' ;
 DEFINE       : 'DEFINE' ;
 DISTINCT     : 'DISTINCT' ;
 FALSE        : 'FALSE' ;
+FILTER       : 'FILTER' ;
 FOR          : 'FOR' ;
 HAVING       : 'HAVING' ;
 HOURS        : 'HOUR' 'S'? ;
@@ -70,6 +87,7 @@ IN           : 'IN' ;
 INT          : 'INT' ;
 IS           : 'IS' ;
 LIKE         : 'LIKE' ;
+LIST         : 'LIST' ;
 MILLISECONDS : 'MILLISECOND' 'S'? ;
 MINUTES      : 'MINUTE' 'S'? ;
 NOT          : 'NOT' ;
@@ -78,13 +96,16 @@ ON           : 'ON' ;
 OR           : 'OR' ;
 PARTITION    : 'PARTITION' ;
 PATTERN      : 'PATTERN' ;
+PERMUTE      : 'PERMUTE' ;
 PROBABILITY  : 'PROBABILITY' ;
 QUIET        : 'QUIET' ;
 RULE         : 'RULE' ;
 SECONDS      : 'SECOND' 'S'? ;
+SETTLE       : 'SETTLE' ;
 SITES        : 'SITES' ;
+STARTS       : 'STARTS' ;
 STREAM       : 'STREAM' ;
-SUM          : 'SUM' ;
+STRICT       : 'STRICT' ;
 TEXT         : 'TEXT' ;
 TRUE         : 'TRUE' ;
 UNCERTAIN    : 'UNCERTAIN' ;
@@ -94,7 +115,7 @@ WITH         : 'WITH' ;
 WITHIN       : 'WITHIN' ;
 
 NAME   : [A-Z_] [A-Z_0-9]* ;
-NUMBER : '-'? (DIGITS ('.' DIGITS)? | '.' DIGITS) ('E' [+-]? DIGITS)? ;
+NUMBER : (DIGITS ('.' DIGITS)? | '.' DIGITS) ('E' [+-]? DIGITS)? ;
 STRING : '\'' (~['\r\n] | '\'\'')* '\'' ;
 
 COMMENT : '--' ~[\r\n]* -> skip ;

@@ -1,0 +1,149 @@
+package dev.insitu.rules;
+
+import dev.insitu.rules.Predicate.Call;
+import dev.insitu.rules.Predicate.ColumnRef;
+import dev.insitu.rules.Predicate.EarlierRef;
+import dev.insitu.rules.Predicate.Literal;
+import dev.insitu.rules.Predicate.Operand;
+import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Evaluates and inspects expressions. */
+public final class Expressions {
+  /** A search may compare each character of a pattern with each of the longest text. */
+  private static final int UNITS_A_PATTERN_CHARACTER = 100;
+
+  private Expressions() {}
+
+  /** The value in a row with nothing uncertain. It is missing if any argument is. */
+  public static Value evaluate(Operand operand, Row row) {
+    if (operand instanceof ColumnRef reference) {
+      return row.value(reference.column());
+    } else if (operand instanceof Literal literal) {
+      return literal.value();
+    } else if (operand instanceof EarlierRef reference) {
+      return row.earlier(reference.column());
+    }
+    Call call = (Call) operand;
+    Value first = evaluate(call.arguments().get(0), row);
+    Value last = call.arguments().size() == 1 ? first : evaluate(call.arguments().get(1), row);
+    return first instanceof Value.Absent || last instanceof Value.Absent
+        ? Value.ABSENT
+        : call.function().apply(first, last);
+  }
+
+  /** The call, or its result if all arguments are constants. */
+  public static Operand call(ScalarFunction function, Operand... arguments) {
+    Call call = new Call(function, List.of(arguments));
+    return call.arguments().stream().allMatch(Literal.class::isInstance)
+        ? new Literal(evaluate(call, column -> Value.ABSENT))
+        : call;
+  }
+
+  /** The expression times a whole number. That cancels a division by the same number. */
+  public static Operand times(Operand operand, BigInteger factor) {
+    Literal literal = new Literal(Numbers.of(factor));
+    if (operand instanceof Call call
+        && call.function() == ScalarFunction.DIVIDE
+        && call.arguments().get(1).equals(literal)) {
+      return call.arguments().get(0);
+    }
+    return factor.equals(BigInteger.ONE)
+        ? operand
+        : call(ScalarFunction.MULTIPLY, operand, literal);
+  }
+
+  /** The columns and constants of an expression. */
+  public static Stream<Operand> leaves(Operand operand) {
+    return operand instanceof Call call
+        ? call.arguments().stream().flatMap(Expressions::leaves)
+        : Stream.of(operand);
+  }
+
+  /** The declared columns that an expression reads, of its own event or of an earlier one. */
+  public static BitSet columns(Operand operand) {
+    BitSet columns = new BitSet();
+    for (Operand leaf : leaves(operand).toList()) {
+      if (leaf instanceof ColumnRef own && own.column() >= 0) {
+        columns.set(own.column());
+      } else if (leaf instanceof EarlierRef earlier && earlier.column() >= 0) {
+        columns.set(earlier.column());
+      }
+    }
+    return columns;
+  }
+
+  /** The expressions that a predicate tests. */
+  public static Stream<Operand> operands(Predicate predicate) {
+    if (predicate instanceof Predicate.IsTrue test) {
+      return Stream.of(new ColumnRef(test.column()));
+    } else if (predicate instanceof Predicate.StartsWith like) {
+      return Stream.of(new ColumnRef(like.column()));
+    } else if (predicate instanceof Predicate.Compare compare) {
+      return Stream.of(compare.left(), compare.right());
+    } else if (predicate instanceof Predicate.In in) {
+      return Stream.of(in.operand());
+    } else if (predicate instanceof Predicate.IsNull test) {
+      return Stream.of(test.operand());
+    } else if (predicate instanceof Predicate.Not not) {
+      return operands(not.operand());
+    } else if (predicate instanceof Predicate.And and) {
+      return Stream.concat(operands(and.left()), operands(and.right()));
+    } else if (predicate instanceof Predicate.Or or) {
+      return Stream.concat(operands(or.left()), operands(or.right()));
+    }
+    return Stream.of();
+  }
+
+  /**
+   * The work of one evaluation, in the units of a {@link WorkBudget}. Exact numbers grow with the
+   * size of an expression, and arithmetic on them with the square of that.
+   */
+  public static int units(Operand operand) {
+    if (!(operand instanceof Call call)) {
+      return 0;
+    }
+    long size = leaves(call).count();
+    long units = call.function().units * Math.max(2, size * size / 2);
+    if (call.function() == ScalarFunction.LIKE
+        && call.arguments().get(1) instanceof Literal literal
+        && literal.value() instanceof Value.Text pattern) {
+      units += (long) UNITS_A_PATTERN_CHARACTER * pattern.text().length();
+    }
+    for (Operand argument : call.arguments()) {
+      units += units(argument);
+    }
+    return (int) Math.min(units, 2 * WorkBudget.UNITS_PER_MILLISECOND);
+  }
+
+  /** The expression for people. Different expressions have different texts. */
+  public static String text(Operand operand, Schema stream) {
+    if (operand instanceof Call call) {
+      return call.function()
+          .format
+          .formatted(call.arguments().stream().map(part -> text(part, stream)).toArray());
+    } else if (operand instanceof ColumnRef reference) {
+      return text(reference.column(), stream);
+    } else if (operand instanceof EarlierRef reference) {
+      return "the earlier " + text(reference.column(), stream);
+    }
+    Value value = ((Literal) operand).value();
+    if (value instanceof Value.Text text) {
+      return "'" + text.text().replace("'", "''") + "'";
+    } else if (value instanceof Value.Fraction fraction) {
+      return fraction.numerator() + "/" + fraction.denominator();
+    }
+    return value instanceof Value.Int whole ? Long.toString(whole.number()) : "NULL";
+  }
+
+  /** A DECIMAL is held without its point. */
+  private static String text(int position, Schema stream) {
+    if (position < 0) {
+      return position == Predicate.SITE ? "site" : "time";
+    }
+    Schema.Column column = stream.columns().get(position);
+    return column.name() + (column.scale() == 0 ? "" : " * " + BigInteger.TEN.pow(column.scale()));
+  }
+}

@@ -1,0 +1,97 @@
+package dev.insitu.rules.filters;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.ImpliedRules;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The filter of some bounds of which a hit has to reach one. If a hit has probability θ, one of k
+ * such bounds is reached with probability θ/k. So each bound gets its filter for that threshold,
+ * and an event weighs the most that it does under any of them.
+ */
+final class ImpliedFilter implements Filter {
+  private final Evaluator evaluator;
+  private final List<Rule.Bound> bounds;
+  private final List<Filter> filters;
+
+  /** The one filter, if there is no choice. Only then do its groups and counts carry over. */
+  private final @Nullable Filter only;
+
+  ImpliedFilter(Rule rule, Evaluator evaluator, List<Rule.Bound> bounds) {
+    this.evaluator = evaluator;
+    this.bounds = bounds;
+    double threshold = rule.threshold() / bounds.size();
+    filters =
+        bounds.stream()
+            .<Filter>map(bound -> new BudgetFilter(ImpliedRules.rule(rule, bound, threshold), 0))
+            .toList();
+    only = filters.size() == 1 ? filters.get(0) : null;
+  }
+
+  @Override
+  public double weight(Event event) {
+    double weight = 0;
+    for (Filter filter : filters) {
+      weight = Math.max(weight, filter.weight(event));
+    }
+    return weight;
+  }
+
+  @Override
+  public double heaviest() {
+    return only != null
+        ? only.heaviest()
+        : filters.stream().mapToDouble(Filter::heaviest).max().orElseThrow();
+  }
+
+  @Override
+  public double budget() {
+    return only == null ? 1 : only.budget();
+  }
+
+  @Override
+  public Object subject() {
+    return only == null
+        ? filters.stream().map(it -> List.of(it.subject(), it.budget(), it.heaviest())).toList()
+        : only.subject();
+  }
+
+  @Override
+  public double lightest() {
+    return only == null ? 0 : only.lightest();
+  }
+
+  @Override
+  public @Nullable Object group(Event event) {
+    return only == null ? null : only.group(event);
+  }
+
+  @Override
+  public double mostAtOneSite() {
+    return only == null ? Double.POSITIVE_INFINITY : only.mostAtOneSite();
+  }
+
+  @Override
+  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+    return unseen.isEmpty()
+        ? evaluator.isHit(known, work)
+        : filters.stream().anyMatch(filter -> filter.mayHit(known, unseen, work));
+  }
+
+  @Override
+  public String describe() {
+    return "a hit needs %s, so %s%s"
+        .formatted(
+            bounds.stream().map(Rule.Bound::text).collect(joining(" or ")),
+            filters.stream().map(Filter::describe).collect(joining("; or else ")),
+            only == null ? "; the highest of these weights counts" : "");
+  }
+}

@@ -1,0 +1,133 @@
+package dev.insitu.rules.probability;
+
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Predicate.ColumnRef;
+import dev.insitu.rules.Predicate.EarlierRef;
+import dev.insitu.rules.Predicate.Operand;
+import dev.insitu.rules.Predicate.Operator;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Rule.Aggregate;
+import dev.insitu.rules.Rule.Bound;
+import dev.insitu.rules.Rule.Demand;
+import dev.insitu.rules.ScalarFunction;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds simple conditions that hold in every world in which a {@link Rule.Compound} or a {@link
+ * Rule.Sequence} does. Their filters then serve for the rule itself.
+ */
+public final class ImpliedRules {
+  /** A filter needs no finer steps than this between nothing and a hit. */
+  private static final long HIGHEST_NEED = 1 << 20;
+
+  private ImpliedRules() {}
+
+  /**
+   * Lists of bounds, the most promising first. Whenever the body holds, some bound of every list is
+   * reached. The filter of each bound includes the rule's WHERE.
+   */
+  public static List<List<Bound>> of(Schema stream, Rule.Body body) {
+    if (body instanceof Rule.Compound compound) {
+      return ofGoal(compound.where(), compound.goal());
+    }
+    Rule.Sequence sequence = (Rule.Sequence) body;
+    List<Bound> bounds = new ArrayList<>();
+    sequence.links().forEach(link -> addDistinctValues(stream, sequence.steps(), link, bounds));
+    List<Predicate> tests = sequence.steps().stream().map(Rule.Step::predicate).toList();
+    for (Predicate test : tests.stream().distinct().toList()) {
+      Demand demand = new Demand(Aggregate.COUNT, 0, Collections.frequency(tests, test));
+      bounds.add(
+          new Bound(test, demand, "step " + sequence.steps().get(tests.indexOf(test)).name()));
+    }
+    return bounds.stream().distinct().map(List::of).toList();
+  }
+
+  /** The rule that asks only for this bound. */
+  public static Rule rule(Rule whole, Bound bound, double threshold) {
+    return new Rule(
+        whole.name(),
+        whole.stream(),
+        whole.sites(),
+        whole.key(),
+        whole.withinMs(),
+        new Rule.Having(bound.filter(), List.of(bound.demand())),
+        threshold,
+        whole.quietMs(),
+        whole.waitsForAllSites(),
+        // Evaluators name what they have read of a key's events by this text.
+        whole.text() + " -- " + bound.text());
+  }
+
+  private static List<List<Bound>> ofGoal(Predicate where, Rule.Goal goal) {
+    if (goal instanceof Bound bound) {
+      Bound whole =
+          new Bound(Predicate.both(where, bound.filter()), coarse(bound.demand()), bound.text());
+      return bound.demand().atLeast() == 0 ? List.of() : List.of(List.of(whole));
+    }
+    Rule.Junction junction = (Rule.Junction) goal;
+    List<List<List<Bound>>> parts = junction.parts().stream().map(it -> ofGoal(where, it)).toList();
+    if (junction.needsAll()) {
+      return parts.stream()
+          .flatMap(List::stream)
+          .distinct()
+          .sorted(Comparator.comparingLong(ImpliedRules::lowestNeed).reversed())
+          .toList();
+    }
+    return parts.stream().anyMatch(List::isEmpty)
+        ? List.of()
+        : List.of(parts.stream().flatMap(part -> part.get(0).stream()).distinct().toList());
+  }
+
+  private static long lowestNeed(List<Bound> alternatives) {
+    return alternatives.stream().mapToLong(it -> it.demand().atLeast()).min().orElseThrow();
+  }
+
+  /** A weaker demand with a small need. A large sum is counted in larger units, rounded up. */
+  private static Demand coarse(Demand demand) {
+    if (demand.atLeast() <= HIGHEST_NEED || demand.aggregate() != Aggregate.SUM) {
+      return new Demand(
+          demand.aggregate(), demand.value(), Math.min(HIGHEST_NEED, demand.atLeast()));
+    }
+    long unit = 10;
+    while (demand.atLeast() / unit > HIGHEST_NEED) {
+      unit *= 10;
+    }
+    Operand share =
+        Expressions.call(
+            ScalarFunction.DIVIDE, demand.value(), new Predicate.Literal(new Value.Int(unit)));
+    return new Demand(
+        Aggregate.SUM, Expressions.call(ScalarFunction.CEILING, share), demand.atLeast() / unit);
+  }
+
+  /** Two steps that must differ in a column need two values of it. */
+  private static void addDistinctValues(
+      Schema stream, List<Rule.Step> steps, Rule.Link link, List<Bound> bounds) {
+    Rule.Step first = steps.get(link.earlier());
+    Rule.Step second = steps.get(link.step());
+    for (Predicate test : link.test().conjuncts().toList()) {
+      if (test instanceof Predicate.Compare compare
+          && List.of(Operator.NOT_EQUAL, Operator.LESS, Operator.GREATER)
+              .contains(compare.operator())) {
+        List<Operand> sides = List.of(compare.left(), compare.right());
+        for (Operand side : sides) {
+          if (side instanceof ColumnRef own && sides.contains(new EarlierRef(own.column()))) {
+            String text =
+                "steps %s and %s to differ in %s"
+                    .formatted(first.name(), second.name(), Expressions.text(own, stream));
+            bounds.add(
+                new Bound(
+                    new Predicate.Or(first.predicate(), second.predicate()),
+                    new Demand(Aggregate.COUNT_DISTINCT, own, 2),
+                    text));
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.insitu.rules.probability;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import java.util.BitSet;
+import java.util.List;
+
+/** Evaluates a pattern that has a PERMUTE, or comparisons between its steps. */
+public final class SequenceEvaluator implements Evaluator {
+  /** What has been read from a series of events, from which its windows are evaluated. */
+  interface Reading {
+    /** The probability that the events at these positions take every step. */
+    double probability(int from, int until, WorkBudget work);
+  }
+
+  private final Rule rule;
+  private final Rule.Sequence body;
+  private final String name;
+  private final Threshold threshold;
+
+  /** The same steps in a row and without links read the same events. */
+  private final PatternEvaluator plain;
+
+  /** One for each stage. */
+  private final List<Odds> odds;
+
+  public SequenceEvaluator(Rule rule, Rule.Sequence body) {
+    this.rule = rule;
+    this.body = body;
+    name = rule.text().intern();
+    threshold = Threshold.of(rule);
+    plain = new PatternEvaluator(rule, new Rule.Pattern(body.steps()));
+    odds =
+        body.stages().stream()
+            .map(stage -> PermutedSteps.odds(rule.stream(), rule.sites(), stage))
+            .toList();
+  }
+
+  @Override
+  public boolean isRelevant(Event event) {
+    return plain.isRelevant(event);
+  }
+
+  @Override
+  public BitSet columns() {
+    BitSet columns = plain.columns();
+    body.links().forEach(link -> columns.or(Columns.of(link.test())));
+    return columns;
+  }
+
+  @Override
+  public double probability(List<Event> events, WorkBudget work) {
+    EventSeries window = EventSeries.of(events);
+    return window
+        .reading(
+            name,
+            Reading.class,
+            all ->
+                body.links().isEmpty()
+                    ? new PermutedSteps(body.stages(), odds, all, work)
+                    : new LinkedSteps(rule.stream(), body.links(), odds, all, work))
+        .probability(window.from(), window.until(), work);
+  }
+
+  @Override
+  public boolean isHit(List<Event> events, WorkBudget work) {
+    return probability(events, work) >= threshold.exact();
+  }
+
+  /** The position after the last event that has the same time as this one. */
+  static int endOfInstant(List<Event> events, int first, int until) {
+    int next = first + 1;
+    while (next < until && events.get(next).time() == events.get(first).time()) {
+      next++;
+    }
+    return next;
+  }
+}

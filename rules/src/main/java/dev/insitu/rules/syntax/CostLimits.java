@@ -1,0 +1,51 @@
+package dev.insitu.rules.syntax;
+
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.Cost;
+import java.util.Locale;
+import org.antlr.v4.runtime.ParserRuleContext;
+
+/** Refuses rules that would cost too much. */
+final class CostLimits {
+  private CostLimits() {}
+
+  static boolean fitsTable(Cost cost) {
+    return cost.states() <= Cost.MOST_STATES && cost.rows() <= Cost.MOST_ROWS;
+  }
+
+  static void checkTable(ParserRuleContext place, Rule.Body body, Cost cost) {
+    if (cost.states() > Cost.MOST_STATES) {
+      throw Mistakes.at(
+              place,
+              String.format(
+                  Locale.ROOT, "an exact answer needs more than %,d states", Cost.MOST_STATES),
+              "the bounds multiply: lower or remove one, or sum in coarser units")
+          .asTooCostly();
+    }
+    if (cost.rows() > Cost.MOST_ROWS) {
+      throw Mistakes.at(
+              place,
+              String.format(
+                  Locale.ROOT,
+                  "the bounds %s multiply to more than %,d",
+                  body instanceof Rule.Having ? "besides the highest" : "on uncertain totals",
+                  Cost.MOST_ROWS),
+              "lower or remove one, or sum in coarser units")
+          .asTooCostly();
+    }
+  }
+
+  static void checkEvent(ParserRuleContext place, Cost cost) {
+    if (cost.mostUnitsAnEvent() > Cost.MOST_UNITS_AN_EVENT) {
+      throw Mistakes.at(
+              place,
+              String.format(
+                  Locale.ROOT,
+                  "one event may cost %,.1f times the most that is allowed, with its uncertain columns"
+                      + " tried in every combination",
+                  Math.ceil(10 * cost.mostUnitsAnEvent() / Cost.MOST_UNITS_AN_EVENT) / 10),
+              "test each uncertain column in one place, sum fewer of them, and shorten expressions")
+          .asTooCostly();
+    }
+  }
+}

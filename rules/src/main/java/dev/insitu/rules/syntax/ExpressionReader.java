@@ -1,0 +1,253 @@
+package dev.insitu.rules.syntax;
+
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Predicate.Literal;
+import dev.insitu.rules.Predicate.Operand;
+import dev.insitu.rules.ScalarFunction;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.syntax.Typed.Kind;
+import dev.insitu.rules.syntax.grammar.RulesParser.ArgumentsContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.FactorContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.PredicateContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.ProductContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves and type-checks expressions. */
+final class ExpressionReader {
+  static final List<String> AGGREGATES = List.of("COUNT", "SUM", "MIN", "MAX", "AVG");
+
+  private static final int MOST_TOKENS = 200;
+  private static final Map<String, List<Kind>> PARAMETERS =
+      Map.of(
+          "ABS", List.of(Kind.NUMBER),
+          "SQRT", List.of(Kind.NUMBER),
+          "LOWER", List.of(Kind.TEXT),
+          "LEFT", List.of(Kind.TEXT, Kind.NUMBER),
+          "HOUR", List.of(Kind.NUMBER, Kind.TEXT),
+          "DAYOFWEEK", List.of(Kind.NUMBER, Kind.TEXT));
+
+  private final Scope scope;
+  private @Nullable String step;
+  private final List<NameContext> otherSteps = new ArrayList<>();
+
+  ExpressionReader(Scope scope) {
+    this.scope = scope;
+  }
+
+  /** Begins the definition of a step, in which columns may be qualified by the names of steps. */
+  void enter(String name) {
+    step = name;
+    otherSteps.clear();
+  }
+
+  /** Where the definition in hand has named other steps. */
+  List<NameContext> otherSteps() {
+    return List.copyOf(otherSteps);
+  }
+
+  /** The one term that the expression consists of, if it has no operator. */
+  static @Nullable PrimaryContext sole(SumContext sum) {
+    FactorContext factor = sum.product(0).factor(0);
+    return sum.operators.isEmpty() && sum.product(0).operators.isEmpty() && factor.minus == null
+        ? factor.primary()
+        : null;
+  }
+
+  /** The name of the function that the term calls, in capitals; empty if it is no call. */
+  static String function(PrimaryContext term) {
+    return term.arguments() == null ? "" : term.first.getText().toUpperCase(Locale.ROOT);
+  }
+
+  Typed read(SumContext sum) {
+    if (sum.getSourceInterval().length() > MOST_TOKENS) {
+      throw Mistakes.at(
+          sum, "an expression has at most " + MOST_TOKENS + " words and signs", "simplify it");
+    }
+    Typed result = read(sum.product(0));
+    for (int i = 0; i < sum.operators.size(); i++) {
+      boolean adds = sum.operators.get(i).getText().equals("+");
+      result =
+          arithmetic(
+              sum,
+              result,
+              adds ? ScalarFunction.ADD : ScalarFunction.SUBTRACT,
+              read(sum.product(i + 1)));
+    }
+    return result;
+  }
+
+  private Typed read(ProductContext product) {
+    Typed result = read(product.factor(0));
+    for (int i = 0; i < product.operators.size(); i++) {
+      boolean multiplies = product.operators.get(i).getText().equals("*");
+      result =
+          arithmetic(
+              product,
+              result,
+              multiplies ? ScalarFunction.MULTIPLY : ScalarFunction.DIVIDE,
+              read(product.factor(i + 1)));
+    }
+    return result;
+  }
+
+  private Typed read(FactorContext factor) {
+    PrimaryContext term = factor.primary();
+    if (term.NUMBER() != null) {
+      return Typed.constant(factor, Literals.number(factor));
+    }
+    return factor.minus == null
+        ? read(term)
+        : arithmetic(
+            factor, Typed.constant(factor, new Value.Int(0)), ScalarFunction.SUBTRACT, read(term));
+  }
+
+  private Typed read(PrimaryContext term) {
+    if (term.predicate() != null) {
+      return read(parenthesized(term.predicate()));
+    } else if (term.STRING() != null) {
+      return Typed.constant(term, new Value.Text(Literals.text(term.STRING())));
+    } else if (term.first == null) {
+      return new Typed(term, new Literal(new Value.Int(term.TRUE() == null ? 0 : 1)), Kind.TRUTH);
+    }
+    return term.arguments() == null ? column(term) : call(term);
+  }
+
+  private static SumContext parenthesized(PredicateContext inner) {
+    SumContext first = inner.conjunction(0).negation(0).test().left;
+    if (!first.getSourceInterval().equals(inner.getSourceInterval())) {
+      throw Mistakes.at(inner, "a test can't be used as a value", "join tests with AND and OR");
+    }
+    return first;
+  }
+
+  private Typed column(PrimaryContext term) {
+    int position = scope.column(term.field == null ? term.first : term.field);
+    Operand held = new Predicate.ColumnRef(position);
+    if (term.field != null && !term.first.getText().equals(step)) {
+      if (step == null) {
+        throw Mistakes.at(term, "only a pattern's steps can name a step", "use the column alone");
+      }
+      otherSteps.add(term.first);
+      held = new Predicate.EarlierRef(position);
+    }
+    Schema.Column column = scope.declaration(position);
+    if (column.scale() > 0) {
+      BigInteger unit = BigInteger.TEN.pow(column.scale());
+      Operand value = Expressions.call(ScalarFunction.DIVIDE, held, new Literal(Numbers.of(unit)));
+      return new Typed(term, value, Kind.NUMBER, unit, false);
+    }
+    return new Typed(
+        term,
+        held,
+        switch (column.type()) {
+          case TEXT, UNCERTAIN_TEXT -> Kind.TEXT;
+          case INT, DECIMAL, UNCERTAIN_INT -> Kind.NUMBER;
+          case BOOLEAN, UNCERTAIN_BOOLEAN -> Kind.TRUTH;
+        });
+  }
+
+  private static Typed arithmetic(
+      ParserRuleContext place, Typed left, ScalarFunction function, Typed right) {
+    Operand result =
+        Expressions.call(
+            function, left.require(Kind.NUMBER).operand(), right.require(Kind.NUMBER).operand());
+    if (result instanceof Literal constant) {
+      return Typed.constant(place, constant.value());
+    }
+    BigInteger product = left.denominator().multiply(right.denominator());
+    BigInteger denominator =
+        switch (function) {
+          case MULTIPLY -> product;
+          case DIVIDE ->
+              right.operand() instanceof Literal divisor
+                  ? left.denominator().multiply(Numbers.numerator(divisor.value()).abs())
+                  : BigInteger.ZERO;
+          default ->
+              product.divide(left.denominator().gcd(right.denominator()).max(BigInteger.ONE));
+        };
+    boolean negative =
+        function == ScalarFunction.SUBTRACT || left.mayBeNegative() || right.mayBeNegative();
+    return new Typed(place, result, Kind.NUMBER, denominator, negative);
+  }
+
+  private Typed call(PrimaryContext term) {
+    List<Typed> arguments = arguments(term);
+    ScalarFunction function = ScalarFunction.valueOf(function(term));
+    Typed first = arguments.get(0);
+    if (function == ScalarFunction.LEFT) {
+      requireWhole(arguments.get(1));
+    } else if (arguments.size() == 2) {
+      requireWhole(first);
+      requireZone(arguments.get(1));
+    }
+    Operand result =
+        Expressions.call(function, arguments.stream().map(Typed::operand).toArray(Operand[]::new));
+    if (result instanceof Literal constant) {
+      return Typed.constant(term, constant.value());
+    }
+    BigInteger denominator =
+        function == ScalarFunction.SQRT ? BigInteger.ZERO : first.denominator();
+    return new Typed(term, result, first.kind(), denominator, false);
+  }
+
+  private List<Typed> arguments(PrimaryContext term) {
+    String name = function(term);
+    if (AGGREGATES.contains(name)) {
+      throw Mistakes.at(
+          term,
+          name + " can only be compared with a constant, in HAVING",
+          "write a bound such as COUNT(*) >= 10; " + Mistakes.NEEDS_SETTLE.formatted("a ratio"));
+    }
+    List<Kind> parameters = PARAMETERS.get(name);
+    if (parameters == null) {
+      throw Mistakes.at(
+          term,
+          "there is no function " + term.first.getText(),
+          "use " + Mistakes.anyOf(PARAMETERS.keySet().stream().sorted().toList()));
+    }
+    ArgumentsContext given = term.arguments();
+    if (given.sum().size() != parameters.size()
+        || given.DISTINCT() != null
+        || given.FILTER() != null) {
+      throw Mistakes.at(
+          given,
+          "these are not the arguments of " + name,
+          "give " + String.join(", and then ", parameters.stream().map(it -> it.words).toList()));
+    }
+    List<Typed> arguments = new ArrayList<>();
+    for (int i = 0; i < parameters.size(); i++) {
+      arguments.add(read(given.sum(i)).require(parameters.get(i)));
+    }
+    return arguments;
+  }
+
+  private static void requireWhole(Typed number) {
+    if (!number.denominator().equals(BigInteger.ONE)) {
+      throw Mistakes.at(number.place(), "this may not be a whole number", "use one that always is");
+    }
+  }
+
+  private static void requireZone(Typed zone) {
+    try {
+      ZoneId.of(
+          zone.operand() instanceof Literal name ? ((Value.Text) name.value()).text() : "a column");
+    } catch (DateTimeException unknown) {
+      throw Mistakes.at(
+          zone.place(), "this is not a time zone", "name one, such as 'Europe/Zagreb' or 'UTC'");
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.insitu.rules.syntax;
+
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Rule.Link;
+import dev.insitu.rules.Rule.Step;
+import dev.insitu.rules.probability.Cost;
+import dev.insitu.rules.syntax.grammar.RulesParser.DefinitionContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.PatternContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.StageContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a PATTERN, and refuses what could not be evaluated in bounded time. */
+final class PatternReader {
+  private static final int MOST_STEPS = 100;
+
+  /** The sets of steps that may have been taken so far can be in 167 states for four steps. */
+  private static final int MOST_PERMUTED = 4;
+
+  /** A definition: what it asks of its own event, and what it compares with an earlier step. */
+  private record Definition(
+      DefinitionContext place, Predicate own, @Nullable NameContext earlier, Predicate link) {}
+
+  private final Scope scope;
+  private final ExpressionReader expressions;
+  private final PredicateReader predicates;
+  private final Map<String, Definition> definitions = new LinkedHashMap<>();
+  private final List<List<Step>> stages = new ArrayList<>();
+  private final List<Step> steps = new ArrayList<>();
+
+  private PatternReader(Scope scope) {
+    this.scope = scope;
+    this.expressions = new ExpressionReader(scope);
+    this.predicates = new PredicateReader(scope, expressions);
+  }
+
+  static Rule.Body read(PatternContext pattern, Scope scope) {
+    if (pattern.STRICT() != null) {
+      throw Mistakes.at(
+          pattern,
+          "a late event can undo a strict order",
+          Mistakes.NEEDS_SETTLE.formatted("STRICT"));
+    }
+    Rule.Body body = new PatternReader(scope).body(pattern);
+    CostLimits.checkEvent(
+        pattern.definition().isEmpty() ? pattern : pattern.definition(0),
+        new Cost(scope.stream(), body));
+    return body;
+  }
+
+  private Rule.Body body(PatternContext pattern) {
+    Set<String> names = new HashSet<>();
+    for (DefinitionContext definition : pattern.definition()) {
+      ScriptReader.requireNew(names, definition.step, "step");
+      definitions.put(definition.step.getText(), define(definition));
+    }
+    pattern.stage().forEach(this::add);
+    definitions.forEach(
+        (name, definition) -> {
+          if (positionsOf(name).isEmpty()) {
+            throw Mistakes.at(
+                definition.place(),
+                "step " + name + " is never used",
+                "add it to PATTERN, or remove it");
+          }
+        });
+    List<Link> links = links();
+    return links.isEmpty() && stages.size() == steps.size()
+        ? new Rule.Pattern(List.copyOf(steps))
+        : new Rule.Sequence(List.copyOf(stages), links);
+  }
+
+  private Definition define(DefinitionContext definition) {
+    if (definition.stream != null && !definition.stream.getText().equals(scope.stream().name())) {
+      throw Mistakes.noJoins(definition.stream);
+    }
+    expressions.enter(definition.step.getText());
+    Predicate whole = predicates.read(definition.predicate());
+    List<NameContext> others = expressions.otherSteps();
+    if (others.isEmpty()) {
+      return new Definition(definition, whole, null, new Predicate.Always());
+    }
+    for (NameContext other : others) {
+      if (!other.getText().equals(others.get(0).getText())) {
+        throw Mistakes.at(
+            other, "a step can be compared with only one earlier step", "remove this comparison");
+      }
+    }
+    Map<Boolean, List<Predicate>> byLinking =
+        whole.conjuncts().collect(Collectors.groupingBy(PatternReader::readsEarlier));
+    Predicate link =
+        PredicateReader.join(byLinking.getOrDefault(true, List.of()), Predicate.And::new);
+    if (!scope.isCertain(link)) {
+      throw Mistakes.at(
+              others.get(0),
+              "steps can be compared only on certain columns",
+              "test uncertain columns apart, joined to the comparison by AND")
+          .asTooCostly();
+    }
+    Predicate own =
+        PredicateReader.join(byLinking.getOrDefault(false, List.of()), Predicate.And::new);
+    return new Definition(definition, own, others.get(0), link);
+  }
+
+  private static boolean readsEarlier(Predicate predicate) {
+    return Expressions.operands(predicate)
+        .flatMap(Expressions::leaves)
+        .anyMatch(Predicate.EarlierRef.class::isInstance);
+  }
+
+  private void add(StageContext stage) {
+    if (stage.NOT() != null) {
+      throw Mistakes.at(
+          stage, "a late event can undo an absence", Mistakes.NEEDS_SETTLE.formatted("NOT"));
+    }
+    if (stage.name().size() > MOST_PERMUTED) {
+      throw Mistakes.at(
+              stage.name(MOST_PERMUTED),
+              "PERMUTE takes at most " + MOST_PERMUTED + " steps",
+              "count kinds of events with HAVING COUNT(*) FILTER (WHERE ...)")
+          .asTooCostly();
+    }
+    long repeats = stage.repeats == null ? 1 : Literals.wholeNumber(stage.repeats);
+    if (repeats < 1) {
+      throw Mistakes.at(stage.repeats, "a step occurs at least once", "remove the step");
+    }
+    List<Step> members = stage.name().stream().map(name -> step(name.getText())).toList();
+    for (long i = 0; i < repeats; i++) {
+      stages.add(members);
+      steps.addAll(members);
+      if (steps.size() > MOST_STEPS) {
+        throw Mistakes.at(
+            stage,
+            "a pattern has at most " + MOST_STEPS + " steps",
+            "count repeated events with HAVING COUNT(*)");
+      }
+    }
+  }
+
+  /** A step that is not defined matches any event. */
+  private Step step(String name) {
+    Definition definition = definitions.get(name);
+    return new Step(name, definition == null ? new Predicate.Always() : definition.own());
+  }
+
+  private List<Link> links() {
+    List<Link> links = new ArrayList<>();
+    for (int step = 0; step < steps.size(); step++) {
+      Definition definition = definitions.get(steps.get(step).name());
+      NameContext name = definition == null ? null : definition.earlier();
+      if (definition != null && name != null) {
+        Link link = new Link(earlier(name, step), step, definition.link());
+        requireTractable(name, link, links);
+        links.add(link);
+      }
+    }
+    return List.copyOf(links);
+  }
+
+  private int earlier(NameContext name, int step) {
+    if (stages.size() < steps.size()) {
+      throw Mistakes.at(
+          name,
+          "steps can't yet be compared in a pattern with PERMUTE",
+          "write one rule for each order");
+    }
+    List<Integer> positions = positionsOf(name.getText());
+    if (positions.size() != 1 || positions.get(0) >= step) {
+      throw Mistakes.at(
+          name,
+          name.getText() + " is not an earlier step that occurs once",
+          "give the step that you mean a name of its own in PATTERN");
+    }
+    return positions.get(0);
+  }
+
+  private void requireTractable(NameContext name, Link link, List<Link> before) {
+    if (before.stream()
+        .anyMatch(other -> other.earlier() != link.earlier() && other.step() > link.earlier())) {
+      throw Mistakes.at(
+              name,
+              "the events of two steps would have to be remembered in every combination",
+              "compare each step with the one before it, or all with the same one")
+          .asTooCostly();
+    }
+    for (Step step : steps.subList(0, link.step())) {
+      if (!scope.isCertain(step.predicate())) {
+        throw Mistakes.at(
+                name,
+                "step %s is uncertain, so a comparison after it would have to be tried in every world"
+                    .formatted(step.name()),
+                "test uncertain columns only in the last step that compares, and after it")
+            .asTooCostly();
+      }
+    }
+  }
+
+  private List<Integer> positionsOf(String name) {
+    List<Integer> positions = new ArrayList<>();
+    for (int i = 0; i < steps.size(); i++) {
+      if (steps.get(i).name().equals(name)) {
+        positions.add(i);
+      }
+    }
+    return positions;
+  }
+}
