@@ -29,7 +29,7 @@ public final class AdmissionControl {
   private static final int TRICKLE = 25;
 
   /** A batch is saved whole, so one with more load than this could not be on time even alone. */
-  private static final Load LARGEST = new Load((long) (1.5 * UNITS_PER_SECOND), 40_000);
+  private static final Load LARGEST = new Load((long) (0.6 * UNITS_PER_SECOND), 40_000);
 
   /** The source that rescans for new rules are charged to. */
   private static final int RESCANS = 0;
