@@ -21,6 +21,14 @@ final class LoadEstimator {
   /** What storing and indexing an event costs, besides the rules' tests. */
   private static final int EVENT_UNITS = 300;
 
+  /**
+   * An event that is claimed or pushed is tested about so many times. That is lost in the cost of
+   * an ordinary event, but not in that of one whose test takes more than {@link #COSTLY_UNITS}.
+   */
+  private static final int TESTS_PER_EVENT = 4;
+
+  private static final int COSTLY_UNITS = 10_000;
+
   /** A longer event counts as several pushes. */
   private static final double BYTES_PER_PUSH = 32;
 
@@ -63,6 +71,7 @@ final class LoadEstimator {
     for (RuleState state : cache.rules()) {
       if (event.time() < state.rule.untilMs()) {
         long part = state.cost().units(event);
+        part *= part > COSTLY_UNITS ? TESTS_PER_EVENT : 1;
         unitsByRule.merge(state.rule.rule().name(), part, Long::sum);
         units += part;
       }
