@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.node.http.Json;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -179,6 +180,26 @@ class BatchFormatTest {
     }
     assertThatThrownBy(() -> CSV.decode("a\n".repeat(40_000).getBytes(UTF_8), intake))
         .hasMessageContaining("too large");
+  }
+
+  @Test
+  void decimalsAndBooleansComeBackAsTheyWereSent() {
+    Schema stream = Script.parseStream("CREATE STREAM s (sum DECIMAL(18, 2), paid BOOLEAN)");
+    Intake intake = new Intake("s0", stream, new BitSet(), NOW_MS, 0);
+    // No double has this value.
+    String fields = "\"sum\":-9007199254740993.10,\"paid\":true}";
+    for (List<Event> events :
+        List.of(
+            CSV.decode("sum,paid\n-9007199254740993.1,TRUE".getBytes(UTF_8), intake),
+            NDJSON.decode(("{" + fields).getBytes(UTF_8), intake))) {
+      assertThat(Json.object(json -> Json.writeEvent(json, stream, events.get(0))))
+          .asString(UTF_8)
+          .contains(fields);
+    }
+    assertThatThrownBy(() -> CSV.decode("sum,paid\n0.001,true".getBytes(UTF_8), intake))
+        .hasMessageContaining("2 after it");
+    assertThatThrownBy(() -> CSV.decode("sum,paid\n1,0.5".getBytes(UTF_8), intake))
+        .hasMessageContaining("true or false");
   }
 
   @Test
