@@ -28,6 +28,8 @@ final class KeyStateCodec {
   private static final int CONTRIBUTOR = 1;
   private static final int BYSTANDER = 2;
 
+  private static final Projection NO_COLUMNS = Projection.of(List.of());
+
   private KeyStateCodec() {}
 
   /** The start of the key's packed state, by which it is found. */
@@ -80,17 +82,20 @@ final class KeyStateCodec {
     out.writeVarLong(state.events().size());
     long timeMs = 0;
     long beat = 0;
+    Projection columns = NO_COLUMNS;
+    Value key = new Value.Text(state.key);
     for (PushedEvent pushed : state.events) {
       out.writeVarLong(pushed.site().seat());
       out.writeSignedLong(pushed.timeMs() - timeMs);
       out.writeSignedLong(pushed.savedBeat() - beat);
       out.writeSignedLong(pushed.seq());
-      Plain.writeProjection(out, pushed.columns());
-      List<Value> values = pushed.event().values();
-      out.writeVarLong(values.size());
-      for (Value value : values) {
-        out.writeValue(value);
+      boolean differs = !pushed.columns().equals(columns);
+      out.writeBoolean(differs);
+      if (differs) {
+        Plain.writeProjection(out, pushed.columns());
       }
+      out.writeBytes(PackedValues.pack(key, pushed.event().values()));
+      columns = pushed.columns();
       timeMs = pushed.timeMs();
       beat = pushed.savedBeat();
     }
@@ -110,13 +115,15 @@ final class KeyStateCodec {
     }
     long timeMs = 0;
     long beat = 0;
+    Projection columns = NO_COLUMNS;
+    Value keyValue = new Value.Text(key);
     for (int left = in.readCount(); left > 0; left--) {
       SiteId site = sites.atSeat(in.readVarInt());
       timeMs += in.readSignedLong();
       beat += in.readSignedLong();
       long seq = in.readSignedLong();
-      Projection columns = Plain.readProjection(in);
-      List<Value> values = in.readList(in::readValue);
+      columns = in.readBoolean() ? Plain.readProjection(in) : columns;
+      List<Value> values = new PackedValues(keyValue, in.readBytes());
       if (site != null) {
         state.events.add(
             new PushedEvent(new Event(timeMs, site.name(), values), site, beat, seq, columns));

@@ -18,7 +18,7 @@ public final class KeyStateStore {
   /**
    * A key with more events and sites than this stays an object, as packing it would take too long.
    */
-  private static final int MOST_PACKED = 64;
+  private static final int MOST_PACKED = 256;
 
   /** A key keeps its old events until it has so many, since evicting a few saves nothing. */
   private static final int LEAST_EVICTED = 8;

@@ -1,7 +1,5 @@
 package dev.insitu.protocol.wire;
 
-import static dev.insitu.protocol.wire.WireException.require;
-
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,6 +128,13 @@ public final class ByteReader {
     int index = readByte();
     require(index < constants.length, "unknown constant");
     return constants[index];
+  }
+
+  /** The compiler inlines no method of an exception class, and this one runs for every byte. */
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new WireException(otherwise);
+    }
   }
 
   private Value.Outcome readOutcome() {
