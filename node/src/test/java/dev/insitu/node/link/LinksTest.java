@@ -189,6 +189,22 @@ class LinksTest {
   }
 
   @Test
+  void heartbeatsPassABacklogBetweenCoordinators() throws Exception {
+    End stalled = nodes.open("c1", nodes.certificateOf("c1"), never -> {});
+    End sender = nodes.open("c0");
+    Random random = new Random(3);
+    for (int i = 0; i < 100; i++) {
+      sender.links().send("c1", bulk(random));
+    }
+    Message heartbeat = new Message.Heartbeat(List.of());
+    await(
+        () -> {
+          sender.links().send("c1", heartbeat);
+          return stalled.received().contains(new Received("c0", heartbeat));
+        });
+  }
+
+  @Test
   void givesUpAConnectionThatTakesNothing() throws Exception {
     assumeTrue(Epoll.isAvailable());
     End site = nodes.open("s0a", nodes.certificateOf("s0a"), never -> {});

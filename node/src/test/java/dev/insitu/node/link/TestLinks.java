@@ -34,7 +34,7 @@ final class TestLinks implements AutoCloseable {
   static final Topology TOPOLOGY =
       new Topology(
           List.of(new Group("s0", List.of("s0a", "s0b")), new Group("s1", List.of("s1a"))),
-          List.of(new Group("west", List.of("c0"))),
+          List.of(new Group("west", List.of("c0", "c1"))),
           Topology.DEFAULT_BEAT_MS);
 
   private static final Endpoints NOWHERE = Endpoints.startingAt("127.0.0.1", 1);
@@ -98,7 +98,8 @@ final class TestLinks implements AutoCloseable {
             config,
             executor,
             (from, what) -> received.add(new Received(from, what)),
-            (from, what) -> false));
+            (from, what) ->
+                what instanceof Message.Heartbeat && received.add(new Received(from, what))));
     return new End(made.get(made.size() - 1), received);
   }
 
