@@ -34,6 +34,12 @@ final class FieldRunCommand implements Callable<Integer> {
   @Option(names = "--phones", paramLabel = "N", description = "Each calls every 15 s on average.")
   private int phones = 30_000_000;
 
+  @Option(
+      names = "--frauds",
+      paramLabel = "N",
+      description = "Quick frauds a minute, to time alerts by, in place of the usual ones.")
+  private int frauds;
+
   @Option(names = "--storm", paramLabel = "KIND", description = "storm, mixed or waves.")
   private Scenario storm = Scenario.STORM;
 
@@ -78,6 +84,7 @@ final class FieldRunCommand implements Callable<Integer> {
         new Programme(
             seed,
             phones,
+            frauds,
             start * 1000,
             storm,
             stormAt * 1000,

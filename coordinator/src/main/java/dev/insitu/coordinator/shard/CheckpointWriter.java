@@ -29,7 +29,7 @@ final class CheckpointWriter implements LaneState.Listener {
   /** A new distant standby gets at least so many keys of the shard with each checkpoint. */
   private static final int LEAST_DISTANT_KEYS = 128;
 
-  private static final int LEAST_NEAR_KEYS = 16 * LEAST_DISTANT_KEYS;
+  private static final int LEAST_NEAR_KEYS = 32 * LEAST_DISTANT_KEYS;
 
   /**
    * A directory of at most so many keys is small, and is sent at the near pace to be of use sooner.
@@ -82,7 +82,7 @@ final class CheckpointWriter implements LaneState.Listener {
       Map<Integer, LaneState> lanes, Map<LaneKey, Long> open, long rescanFromMs) {
     keys = inherited.isEmpty() ? 0 : inherited.size();
     lanes.values().forEach(lane -> keys += lane.size());
-    if (listing == null && entriesTold > COMPACT_AT * Math.max(2 * keys, LEAST_NEAR_KEYS)) {
+    if (listing == null && entriesTold > COMPACT_AT * Math.max(2 * keys, LEAST_NEAR_KEYS / 2)) {
       kind = ShardUpdate.Kind.COMPACTION;
       listing = new KeyScan(KeyStateStore.Selection.ALL);
       inheritedParts = 0;

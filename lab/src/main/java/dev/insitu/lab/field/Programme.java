@@ -10,11 +10,13 @@ import java.util.List;
  * What is played in a field test. Every machine is given the same, and can work out all the rest.
  *
  * @param startMs the instant, on the machines' own clocks, from which the other times count
+ * @param quickFrauds how many frauds of a few seconds there are a minute, or 0 for the usual ones
  * @param callers how many phones dial the hot number
  */
 public record Programme(
     long seed,
     int phones,
+    int quickFrauds,
     long startMs,
     Scenario storm,
     long stormAtMs,
@@ -27,8 +29,10 @@ public record Programme(
   static final long AFTERMATH_MS = 10_000;
 
   Traffic traffic(int sites) {
+    TrafficSpec spec =
+        TrafficSpec.of(storm, seed, sites, phones, spanMs).withOnset(stormAtMs, callers);
     return new Traffic(
-        TrafficSpec.of(storm, seed, sites, phones, spanMs).withOnset(stormAtMs, callers),
+        quickFrauds == 0 ? spec : spec.withFraudsPerMinute(quickFrauds, 1_000),
         TrafficSpec.of(Scenario.HOT, seed, sites, phones, spanMs).withOnset(hotAtMs, callers));
   }
 

@@ -39,7 +39,7 @@ class ExaminerTest {
   private static final long LEAD_MS = 4_000;
 
   private static final Programme PROGRAMME =
-      new Programme(1, 1_000, START_MS, Scenario.STORM, 0, 500_000, 300, 600_000, List.of());
+      new Programme(1, 1_000, 0, START_MS, Scenario.STORM, 0, 500_000, 300, 600_000, List.of());
 
   @TempDir Path folder;
   private final List<Host> hosts = new ArrayList<>();
