@@ -190,6 +190,7 @@ class LinksTest {
 
   @Test
   void heartbeatsPassABacklogBetweenCoordinators() throws Exception {
+    nodes.topology = TestLinks.TOPOLOGY.adding("c1", "west");
     End stalled = nodes.open("c1", nodes.certificateOf("c1"), never -> {});
     End sender = nodes.open("c0");
     Random random = new Random(3);

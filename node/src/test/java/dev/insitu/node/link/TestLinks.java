@@ -34,7 +34,7 @@ final class TestLinks implements AutoCloseable {
   static final Topology TOPOLOGY =
       new Topology(
           List.of(new Group("s0", List.of("s0a", "s0b")), new Group("s1", List.of("s1a"))),
-          List.of(new Group("west", List.of("c0", "c1"))),
+          List.of(new Group("west", List.of("c0"))),
           Topology.DEFAULT_BEAT_MS);
 
   private static final Endpoints NOWHERE = Endpoints.startingAt("127.0.0.1", 1);
@@ -50,6 +50,7 @@ final class TestLinks implements AutoCloseable {
   }
 
   final Map<String, Endpoints> addresses = new ConcurrentHashMap<>();
+  Topology topology = TOPOLOGY;
   private final Path folder;
   private final Authority authority;
   private final List<Links> made = new ArrayList<>();
@@ -88,7 +89,7 @@ final class TestLinks implements AutoCloseable {
             Optional.empty(),
             tls,
             own,
-            TOPOLOGY,
+            topology,
             peer -> addresses.getOrDefault(peer, NOWHERE),
             Connections.NONE,
             RetentionSettings.DEFAULT);
