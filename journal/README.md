@@ -18,7 +18,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).
 
 **Keeping data**
-- [The replication library](replication-library.md) and [the vote gate](vote-gate.md).
+- [The replication library](replication-library.md), [the layer on Ratis before it](replication-on-ratis.md), [the libraries' bugs](library-bugs/README.md) and [the vote gate](vote-gate.md).
 - [The alert log on disk](alert-store.md), and [how it shares itself in a flood](alert-floods.md).
 - [What goes into a site's log](the-sites-log.md).
 - [Streams in the log, and a log that goes back in time](streams-and-restored-logs.md).

@@ -1,94 +1,84 @@
 # The replication library
 
-## Why Ratis
+## The problem
 
-Sites keep their events in a replicated log, and coordinators their alerts. We wanted a maintained
-Raft for Java 17 with TLS. We did not compare libraries ourselves. The project began with someone
-else's single runs of Ratis, SOFAJRaft, Aeron Cluster and Kafka, in which Ratis was neither the fastest
-nor the smallest, but was fast enough, and was the one on which a vote gate and trimming by marker had
-been made to work. We took that as given. Everything below is our own measurement.
+Every saved event depends on Raft. At 1ecc7e8 we used Apache Ratis 3.2.2, but had replaced its appender, its election
+trigger and its followers' acknowledgements, took one of its internal locks, and reflected into two private fields. Nobody could
+upgrade it, and no maintainer could have helped. [The earlier notes](replication-on-ratis.md) tell how it came to that. The soak that
+had found its bugs was not kept.
 
-Ratis 3.2.2 keeps the log, counts votes, decides what is committed and serves the gRPC protocol. We
-use its transport plug-in for four things of our own: the [vote gate](vote-gate.md), the moment at
-which an election is called, the loop that sends entries, and a check on what a follower confirms.
-That is more than we expected to write.
+We wrote the soak again, to keep, and ran three layers through it and through the same tests and trials:
 
-## How the figures were taken
+- **Ratis with our parts**, as it was (d3ae268).
+- **Stock Ratis 3.3.0** (46b9008), with its own appender and timer, and only the vote gate in front.
+- **Stock SOFAJRaft 1.4.1** (836ea2c, mended in cbca6f8). This is the one that we kept.
 
-`Trials`, in the node module's tests, starts real processes with mutual TLS behind relays that add the
-round trip. It kills or pauses the leader 20 times, and times from the signal until **every** survivor
-has had an entry acknowledged. The machine had 32 cores and was shared, at a load average near 30.
+## The soak
 
-## Failover
+`tools/soak` runs groups of three and five in one process, on real disks and sockets. Every member appends and reads all the time.
+Each round overlaps up to six faults: stops without warning, restarts, pauses, cut or frozen links, hung disks, and old and empty disks.
+Then all is healed, and every member must serve again within a minute. `History` checks that replicas agree on every index, that no entry is applied twice,
+that order follows real time, that barriers see all earlier acknowledgements, and that each member holds every acknowledged entry.
+A stop there is a close behind cut links. Real `kill -9` is left to the trials, and to `insitu bench --faults`.
 
-Median and worst of 20, in milliseconds:
+## Results
 
-| group | Ratis's timer, paused | ours, paused | ours, killed | ours, paused, machine overloaded |
-| --- | --- | --- | --- | --- |
-| site of 3 | 485 / 850 | 491 / 579 | 566 / 617 | 511 / 1,095 |
-| 3 coordinators, 80 ms | 1,124 / 2,233 | 765 / 948 | 856 / 950 | 798 / 1,216 |
-| 3 coordinators, 150 ms | 1,596 / 3,681 | 1,100 / 1,237 | 1,182 / 1,334 | 1,112 / 1,506 |
-| 12 coordinators, 150 ms | | 1,116 / 1,289 | | 1,144 / 2,431 |
+All were taken side by side on one shared machine, at load averages of 13 to 40, so only large differences count.
+`tools/soak trial` starts real processes with mutual TLS. A failover is timed from the signal until **every** survivor has had an
+entry acknowledged, and is given as the median and the worst of 20.
 
-The last column ran beside nine fault soaks on the same disk. The first is commit abdb81b with
-`Succession` switched off by hand and timeouts of 250–400 ms for the site and 450–750 ms for the
-coordinators, at a load average above 60, so it is not a like-for-like comparison. Killed is slower than
-paused, probably because the survivors are processes that have only just been restarted.
+| | Ratis with our parts | stock Ratis | SOFAJRaft |
+| --- | --- | --- | --- |
+| soak | 802 faults, sound | a member stuck within 9 faults, in 4 runs of 4 | 5,204 faults and 290,000 entries, sound |
+| the 28 tests of the layer | pass | 8 fail | pass; see below for two that changed |
+| site, leader paused, ms | 482 / 507 | 438 / 691 | 481 / 538 |
+| site, leader killed, ms | 559 / 633 | not run | 533 / 591, and 525 / 567 in another series |
+| coordinators at 80 ms, paused, ms | 766 / 833 | 1,074 / 1,461 | 741 / 817 |
+| coordinators at 150 ms, paused, ms | 1,079 / 1,180 | 1,582 / 12,367 | 1,092 / 1,153 |
+| idle wire bytes a second, for each follower | 1,182 | 2,271 | 1,048 |
+| the same with one small entry a second | 1,612 | 2,270 | 1,427 |
+| most entries of 14 kB a second, 8 in flight | 2,049 | 1,704 | 2,647 |
+| % of a core for all three, at 100 entries a second | 50 | 49 | 35 |
+| leader's resident MB, with `-Xmx256m` | 486 | 499 | 268 |
+| our lines, without the mirror | 3,278 | 2,840 | 3,859 |
+| of those, lines that redo or reach into the library's replication | 394 | 0 | 0 |
 
-Ratis's follower sleeps for a timeout and then checks whether a whole one has passed, so it notices a
-death after one to two timeouts. It then spends a round trip on a pre-vote, and ties are left to chance:
-its 20 failovers took 23 terms at both distances. Our followers instead ask each other from 250 ms of
-silence (325 ms for coordinators), and all pick the same successor, which stands at 450 ms if a majority
-is silent too. Every series of 20 took exactly 20 terms, so no vote was split and no returning member
-disturbed the leader. Ratis's timer remains as a backstop of 1 to 2.6 s. A site on two cores that it
-shared with six busy loops had no election in a minute.
+Stock Ratis is the least code, but keeps no promise about empty disks, and can still [confirm an entry that it has voted away](library-bugs/README.md).
+Of its eight failures, six are members that never catch up, one is the heap after a replay, and one was a race in the test itself.
+Our old layer is sound, but only by way of the lock and the reflection. That leaves SOFAJRaft.
 
-**At 150 ms we miss the 1.1 s that an alert can spare.** What remains is 325 ms of silence and five
-round trips: the last heartbeat's way and the answer's (a half each), the question, the vote, the new
-leader's first entry, and the entry itself. Ratis takes no entry before that first one is committed.
+**We had expected it to be less code, and it is more.** About 550 of its lines are things that the others lack: real snapshots, the scrub, the
+proof that a disk is current, and the operator's override. Without them it is as long as the old layer. What has changed is the kind of code. None of it
+decides what is sent, confirmed or committed, and it uses only the library's public interfaces. The layer's named time constants fell from 27 to 6.
 
-## Bytes between coordinators
+## What is still ours, and why
 
-Both directions, for each follower, at 80 ms. Wire bytes add 52 for each packet that the kernel counted,
-bare acknowledgements included. Entries had 100 bytes, and came once a second.
+- **The vote gate.** See [its own notes](vote-gate.md).
+- **The connections.** The library's transport is configured for the whole process and can't hold a certificate against a member's name. Ours also
+  leaves names out of messages, and holds the coordinators' heartbeats until their link has been idle for 250 ms.
+- **The files.** The gate needs the last entry before Raft starts, the scrub mends single entries in place, and the operator needs to hear why a disk failed. The
+  library's RocksDB store offers none of these. We judged that from its source, and did not measure it.
+- **When to call an election.** The followers ask each other while the silence lasts, and the best one is handed the library's own `TimeoutNow`.
+  With the library's timer alone (836ea2c, changed by hand to 300 ms for a site and 600 ms for coordinators), a paused leader cost
+  566 / 684 ms at a site. At 150 ms it cost 1,554 / 9,263 ms, and 35 terms for 20 failovers. An alert can't afford that.
 
-| | idle, TLS / wire bytes a second | an entry, TLS / wire bytes |
-| --- | --- | --- |
-| Ratis's messages and settings, at our heartbeat (abdb81b, changed by hand) | 779 / 1,475 | 573 / 973 |
-| ours | 457 / 1,178 | 245 / 436 |
+At 150 ms the gap is still about 1.1 s. It is 325 ms of silence and five round trips.
 
-An entry that a follower forwards costs about 440 wire bytes more, once. With 12 members (measured at
-abdb81b) the figures for a follower were the same. We dropped the commit indexes of all members that
-rode on every message, the group's and members' names where the connection implies them, the second
-connection, and the metadata entry after each commit. A short heartbeat announces the commit instead.
-We had guessed that the messages were the cost, but three fifths of the idle bytes are TCP/IP headers.
-Only a slower heartbeat than four a second would cut those, and it would add to every failover.
+## What went wrong
 
-## Bugs that tests found
+- **The first long soak lost 13 applied entries,** after 649 faults in one of eight runs, and after 1,200 earlier faults had passed. The fault was in our gate,
+  and [is told there](vote-gate.md#the-loss-that-the-soak-found). The figure above is from the same eight seeds after the mend.
+- The library answers any failed call with a message of another type. We first parsed that as the expected one, which would have read an
+  error's code as a term. The test of a survivor that refills two empty members showed it, before any of this was in use.
+- That test also meets a real limit. The library keeps entries in memory until they are applied. Without a bound, an empty member whose leader has just restarted
+  holds the whole log in its heap, and with one, neither can go on. Our member reopens its log when that happens, which gains 40 MB each time.
 
-- **An acknowledged entry was lost, with no disk at fault.** One series of pauses hung on a member
-  whose commit index lay beyond its log. Ratis accepts a batch at once, but adds it to the log only after
-  the previous batch's fsync. A follower with a slow disk voted without seeing those entries and then
-  confirmed them to the old leader. `SlowDiskTest` reproduced the loss. `FollowerWrites` now puts entries
-  in the log as they arrive, and confirms none once the term has moved on (4acb0e2).
-- **A follower never caught up.** In a soak of random cuts, pauses, wipes and restarts, all four runs
-  stuck. Ratis's gRPC appender rewinds for every refusal, also of requests sent before the last rewind,
-  and each rewind causes more refusals. Its rewinds also race with its sends. We had guessed that
-  overriding a few of its methods would do (abdb81b). `FollowerSender` replaced it (da89768).
-- **A follower stuck just after taking a marker,** in 2 of 15 later soaks. From Ratis's source, it then
-  drops its queued writes and never answers them. We now send a marker only when none is under way, and
-  nine further soaks (416 faults, 102,000 acknowledged entries) neither stuck nor lost an entry. We did
-  not reproduce this one on purpose, so the cause is inferred. The soak was a throwaway program.
-- **No group of more than one formed** in the first version (49a6331), which gave gRPC an unresolved
-  address. Its test run had timed out in silence, and was mistaken for a pass.
+Two tests changed. A leader whose disk hangs now goes on committing on its two followers, so `aLeaderWhoseDiskHangsGivesWay` waits for the change of leader and
+no longer expects it before the write. The tests of damage name the new files, and a damaged marker became a damaged snapshot.
 
-Found by reading Ratis, and avoided: its read index is not confirmed anew while the commit index stands
-still, so a barrier is an empty entry; a request without a previous entry commits one entry too many;
-and it does not sync a new segment's directory.
+## Versions
 
-## Disks
-
-With a leader's 40 MB file system filled up, the longest append took under 0.7 s in six runs, the member
-reported "No space left on device", and it had caught up within 2 s of space returning (at abdb81b or just
-before). A leader whose fsync hangs gives way after 2 s; that append took 3.1 s. Real power cuts were not
-tried here, only torn files.
+Between 5eccb74 and 1ecc7e8 the link format changed without notice, and an upgraded coordinator was not ready after 25 s. Now both ends of a link or of a log's connection
+name the oldest and the newest format that they have, and use the newest that they share. `tools/test-rolling-upgrade` builds a next release in which every bit of
+a link's messages is flipped, and upgrades 12 processes in turn under load. In one run on a busy machine, 150,125 events and 809 alerts broke no
+promise, the slowest alert took 1,568 ms, and the longest gap in acknowledgements was 858 ms. No real second format exists yet, so nothing consults the log's agreed format but its metric.

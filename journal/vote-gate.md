@@ -19,12 +19,12 @@ involved, so refusing votes is not enough. We found this one by reasoning.
 ## The rule
 
 Every start is treated alike, and so is reopening the log after a disk fault. The member asks the
-others for their term and their last entry.
+others for their term and their last entry. Unless it can [prove its disk](#proving-that-a-disk-is-current), this follows:
 
 1. It accepts nothing from any leader until it has heard from every other member, or from enough
    caught-up ones to include a witness of every majority that it may have been part of (2 of a group
-   of 3, 3 of 5, 6 of 12). The highest term among them is its floor. It refuses leaders below the
-   floor, and votes only in terms above it. That stands in for the forgotten term and vote.
+   of 3, 3 of 5, 6 of 12). The highest term among them is its floor. It starts Raft in that
+   term, with its vote in it spent. That stands in for the forgotten term and vote.
 2. It then has an empty entry appended through the leader. Once it has applied that entry it is
    caught up, and votes like any other. The one entry proves that the leader is current, that the
    member holds all that was committed before, and that its replica has applied it.
@@ -35,15 +35,52 @@ others for their term and their last entry.
 Why 3 is safe: take an entry that was acknowledged before the member started, and of which a copy
 survives. Its holder is among those who answered. By Raft's usual argument, a log whose last entry is
 no older than the holder's has that entry too. Entries that the member acknowledges after its start
-are in its own log, against which Ratis checks a candidate as always.
+are in its own log, against which Raft checks a candidate as always.
 
 Why only some witnesses are not enough to vote: with five members, the leader may still be counting
 the member's old confirmation of an entry that none of the three witnesses has yet. Why witnesses are
-believed only from 1.3 s after the start: an election that holds the forgotten vote must be over, or
+believed only from 3 s after the start: an election that holds the forgotten vote must be over, or
 the witness may not have voted yet. That is our one assumption about time, and groups of three, which
 always hear from everyone, do not need it.
 
-All of this is argued and tested, not proved by machine.
+## The loss that the soak found
+
+The argument for rule 3 says that an entry's holder is among those who answer. That was true on Ratis, whose leader commits nothing before it has written it.
+SOFAJRaft commits on any two disks, and we reported only entries that were on the disk. So a leader with a hung disk sent entries, one follower confirmed them and
+came back with an old disk, and heard of them from nobody. It elected the third member. Then the old leader's disk woke, and it committed the entries on its own
+copy and on the forgotten confirmation. Our first model had passed, because it took a leader's append to be durable at once.
+
+A leader now reports what it has sent, written or not, and `SlowDiskTest` holds it to that. Thinking it through showed a second way: the leader commits on both followers just
+after one of them has answered, and crashes before it writes or answers itself. So answers count only if every question was put after each answering run had first been met.
+
+## Proving that a disk is current
+
+A dead machine plus any restart used to stop a site. The peers alone can't help: to them, a member with its own disk looks exactly like one with a copy taken at the moment
+that they lost contact. So the proof has two halves.
+
+1. **These are the very files.** After each change, and before anyone hears of it, the member rewrites a `WriteMark` with its run's number, its term and last entry, the file's own
+   inode, the time, and the kernel's boot id. A copy has another inode, content restored in place has a later change time, and a rolled-back volume has usually seen a reboot.
+2. **No run came in between.** The very disk may have been unplugged while the member ran on another. But that run had to hear from everyone, so a peer that has stayed up knows the last run, and confirms that it is the one in the mark.
+
+With both, the member votes at once, like any Raft member. The mark costs one unsynced write for each sync of the log. It rests on one assumption, which the operator is told of: a
+file system is not rolled back in place without a reboot. We thought of keeping the mark in `/run`, but a node writes nothing outside its data folder. A farewell to one peer at a clean stop would need no
+assumption, but does nothing for `kill -9`.
+
+For the rest there is `insitu force-vote`. It counts a majority as everyone, and skips 1,000 terms, so that none which only the absent member knows is used twice.
+
+## The model
+
+`tools/vote-gate.pml` is Raft for three members with crashes, unsynced entries at the leader, and own, swapped, copied and empty disks. `tools/check-vote-gate` has Spin search all of its states.
+
+| gate | terms, entries, restarts | states | result |
+| --- | --- | --- | --- |
+| whole | 2, 2, 2 | 91.8 million | no loss |
+| whole | 3, 2, 1 | 8.0 million | no loss |
+| without the check of the candidate's log, the term floor, or the witness | 2, 2, 2 | | a loss, in each case |
+| reporting only written entries, as at 836ea2c | 2, 2, 2 | 4.8 million until found | a loss |
+| without the second round of questions | 2, 2, 2 | 24.5 million until found | a loss |
+
+The first row takes 20 minutes and about 20 GB. The model leaves out requests that arrive late, snapshots, the override, and groups of five.
 
 ## Options that we only reasoned about
 
@@ -55,17 +92,11 @@ All of this is argued and tested, not proved by machine.
 
 ## The price
 
-In a group of three, a member that restarts **while another is down** stays out, even with its own
-disk, and the group saves nothing until the absent one is back or replaced by an empty machine. To the
-two who are present this looks exactly like the cases above. For the same reason, a group that has lost
-power needs all its members to start. A member also does not vote while it replays its log.
+In a group of three, a member that starts **while another is down** stays out if it has rebooted, or has a copied or empty disk, or if no peer has stayed up. The group then saves nothing
+until the absent one is back, or the operator accepts the risk. So a group that has lost power needs all its members to start.
 
-## What else forgets
+## Damage
 
-- A leader remembers what a follower has confirmed, and Ratis never lowers that, so an idle leader
-  would never refill a wiped follower. `FollowerSender` lowers it when the follower refuses.
-- Ratis does not count the vote of an empty log. That guards only one of our two cases, and would
-  strand a pair with one disk replaced, so we hide the voter's last entry from it.
-- Since every start is gated, dropping damaged data is safe. `LogRepair` cuts a torn last segment at
-  its last sound entry, because a power cut may tear it on all members at once, and moves the whole
-  log aside for any other damage. A group of one has no peers, and refuses to start instead.
+Since every start is gated, dropping damaged data is safe. The log is cut at its first bad record, and all before it is kept, because a power cut may tear the last write on all members at once. A bad term
+or snapshot moves all files aside. A group of one has no peers, and refuses to start instead, unless only its last segment is torn. The `Scrubber` rereads 256 kB a second and mends
+committed entries in place from a peer. It reads through the page cache, so it sees rot on the disk only once a page has been evicted.
