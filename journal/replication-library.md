@@ -82,3 +82,28 @@ Between 5eccb74 and 1ecc7e8 the link format changed without notice, and an upgra
 name the oldest and the newest format that they have, and use the newest that they share. `tools/test-rolling-upgrade` builds a next release in which every bit of
 a link's messages is flipped, and upgrades 12 processes in turn under load. In one run on a busy machine, 150,125 events and 809 alerts broke no
 promise, the slowest alert took 1,568 ms, and the longest gap in acknowledgements was 858 ms. No real second format exists yet, so nothing consults the log's agreed format but its metric.
+
+## A site's speed and restart: both goals are missed
+
+The goals were 400,000 events a second at an acknowledgement p99 of 100 ms, and a full member (24 million events) ready 20 s after a restart, each with one core for a member.
+These are runs of `benchmarks/one-site` on a quiet virtual machine, three or four side by side, with all batches sent to one member. Its cores are slower than those on which
+[150,000 a second were once measured](site-memory-and-cpu.md).
+
+| commit | offered a second | refused | p99, ms | restart, s |
+| --- | --- | --- | --- | --- |
+| 1ecc7e8, on Ratis | 150,000 | none | 1,102 | 24, with 13 million events |
+| 1ecc7e8 | 200,000 | none | 2,014 | 28, with 17 million |
+| 1ecc7e8 | 280,000 | none | 21,503 | |
+| 7bb98a6, on SOFAJRaft | 400,000 | none | 540 and 5,003; a third run did not finish | 28, with 32 million |
+| 7bb98a6, `-Xmx448m` | 270,000 until its heap was full | | 183 to 304 | 19 and 21, with 13 million; a third was cut short |
+| after admission control and per-rule ceilings | 100,000 | 16% | 295 | 17, with 8 million |
+| the same | 150,000 | 40 and 41% | 368 and 764 | 17 and 18, with 8 million |
+| the same | 400,000 | 72% | 11,471 | 17, with 8 million |
+
+The new log about doubled what a site can carry, but not with the latency that we wanted. Admission control then took that away. It cuts the filter's rate whenever a report is filed more than
+250 ms after its beat, and the site then saves 80,000 to 110,000 events a second whatever is offered. Sending to all three members in turn did not change that.
+
+In a profile at 400,000 a second, decoding took 31% of a core, indexing 27%, replication 27%, and the JIT compiler was still busy after a minute. A restart has a fixed cost of 8 s or more, half of it in the compiler, and then about 0.45 µs an event.
+We kept three small changes, which were not measured apart: a busy site writes one entry for each poll, short fractions are parsed directly, and a node no longer loads Bouncy Castle, which saved its main thread 0.6 s.
+Less inlining, later compilation, huge pages and another collector made no visible difference, though those runs were limited by admission control. Nor did fetching the index's buckets ahead and indexing without
+pauses between slices. That change was in the runs at 100,000 and 150,000 above, and was not kept.

@@ -74,13 +74,14 @@ For the rest there is `insitu force-vote`. It counts a majority as everyone, and
 
 | gate | terms, entries, restarts | states | result |
 | --- | --- | --- | --- |
-| whole | 2, 2, 2 | 91.8 million | no loss |
+| whole | 2, 2, 2 | 180 million, kept as hashes | no loss |
+| whole | 2, 1, 2 | 7.3 million | no loss |
 | whole | 3, 2, 1 | 8.0 million | no loss |
 | without the check of the candidate's log, the term floor, or the witness | 2, 2, 2 | | a loss, in each case |
 | reporting only written entries, as at 836ea2c | 2, 2, 2 | 4.8 million until found | a loss |
 | without the second round of questions | 2, 2, 2 | 24.5 million until found | a loss |
 
-The first row takes 20 minutes and about 20 GB. The model leaves out requests that arrive late, snapshots, the override, and groups of five.
+The first row takes 11 minutes. Its states did not fit into 20 GB, so Spin kept a hash of each, and a collision could hide a few. The next two rows are exact. The model leaves out requests that arrive late, snapshots, the override, and groups of five.
 
 ## Options that we only reasoned about
 
