@@ -24,10 +24,10 @@ public sealed interface Request {
       implements OfKey {}
 
   /**
-   * Say again the key's terms, and its pushed events from this instant on. It is urgent if an alert
-   * or a client waits for it.
+   * Say again the key's terms, and its pushed events in this span, or the latest of them if they
+   * are many. It is urgent if an alert or a client waits for it.
    */
-  record Fetch(int lane, String key, long fromMs, boolean urgent) implements OfKey {}
+  record Fetch(int lane, String key, long fromMs, long untilMs, boolean urgent) implements OfKey {}
 
   /**
    * The key has many claimants: release the claim, or make do with this level if that is enough.

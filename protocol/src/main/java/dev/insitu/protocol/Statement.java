@@ -104,11 +104,14 @@ public sealed interface Statement {
 
   /**
    * The statements that follow replace the key's terms, and its pushed events from {@code fromMs}
-   * on.
+   * until just before {@code untilMs}.
    *
+   * @param cutShort whether earlier events may be news too, and were left out for their number
    * @param changedFromMs the first window end that the reader may have missed news of
    */
-  record Resend(int lane, String key, long fromMs, long changedFromMs) implements OfKey {}
+  record Resend(
+      int lane, String key, long fromMs, long untilMs, boolean cutShort, long changedFromMs)
+      implements OfKey {}
 
   /** The level that the site has for every key unasked. The first one opens the rule. */
   record Allowance(int lane, int rule, Steps level) implements Statement {}

@@ -61,20 +61,16 @@ final class KeyHistories {
     historyBytes += SENT_BYTES;
   }
 
-  List<Note> restate(Lane lane, String key, long fromMs) {
+  List<Note> restate(Lane lane, String key, long[] seqs) {
     KeyHistory history = histories.get(key);
     List<Note> notes = new ArrayList<>();
     if (history == null) {
       return notes;
     }
-    for (long seq : history.sentSeqs()) {
+    for (long seq : seqs) {
       KeyHistory.Sent how = Objects.requireNonNull(history.sent(seq));
-      SavedEvent saved = history.oldestSentMs < fromMs ? store.get(seq) : null;
-      if (saved == null || saved.event().time() >= fromMs) {
-        notes.add(
-            new Note.Pushed(
-                lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
-      }
+      notes.add(
+          new Note.Pushed(lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
     }
     if (!history.terms.equals(Terms.SILENT)) {
       Statement claim = history.terms.asClaim(lane.id(), key);

@@ -319,8 +319,8 @@ final class LaneCache {
   }
 
   /** All that the site has said of a key: its pushed events from an instant on, then its terms. */
-  List<Note> restate(String key, long fromMs) {
-    return histories.restate(lane, key, fromMs);
+  List<Note> restate(String key, long[] seqs) {
+    return histories.restate(lane, key, seqs);
   }
 
   /** Does one beat's share of forgetting what has expired. */

@@ -9,12 +9,13 @@ import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,14 @@ final class Restater {
 
   /** About as much as the site says on an ordinary day. */
   private static final int RECENT_NOTES_PER_BEAT = 16;
+
+  /**
+   * A recovery holds up every verdict, so it leaves a key with more pushed events to be fetched.
+   */
+  private static final int MOST_RECOVERED = 1024;
+
+  /** A fetch gets about so many events, the latest, and the asker then fetches the ones before. */
+  private static final int MOST_FETCHED = 4 * MOST_RECOVERED;
 
   private record LaneKey(int lane, String key) {}
 
@@ -64,8 +73,8 @@ final class Restater {
   }
 
   private final SiteState state;
-  private final Map<LaneKey, Long> fetches = new LinkedHashMap<>();
-  private final Map<LaneKey, Long> slowFetches = new LinkedHashMap<>();
+  private final Map<LaneKey, Request.Fetch> fetches = new LinkedHashMap<>();
+  private final Map<LaneKey, Request.Fetch> slowFetches = new LinkedHashMap<>();
   private final ArrayDeque<Recovery> recoveries = new ArrayDeque<>();
 
   /** The latest request for each scope and set of shards. */
@@ -80,7 +89,16 @@ final class Restater {
 
   void add(Request.Fetch fetch) {
     (fetch.urgent() ? fetches : slowFetches)
-        .merge(new LaneKey(fetch.lane(), fetch.key()), fetch.fromMs(), Math::min);
+        .merge(new LaneKey(fetch.lane(), fetch.key()), fetch, Restater::merge);
+  }
+
+  private static Request.Fetch merge(Request.Fetch one, Request.Fetch other) {
+    return new Request.Fetch(
+        one.lane(),
+        one.key(),
+        Math.min(one.fromMs(), other.fromMs()),
+        Math.max(one.untilMs(), other.untilMs()),
+        one.urgent());
   }
 
   void add(Recover request) {
@@ -127,12 +145,17 @@ final class Restater {
     return !slowFetches.isEmpty() && (beat != slowBeat || slowNotesInBeat < SLOW_NOTES_PER_BEAT);
   }
 
-  private void serve(Map<LaneKey, Long> queue, List<Note> notes) {
+  private void serve(Map<LaneKey, Request.Fetch> queue, List<Note> notes) {
     for (var each = queue.entrySet().iterator();
         each.hasNext() && notes.size() < NOTES_PER_MESSAGE;
         each.remove()) {
-      Map.Entry<LaneKey, Long> fetch = each.next();
-      restate(fetch.getKey(), fetch.getValue(), Time.FOREVER, notes);
+      Map.Entry<LaneKey, Request.Fetch> fetch = each.next();
+      restate(
+          fetch.getKey(),
+          fetch.getValue().fromMs(),
+          fetch.getValue().untilMs(),
+          Time.FOREVER,
+          notes);
     }
   }
 
@@ -151,12 +174,7 @@ final class Restater {
     int most = Math.min(NOTES_PER_MESSAGE, recovery.notesPerBeat());
     while (recovery.keys.hasNext() && notes.size() < most) {
       Map.Entry<LaneKey, Long> next = recovery.keys.next();
-      LaneCache cache = state.lane(next.getKey().lane());
-      if (cache != null) {
-        long changedFromMs = Time.floor(next.getValue());
-        long fromMs = Math.min(changedFromMs, state.closedMs()) - cache.lane().withinMs();
-        restate(next.getKey(), Math.max(Time.DAWN, Time.floor(fromMs)), changedFromMs, notes);
-      }
+      recover(next.getKey(), Time.floor(next.getValue()), request.scope(), notes);
     }
     recovery.notesInBeat = notes.size() + (beat == recovery.beat ? recovery.notesInBeat : 0);
     recovery.beat = beat;
@@ -238,17 +256,63 @@ final class Restater {
     return keys;
   }
 
-  /** Adds all that the site has said of a key, but for the events before an instant. */
-  private void restate(LaneKey subject, long fromMs, long changedFromMs, List<Note> notes) {
-    int lane = subject.lane();
-    LaneCache cache = state.lane(lane);
+  private void recover(LaneKey subject, long changedFromMs, Recover.Scope scope, List<Note> notes) {
+    LaneCache cache = state.lane(subject.lane());
+    if (cache == null) {
+      return;
+    }
+    KeyHistory history = cache.find(subject.key());
+    if (history == null || history.sentCount() <= MOST_RECOVERED) {
+      long fromMs = Math.min(changedFromMs, state.closedMs()) - cache.lane().withinMs();
+      restate(subject, Math.max(Time.DAWN, Time.floor(fromMs)), Time.FOREVER, changedFromMs, notes);
+    } else if (scope != Recover.Scope.RECENT) {
+      notes.add(
+          new Note.Said(
+              new Statement.Resend(
+                  subject.lane(),
+                  subject.key(),
+                  history.newestSentMs + 1,
+                  Time.FOREVER,
+                  true,
+                  changedFromMs)));
+      notes.addAll(cache.restate(subject.key(), new long[0]));
+    }
+  }
+
+  /** Adds a key's terms, and its pushed events in a span, or in the latest part of that. */
+  private void restate(
+      LaneKey subject, long fromMs, long untilMs, long changedFromMs, List<Note> notes) {
+    LaneCache cache = state.lane(subject.lane());
     KeyHistory history = cache == null ? null : cache.find(subject.key());
-    boolean whole = history == null || history.oldestSentMs >= fromMs;
+    long[] seqs = history == null ? new long[0] : history.sentSeqs();
+    long firstMs = history == null || history.oldestSentMs >= fromMs ? Time.DAWN : fromMs;
+    if (firstMs > Time.DAWN || untilMs < Time.FOREVER || seqs.length > MOST_FETCHED) {
+      long[] all = seqs;
+      long[] times = Arrays.stream(all).map(this::timeOf).toArray();
+      long[] before = Arrays.stream(times).filter(timeMs -> timeMs < untilMs).sorted().toArray();
+      long cutMs =
+          Math.max(
+              firstMs,
+              before.length > MOST_FETCHED ? before[before.length - MOST_FETCHED] : Time.DAWN);
+      seqs =
+          IntStream.range(0, all.length)
+              .filter(i -> times[i] >= cutMs && times[i] < untilMs)
+              .mapToLong(i -> all[i])
+              .toArray();
+      firstMs = cutMs;
+    }
     notes.add(
         new Note.Said(
-            new Statement.Resend(lane, subject.key(), whole ? Time.DAWN : fromMs, changedFromMs)));
-    if (history != null) {
-      notes.addAll(Objects.requireNonNull(cache).restate(subject.key(), fromMs));
+            new Statement.Resend(
+                subject.lane(), subject.key(), firstMs, untilMs, false, changedFromMs)));
+    if (cache != null) {
+      notes.addAll(cache.restate(subject.key(), seqs));
     }
+  }
+
+  /** An event that has expired is in no span. */
+  private long timeOf(long seq) {
+    SavedEvent saved = state.store().get(seq);
+    return saved == null ? Time.FOREVER : saved.event().time();
   }
 }

@@ -59,7 +59,8 @@ final class RequestRound {
       if (party.isMissing(fromMs) && context.hears(party.site)) {
         fetches.put(
             party.site,
-            new Request.Fetch(context.lane().id(), state.key, Time.floor(fromMs), urgent));
+            new Request.Fetch(
+                context.lane().id(), state.key, Time.floor(fromMs), party.knownFromMs(), urgent));
       }
     }
     if (fetches.isEmpty()) {

@@ -47,6 +47,10 @@ public final class KeyState {
       return terms;
     }
 
+    public long knownFromMs() {
+      return knownFromMs;
+    }
+
     public boolean contributes() {
       return contributes;
     }
@@ -105,9 +109,7 @@ public final class KeyState {
         events.add(pushed);
       }
     } else if (statement instanceof Statement.Resend resend) {
-      events.removeIf(event -> event.site().equals(site) && event.timeMs() >= resend.fromMs());
-      party.terms = Terms.SILENT;
-      party.knownFromMs = Math.min(party.knownFromMs, resend.fromMs());
+      forget(party, resend);
     } else {
       party.terms = party.terms.after(statement);
     }
@@ -117,6 +119,24 @@ public final class KeyState {
                 || statement instanceof Statement.Resend resend && resend.fromMs() > Time.DAWN);
     party.contributes |= begins;
     return begins;
+  }
+
+  /**
+   * Makes room for what follows. A span that does not reach up to the known events adds nothing to
+   * them.
+   */
+  private void forget(Party party, Statement.Resend resend) {
+    long fromMs = resend.cutShort() ? Time.DAWN : resend.fromMs();
+    events.removeIf(
+        event ->
+            event.site().equals(party.site)
+                && event.timeMs() >= fromMs
+                && event.timeMs() < resend.untilMs());
+    party.terms = Terms.SILENT;
+    if (resend.cutShort()
+        || resend.untilMs() >= party.knownFromMs && resend.fromMs() < party.knownFromMs) {
+      party.knownFromMs = resend.fromMs();
+    }
   }
 
   /**

@@ -30,9 +30,9 @@ class CatchUpTest {
     List<Boolean> named = new ArrayList<>();
     List<Long> lagsMs = new ArrayList<>();
     for (int second = 0; second < 40; second++) {
-      stage.save("s1", Collections.nCopies(2, "+" + second), 0.9, stage.judge().nowMs());
+      stage.save("s1", Collections.nCopies(2, "+" + second), 0.9, stage.active().nowMs());
       stage.pass(1_000);
-      named.add(!stage.judge().coordinator().unreachable().isEmpty());
+      named.add(!stage.active().coordinator().unreachable().isEmpty());
       lagsMs.add(lagMs());
     }
     stage.pass(2_000);
@@ -61,13 +61,13 @@ class CatchUpTest {
     alertWithoutALateCall(cutMs, strangersPerBeat);
     stage.pass(drainedMs);
     assertThat(stage.alerts()).hasSize(1);
-    stage.judge().kill();
+    stage.active().kill();
     assertRevised();
   }
 
   /** The window is pulled before the cut, so that no answer has to queue behind the backlog. */
   private void alertWithoutALateCall(long cutMs, int strangersPerBeat) {
-    CoordinatorMachine judge = stage.judge();
+    CoordinatorMachine judge = stage.active();
     long endMs = judge.nowMs();
     judge.coordinator().keyStatus("busy", "+1", endMs);
     stage.pass(1_500);
@@ -90,7 +90,7 @@ class CatchUpTest {
     int beatMs = stage.world.topology.beatMs();
     for (long passedMs = 0; passedMs < spanMs; passedMs += beatMs) {
       List<String> strangers = Stream.generate(this::stranger).limit(strangersPerBeat).toList();
-      stage.save("s0", strangers, 0.9, stage.judge().nowMs());
+      stage.save("s0", strangers, 0.9, stage.active().nowMs());
       stage.pass(beatMs);
     }
   }
@@ -101,7 +101,7 @@ class CatchUpTest {
   }
 
   private long lagMs() {
-    CoordinatorMachine judge = stage.judge();
+    CoordinatorMachine judge = stage.active();
     Coordinator.Contact contact = judge.coordinator().contacts().get(0);
     return judge.nowMs() - contact.closedMs().orElseThrow();
   }

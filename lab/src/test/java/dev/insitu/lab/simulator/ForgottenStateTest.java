@@ -9,6 +9,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,11 +33,11 @@ class ForgottenStateTest {
   @ValueSource(booleans = {false, true})
   void aLateEventCompletesAWindowWhoseOtherEventsWereEvicted(boolean takeover) {
     Stage stage = watched(new Stage(RULES.formatted(1)));
-    long thenMs = stage.judge().nowMs();
+    long thenMs = stage.active().nowMs();
     bringNearAMatch(stage);
     stage.pass(20 * MINUTE_MS);
     if (takeover) {
-      stage.judge().kill();
+      stage.active().kill();
       stage.pass(10_000);
     }
     sent.clear();
@@ -50,20 +51,59 @@ class ForgottenStateTest {
         .satisfies(it -> assertThat(it.probability()).isEqualTo(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGiantKeyComesBackInSlicesAndHoldsUpNoOther(boolean coldStart) {
+    Stage stage = watched(new Stage(RULES.formatted(10).replace(">= 20", ">= 20001")));
+    long thenMs = stage.active().nowMs();
+    for (int batch = 0; batch < 40; batch++) {
+      stage.call("s0", 500, 1, thenMs - batch);
+      stage.pass(500);
+    }
+    stage.call("s0", 1, 0.5995);
+    stage.pass(10_000);
+    List<Integer> sizes = new ArrayList<>();
+    stage.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (message instanceof Message.Restatements restated) {
+            sizes.add(restated.statements().size());
+          }
+        });
+
+    if (coldStart) {
+      stage.restartCoordinators();
+    } else {
+      stage.active().kill();
+    }
+    stage.pass(2_000);
+    assertThat(stage.active().coordinator().isReady()).isTrue();
+    assertThat(stage.alerts()).isEmpty();
+    stage.call("s1", 1, 0.5);
+    stage.pass(15_000);
+
+    assertThat(sizes)
+        .allMatch(size -> size < 5_000)
+        .filteredOn(size -> size > 1_000)
+        .hasSizeBetween(4, 6);
+    assertThat(stage.alerts())
+        .singleElement()
+        .satisfies(it -> assertThat(it.probability()).isCloseTo(0.79975, Offset.offset(1e-9)));
+  }
+
   /** The call that completes the match is so light that its site has no reason to speak of it. */
   @Test
   void anAllowanceThatRisesAfterATakeoverReopensKeysThatOnlyTheDirectoryLists() {
     Stage stage = watched(new Stage(RULES.formatted(10)));
     bringNearAMatch(stage);
     stage.pass(5_000);
-    stage.judge().kill();
+    stage.active().kill();
     stage.pass(5_000);
     sent.clear();
 
     for (int phone = 0;
         phone < 400 && sent.stream().noneMatch(ForgottenStateTest::isAllowance);
         phone++) {
-      stage.save("s1", List.of("once " + phone), 0.001, stage.judge().nowMs());
+      stage.save("s1", List.of("once " + phone), 0.001, stage.active().nowMs());
       stage.pass(1_000);
     }
     assertThat(sent).anyMatch(ForgottenStateTest::isAllowance);

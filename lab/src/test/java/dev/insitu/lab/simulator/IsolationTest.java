@@ -46,7 +46,7 @@ class IsolationTest {
           }
         });
     for (int batch = 0; batch < 45; batch++) {
-      save(stage, 1_000, 0.001, stage.judge().nowMs() - 60_000 + batch);
+      save(stage, 1_000, 0.001, stage.active().nowMs() - 60_000 + batch);
     }
     watchCanaries(stage, 4);
     assertExact(stage, rules);
@@ -58,7 +58,7 @@ class IsolationTest {
     // A window of 600 calls has a probability of 0.804, and one more call lifts it over.
     String rules = STREAM_AND_CANARY + CROWD.formatted("1 MINUTE", 290, 0.81);
     Stage stage = new Stage(rules);
-    long startMs = stage.judge().nowMs() - 200_000;
+    long startMs = stage.active().nowMs() - 200_000;
     for (int call = 0; call < 1_800; call++) {
       save(stage, call == 1_700 ? 2 : 1, 0.5, startMs + 100L * call);
     }
@@ -73,13 +73,13 @@ class IsolationTest {
         "s0",
         IntStream.range(0, 10_000).mapToObj(i -> "+" + i).toList(),
         0.3,
-        stage.judge().nowMs());
+        stage.active().nowMs());
     stage.pass(1_000);
     for (int i = 0; i < 40; i++) {
       String rule = CROWD.formatted("10 MINUTES", 3 + i, 0.9).replace("crowd", "r" + i);
       stage.world.alertLog.append(
-          stage.judge(),
-          CommandCodec.encode(List.of(new Command.PutRule(rule, stage.judge().nowMs()))));
+          stage.active(),
+          CommandCodec.encode(List.of(new Command.PutRule(rule, stage.active().nowMs()))));
     }
     watchCanaries(stage, 3);
     assertThat(stage.world.sites.get("s0").get(0).site().rules()).hasSize(41);
@@ -94,8 +94,8 @@ class IsolationTest {
   private void watchCanaries(Stage stage, int count) {
     for (int i = 0; i < count; i++) {
       String key = "canary" + canaries++;
-      stage.save("s0", List.of(key), 0.9, stage.judge().nowMs());
-      stage.save("s1", List.of(key), 0.9, stage.judge().nowMs());
+      stage.save("s0", List.of(key), 0.9, stage.active().nowMs());
+      stage.save("s1", List.of(key), 0.9, stage.active().nowMs());
       stage.pass(2_000);
       assertThat(stage.alerts()).extracting(Command.Alert::key).contains(key);
     }

@@ -68,10 +68,10 @@ class JoiningRuleTest {
             said.addAll(reports.statements());
           }
         });
-    stage.save("s0", phones, 0.001, stage.judge().nowMs());
+    stage.save("s0", phones, 0.001, stage.active().nowMs());
     join(stage, false, RULE.formatted("old", 10, "HAVING COUNT(DISTINCT site) >= 5"));
     join(stage, false, RULE.formatted("new", 5, "HAVING COUNT(DISTINCT site) >= 3"));
-    stage.save("s0", phones, 0.001, stage.judge().nowMs());
+    stage.save("s0", phones, 0.001, stage.active().nowMs());
     stage.pass(2_000);
     assertThat(said).filteredOn(Statement.OfKey.class::isInstance).hasSameSizeAs(phones);
   }
@@ -80,10 +80,10 @@ class JoiningRuleTest {
   private static void join(Stage stage, boolean takeover, String rule) {
     stage.pass(30_000);
     if (takeover) {
-      stage.judge().kill();
+      stage.active().kill();
       stage.pass(5_000);
     }
-    CoordinatorMachine machine = stage.judge();
+    CoordinatorMachine machine = stage.active();
     stage.world.alertLog.append(
         machine, CommandCodec.encode(List.of(new Command.PutRule(rule, machine.nowMs()))));
     stage.pass(5_000);

@@ -29,7 +29,7 @@ class MembershipTest {
   @Test
   void aNewMemberTakesItsShareWarmAndNoOtherShardMoves() {
     List<String> before = owners();
-    CoordinatorMachine added = changes.add(stage.judge().location, any -> true);
+    CoordinatorMachine added = changes.add(stage.active().location, any -> true);
     match(15_000);
     assertThat(Long.bitCount(added.coordinator().ownedShards())).isBetween(21, 22);
     assertOnlyMoved(before, owners(), added.name);
@@ -38,16 +38,16 @@ class MembershipTest {
 
   @Test
   void aDrainedMemberHandsOverWarmAndItsSeatIsUsedAgain() {
-    changes.add(stage.judge().location, any -> true);
+    changes.add(stage.active().location, any -> true);
     match(15_000);
     List<String> before = owners();
-    String leaving = stage.world.topology.teamOf(stage.judge().name).members().get(1);
+    String leaving = stage.world.topology.teamOf(stage.active().name).members().get(1);
     changes.remove(leaving, () -> {});
     match(20_000);
     assertThat(stage.world.machine(leaving).isUp()).isFalse();
     assertOnlyMoved(owners(), before, leaving);
 
-    CoordinatorMachine next = changes.add(stage.judge().location, any -> true);
+    CoordinatorMachine next = changes.add(stage.active().location, any -> true);
     match(15_000);
     assertThat(owners())
         .isEqualTo(before.stream().map(it -> it.replace(leaving, next.name)).toList());
@@ -56,10 +56,10 @@ class MembershipTest {
 
   @Test
   void sitesThatNeverHearOfANewGatewayAreReachedByADetour() {
-    changes.remove(stage.world.topology.teamOf(stage.judge().name).members().get(1), () -> {});
+    changes.remove(stage.world.topology.teamOf(stage.active().name).members().get(1), () -> {});
     match(20_000);
     assertThat(stage.world.coordinators).filteredOn(Machine::isUp).hasSize(5);
-    changes.add(stage.judge().location, CoordinatorMachine.class::isInstance);
+    changes.add(stage.active().location, CoordinatorMachine.class::isInstance);
     match(15_000);
     assertThat(wideArea).anyMatch(Message.Relay.class::isInstance);
     assertAllWarmAndOnTime();
@@ -67,7 +67,7 @@ class MembershipTest {
 
   @Test
   void otherLocationsThatNeverHearOfANewMemberDoNoHarm() {
-    String active = stage.judge().location;
+    String active = stage.active().location;
     changes.add(
         active, machine -> machine instanceof SiteMachine || machine.location.equals(active));
     match(30_000);
@@ -76,7 +76,7 @@ class MembershipTest {
 
   @Test
   void neighboursThatNeverHearOfANewMemberCostNoAlert() {
-    String active = stage.judge().location;
+    String active = stage.active().location;
     changes.add(active, machine -> !machine.location.equals(active));
     match(30_000);
     assertOnTime();
@@ -84,7 +84,7 @@ class MembershipTest {
 
   @Test
   void membersThatAreListedAndNeverStartedAreNoLoss() {
-    String active = stage.judge().location;
+    String active = stage.active().location;
     Topology later = stage.world.topology;
     for (int i = 0; i < 9; i++) {
       later = later.adding("listed " + i, later.teams().get(i % 3).name());
@@ -94,15 +94,15 @@ class MembershipTest {
       machine.relist(later);
     }
     match(10_000);
-    assertThat(stage.judge().location).isEqualTo(active);
+    assertThat(stage.active().location).isEqualTo(active);
     assertAllWarmAndOnTime();
   }
 
   @Test
   void aDeathMovesOnlyTheDeadMembersShardsAndFetchesNothing() {
-    changes.add(stage.judge().location, any -> true);
+    changes.add(stage.active().location, any -> true);
     match(15_000);
-    stage.save("s0", List.of("halfway"), 1, stage.judge().nowMs());
+    stage.save("s0", List.of("halfway"), 1, stage.active().nowMs());
     stage.pass(5_000);
     List<String> before = owners();
     String dead = before.get(Shards.of("halfway"));
@@ -110,21 +110,21 @@ class MembershipTest {
     stage.pass(5_000);
     assertOnlyMoved(owners(), before, dead);
 
-    stage.save("s1", List.of("halfway"), 1, stage.judge().nowMs());
+    stage.save("s1", List.of("halfway"), 1, stage.active().nowMs());
     phones++;
     assertAllWarmAndOnTime();
   }
 
   @Test
   void aLocationThatLosesTwoMembersAtOnceYieldsToTheStandby() {
-    String active = stage.judge().location;
+    String active = stage.active().location;
     changes.add(active, any -> true);
     match(20_000);
     stage.world.coordinators.stream()
         .filter(it -> it.location.equals(active))
         .forEach(Machine::kill);
     match(10_000);
-    assertThat(stage.judge().location).isNotEqualTo(active);
+    assertThat(stage.active().location).isNotEqualTo(active);
     assertOnTime();
   }
 
@@ -138,7 +138,7 @@ class MembershipTest {
   }
 
   private List<String> owners() {
-    return stage.judge().coordinator().liveness().view().assignment().owners();
+    return stage.active().coordinator().liveness().view().assignment().owners();
   }
 
   private static void assertOnlyMoved(List<String> without, List<String> with, String member) {

@@ -62,7 +62,7 @@ class PendingTest {
     stage.cut("s0");
     stage.pass(3_000);
     stage.call("s1", 2, 0.9);
-    CoordinatorMachine judge = stage.judge();
+    CoordinatorMachine judge = stage.active();
     List<PendingWindow> listed = new ArrayList<>();
     for (int step = 0; step < 100; step++) {
       judge
@@ -78,7 +78,7 @@ class PendingTest {
   @Test
   void aLongListIsWorkedOutInStepsAndOnceForAllItsReaders() {
     List<String> callers = IntStream.range(0, 2_000).mapToObj(number -> "+" + number).toList();
-    CoordinatorMachine judge = stage.judge();
+    CoordinatorMachine judge = stage.active();
     stage.save("s0", callers, 0.9, judge.nowMs());
     stage.save("s1", callers, 0.65, judge.nowMs());
     stage.pass(5_000);
@@ -106,7 +106,7 @@ class PendingTest {
   @Test
   void pagesMissNoWindowOfARuleThatWasReplaced() {
     List<String> callers = IntStream.range(0, 20).mapToObj(number -> "+" + number).toList();
-    CoordinatorMachine judge = stage.judge();
+    CoordinatorMachine judge = stage.active();
     long earlyMs = judge.nowMs();
     stage.save("s0", callers, 0.9, earlyMs);
     stage.save("s1", callers, 0.65, earlyMs);
@@ -130,7 +130,7 @@ class PendingTest {
 
   @Test
   void manyCheapPagesAreAllAnswered() {
-    CoordinatorMachine judge = stage.judge();
+    CoordinatorMachine judge = stage.active();
     List<CompletableFuture<List<PendingWindow>>> readers =
         IntStream.range(0, 400)
             .mapToObj(

@@ -90,7 +90,7 @@ class RestoredLogTest {
   @Test
   void aStaleReportOfALostVersionHoldsUpNoLaterOne() {
     Message stale = new Message.Reports(Shards.ALL, false, 0, 1, 0, 0, 12_345, false, List.of());
-    stage.world.sites.get("s0").get(0).send(stage.judge().name, stale);
+    stage.world.sites.get("s0").get(0).send(stage.active().name, stale);
     stage.pass(3_000);
     match("+1");
     assertThat(matches()).containsExactly("busy +1");

@@ -19,7 +19,7 @@ class RevisionBacklogTest {
     List<String> alsoAtCutSite = phones.stream().filter(phone -> !phone.endsWith("7")).toList();
     stage.cut("s2");
     stage.pass(5_000);
-    long nowMs = stage.judge().nowMs();
+    long nowMs = stage.active().nowMs();
     stage.save("s2", alsoAtCutSite, 0.9, nowMs - 1);
     stage.save("s0", phones, 0.9, nowMs);
     stage.save("s1", phones, 0.9, nowMs);

@@ -87,7 +87,7 @@ final class Stage {
         .save(Saves.encode(new Batch(world.script.streams().get(0), null, 0, events)));
   }
 
-  CoordinatorMachine judge() {
+  CoordinatorMachine active() {
     return world.coordinators.stream()
         .filter(machine -> machine.isRunning() && machine.coordinator().isActive())
         .findFirst()

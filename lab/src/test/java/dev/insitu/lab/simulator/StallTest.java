@@ -73,7 +73,7 @@ class StallTest {
   }
 
   private void assertTakeoverIsPrompt() {
-    stage.judge().kill();
+    stage.active().kill();
     stage.call("s0", 2, 0.9);
     stage.pass(2_000);
     assertThat(stage.alerts()).hasSize(1);
@@ -81,7 +81,7 @@ class StallTest {
 
   private void stallWhoeverJudges(int times) {
     for (int stall = 0; stall < times; stall++) {
-      CoordinatorMachine judge = stage.judge();
+      CoordinatorMachine judge = stage.active();
       judge.pause();
       watch(STALL_MS);
       judge.resume();

@@ -149,7 +149,10 @@ final class Samples {
         number(),
         part,
         batch(
-            () -> flag() ? statement() : new Statement.Resend(integer(), text(), time(), time())));
+            () ->
+                flag()
+                    ? statement()
+                    : new Statement.Resend(integer(), text(), time(), time(), flag(), time())));
   }
 
   private MemberStatus status() {
@@ -251,7 +254,7 @@ final class Samples {
 
   private Request request() {
     return switch (random.nextInt(5)) {
-      case 3 -> new Request.Fetch(lane(), text(), time(), flag());
+      case 3 -> new Request.Fetch(lane(), text(), time(), time(), flag());
 
       case 0 -> new Request.Pull(lane(), text(), lane(), time(), time(), level(), integer());
       case 1 -> new Request.Shrink(lane(), text(), level());

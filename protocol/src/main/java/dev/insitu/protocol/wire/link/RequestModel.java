@@ -22,7 +22,7 @@ final class RequestModel extends BatchModel<Request> {
           new Pull(0, "", 0, 0, 0, 0, 0),
           new Shrink(0, "", 0),
           new Rest(0, "", 0, 0, 0),
-          new Request.Fetch(0, "", 0, false));
+          new Request.Fetch(0, "", 0, 0, false));
   private static final List<Request> UNKEYED = List.of(new Tally(0, 0, 0));
 
   private static final int PULL = 0;
@@ -96,7 +96,11 @@ final class RequestModel extends BatchModel<Request> {
       return new Shrink(lane, key, levels.code(SHRINK, shrink.level()));
     } else if (given instanceof Request.Fetch fetch) {
       return new Request.Fetch(
-          lane, key, start(FETCH, fetch.fromMs()), urgency.code(0, fetch.urgent()));
+          lane,
+          key,
+          start(FETCH, fetch.fromMs()),
+          end(FETCH, lane, fetch.untilMs()),
+          urgency.code(0, fetch.urgent()));
     } else if (given instanceof Rest rest) {
       return new Rest(
           lane,

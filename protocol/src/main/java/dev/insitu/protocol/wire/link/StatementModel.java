@@ -31,7 +31,7 @@ final class StatementModel extends BatchModel<Statement> {
           new Release(0, "", 0, 0, List.of()),
           new Lift(0, "", 0, 0, 0),
           new Restate(0, "", Terms.SILENT),
-          new Statement.Resend(0, "", 0, 0));
+          new Statement.Resend(0, "", 0, 0, false, 0));
   private static final List<Statement> UNKEYED =
       List.of(new Allowance(0, 0, Steps.NONE), new Survey(0, 0, List.of()));
   private static final Statement.RuleLevel BLANK_EXCEPTION = new Statement.RuleLevel(0, 0);
@@ -70,6 +70,7 @@ final class StatementModel extends BatchModel<Statement> {
   private final Lazy<PushModel> pushes;
   private final TimeModel starts;
   private final TimeModel ends;
+  private final FlagModel cutShort;
   private final TimeModel releases;
   private final SymbolModel levels;
   private final StepsModel steps;
@@ -86,6 +87,7 @@ final class StatementModel extends BatchModel<Statement> {
     this.pushes = new Lazy<>(() -> new PushModel(coder, beatMs));
     this.starts = new TimeModel(coder, FIELDS);
     this.releases = new TimeModel(coder, 1, true);
+    this.cutShort = new FlagModel(coder, 1);
     this.ends = new TimeModel(coder, FIELDS);
     this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, FIELDS * LANE_CONTEXTS);
     this.steps = new StepsModel(coder, ALLOWED + 1);
@@ -173,6 +175,8 @@ final class StatementModel extends BatchModel<Statement> {
           lane,
           key,
           start(Field.RESEND, resend.fromMs()),
+          end(Field.RESEND, Time.DAWN, resend.untilMs()),
+          cutShort.code(0, resend.cutShort()),
           start(Field.CHANGE, resend.changedFromMs()));
     } else if (given instanceof Allowance allowance) {
       return new Allowance(
