@@ -39,3 +39,15 @@ reach their threshold. Ordeal seeds from 1,000,000,000 on draw the same rules.
 
 One wrong guess: that listing the worlds would stay cheap. With square roots and time zones in every world, one
 property took five minutes. It now remembers results, and lists a tenth as many worlds for these rules.
+
+Another: that a borrowed filter can pass on all that it knows. A certain count says that room for less than one event is
+useless, and sites then keep no allowance. But in the general rule most relevant events weigh nothing under that count, and
+each of them now needed a claim, so sites took to pushing everything. On made-up payments at 400 sites, with about four
+for each card, the rules of `examples/cards.sql` sent 1.2 times the bytes of `central`. Now that is passed on only if every
+relevant event counts. On the first 10 minutes of that trace, the four rules by card then send 139,089 bytes, and `central`
+388,266.
+
+**That is not enough.** Over all 30 minutes they send 944,993 bytes against 1,025,695. After a burst in minute 14, sites
+give up filtering for `trial_then_spend` and push everything, and stay so. These sites see only 12 events a minute, so
+they have little credit to spend. The burst's cause was not tracked down. The two distinct counts also need a claim for
+nearly every key. All of these figures are simulated, and busier sites were not measured.

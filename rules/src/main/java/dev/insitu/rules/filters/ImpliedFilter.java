@@ -25,6 +25,8 @@ final class ImpliedFilter implements Filter {
   /** The one filter, if there is no choice. Only then do its groups and counts carry over. */
   private final @Nullable Filter only;
 
+  private final double lightest;
+
   ImpliedFilter(Rule rule, Evaluator evaluator, List<Rule.Bound> bounds) {
     this.evaluator = evaluator;
     this.bounds = bounds;
@@ -34,6 +36,11 @@ final class ImpliedFilter implements Filter {
             .<Filter>map(bound -> new BudgetFilter(ImpliedRules.rule(rule, bound, threshold), 0))
             .toList();
     only = filters.size() == 1 ? filters.get(0) : null;
+    // Where relevant events can weigh nothing, even the least room is worth having.
+    lightest =
+        only != null && ImpliedRules.countsAllEvents(rule.body(), bounds.get(0))
+            ? only.lightest()
+            : 0;
   }
 
   @Override
@@ -66,7 +73,7 @@ final class ImpliedFilter implements Filter {
 
   @Override
   public double lightest() {
-    return only == null ? 0 : only.lightest();
+    return lightest;
   }
 
   @Override

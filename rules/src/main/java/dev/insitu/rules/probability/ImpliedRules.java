@@ -48,6 +48,20 @@ public final class ImpliedRules {
     return bounds.stream().distinct().map(List::of).toList();
   }
 
+  /** Whether every event that is relevant to the body passes the filter of this implied bound. */
+  public static boolean countsAllEvents(Rule.Body body, Bound bound) {
+    if (body instanceof Rule.Compound compound) {
+      return bound.filter().equals(compound.where());
+    }
+    List<Predicate> passing =
+        bound.filter() instanceof Predicate.Or either
+            ? List.of(either, either.left(), either.right())
+            : List.of(bound.filter());
+    return passing.contains(new Predicate.Always())
+        || ((Rule.Sequence) body)
+            .steps().stream().allMatch(step -> passing.contains(step.predicate()));
+  }
+
   /** The rule that asks only for this bound. */
   public static Rule rule(Rule whole, Bound bound, double threshold) {
     return new Rule(
