@@ -80,8 +80,8 @@ no longer expects it before the write. The tests of damage name the new files, a
 
 Between 5eccb74 and 1ecc7e8 the link format changed without notice, and an upgraded coordinator was not ready after 25 s. Now both ends of a link or of a log's connection
 name the oldest and the newest format that they have, and use the newest that they share. `tools/test-rolling-upgrade` builds a next release in which every bit of
-a link's messages is flipped, and upgrades 12 processes in turn under load. In one run on a busy machine, 150,125 events and 809 alerts broke no
-promise, the slowest alert took 1,568 ms, and the longest gap in acknowledgements was 858 ms. No real second format exists yet, so nothing consults the log's agreed format but its metric.
+a link's messages is flipped, and upgrades 12 processes in turn under load. In two runs on a busy machine, each of 150,000 events and 810 alerts, no
+promise was broken. The slowest alerts took 1,568 and 1,711 ms, and the longest gaps in acknowledgements were 858 and 893 ms. No real second format exists yet, so nothing consults the log's agreed format but its metric.
 
 ## A site's speed and restart: both goals are missed
 
@@ -102,6 +102,7 @@ These are runs of `benchmarks/one-site` on a quiet virtual machine, three or fou
 
 The new log about doubled what a site can carry, but not with the latency that we wanted. Admission control then took that away. It cuts the filter's rate whenever a report is filed more than
 250 ms after its beat, and the site then saves 80,000 to 110,000 events a second whatever is offered. Sending to all three members in turn did not change that.
+A report is filed 120 to 150 ms after its beat even under light load, so that limit leaves little room. A longer one was not tried.
 
 In a profile at 400,000 a second, decoding took 31% of a core, indexing 27%, replication 27%, and the JIT compiler was still busy after a minute. A restart has a fixed cost of 8 s or more, half of it in the compiler, and then about 0.45 µs an event.
 We kept three small changes, which were not measured apart: a busy site writes one entry for each poll, short fractions are parsed directly, and a node no longer loads Bouncy Castle, which saved its main thread 0.6 s.
