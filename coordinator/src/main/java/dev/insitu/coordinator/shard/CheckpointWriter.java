@@ -4,7 +4,6 @@ import dev.insitu.coordinator.shard.ShardReplica.LaneKey;
 import dev.insitu.coordinator.state.KeyDirectory;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
-import dev.insitu.coordinator.state.PackedKeys;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.ShardUpdate;
 import dev.insitu.protocol.Time;
@@ -53,7 +52,7 @@ final class CheckpointWriter implements LaneState.Listener {
   private long toldRescanFromMs = Time.FOREVER;
   private ShardUpdate.Kind kind = ShardUpdate.Kind.RESET;
   private @Nullable KeyScan listing = new KeyScan(KeyStateStore.Selection.ALL);
-  private int inheritedParts;
+  private int inheritedPosition;
   private long keys;
   private long entriesTold;
 
@@ -85,7 +84,7 @@ final class CheckpointWriter implements LaneState.Listener {
     if (listing == null && entriesTold > COMPACT_AT * Math.max(2 * keys, LEAST_NEAR_KEYS / 2)) {
       kind = ShardUpdate.Kind.COMPACTION;
       listing = new KeyScan(KeyStateStore.Selection.ALL);
-      inheritedParts = 0;
+      inheritedPosition = 0;
       entriesTold = 0;
     }
     boolean wasListing = listing != null;
@@ -122,11 +121,8 @@ final class CheckpointWriter implements LaneState.Listener {
         Math.max(
             standby.near() || keys <= FEW_KEYS ? LEAST_NEAR_KEYS : LEAST_DISTANT_KEYS,
             keys / MOST_ROUNDS);
-    int before = entries.size();
-    while (inheritedParts < PackedKeys.PARTS && entries.size() - before < quota) {
-      inherited.copyPart(inheritedParts++, entries);
-    }
-    return inheritedParts == PackedKeys.PARTS && scan.advance(lanes, quota, this::list);
+    inheritedPosition = inherited.copy(inheritedPosition, quota, entries);
+    return inheritedPosition == KeyDirectory.END && scan.advance(lanes, quota, this::list);
   }
 
   private void list(LaneState lane, String key) {

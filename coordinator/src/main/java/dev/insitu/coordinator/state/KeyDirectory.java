@@ -20,6 +20,9 @@ import java.util.function.IntConsumer;
  * needs. So a lookup may name a site too many, which costs a fetch, but never one too few.
  */
 public final class KeyDirectory {
+  /** The position after the last entry. */
+  public static final int END = Integer.MAX_VALUE;
+
   private static final int SPARE_BITS = 3;
   private static final int SHORTEST_BITS = 8;
   private static final int SEAT_BITS = DirectoryEntries.SEAT_BITS;
@@ -87,16 +90,19 @@ public final class KeyDirectory {
         .forEach(listed::clear);
   }
 
-  /** Adds one of {@link PackedKeys#PARTS} parts of the entries to a list. */
-  public void copyPart(int part, LongList entries) {
-    for (long slot = (long) slots.length * part / PackedKeys.PARTS;
-        slot < (long) slots.length * (part + 1) / PackedKeys.PARTS;
-        slot++) {
-      long entry = slots[(int) slot];
-      if (entry != 0 && !dropped.get((char) entry)) {
-        entries.add(entry);
+  /**
+   * Adds at most so many entries to a list, from a position on. The first position is 0. Returns
+   * the one to go on from, or {@link #END}.
+   */
+  public int copy(int position, long most, LongList entries) {
+    int slot = position;
+    for (long left = most; left > 0 && slot < slots.length; slot++) {
+      if (slots[slot] != 0 && !dropped.get((char) slots[slot])) {
+        entries.add(slots[slot]);
+        left--;
       }
     }
+    return slot < slots.length ? slot : END;
   }
 
   void forEachSeat(int lane, String key, IntConsumer action) {

@@ -44,8 +44,10 @@ class KeyDirectoryTest {
   void aCopyLacksOnlyTheSitesThatWereDropped() {
     directory.drop(new SiteId(7, "s"));
     LongList entries = new LongArrayList();
-    for (int part = 0; part < PackedKeys.PARTS; part++) {
-      directory.copyPart(part, entries);
+    for (int position = 0; position != KeyDirectory.END; ) {
+      int before = entries.size();
+      position = directory.copy(position, 100, entries);
+      assertThat(entries.size() - before).isLessThanOrEqualTo(100);
     }
     KeyDirectory copy = new KeyDirectory();
     copy.addAll(KeyDirectory.encode(entries));
