@@ -170,7 +170,7 @@ public final class SiteGateway {
       String site = subscription.site.name();
       if (subscription.isOverdue(slackMs / 2, awakeMs)) {
         subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
-        if (view.silent().contains(site)) {
+        if (view.silent().contains(site) && !subscription.isInColdStart(awakeMs)) {
           unreachable.add(site);
         } else if (!unreachable.contains(site)) {
           late.add(site);

@@ -63,6 +63,9 @@ final class SiteSubscription {
   private long gatheringSinceMs;
   private long catalogSentMs = Time.DAWN;
 
+  /** When the site was first asked to restate everything. */
+  private long coldStartMs = Time.FOREVER;
+
   SiteSubscription(
       String node,
       SiteId site,
@@ -95,6 +98,14 @@ final class SiteSubscription {
   boolean isOverdue(long slackMs, long nowMs) {
     return nowMs - slackMs
         > Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
+  }
+
+  /**
+   * Whether the site's line may be full of everything that it knows, perhaps for an earlier
+   * gateway. Its answers to probes would wait behind that.
+   */
+  boolean isInColdStart(long nowMs) {
+    return coldStartMs <= nowMs && nowMs - coldStartMs < Timeouts.ALERT_DEADLINE_MS / 2;
   }
 
   /** Subscribes by these carriers and directly, unless the last try may still be answered. */
@@ -198,6 +209,10 @@ final class SiteSubscription {
 
   /** Sends a message to the leader, or to every member while the leader is not known. */
   void send(Message message, boolean needsAnswer, long nowMs) {
+    if (message instanceof Message.Recover recover
+        && recover.from() == Message.Recover.EVERYTHING) {
+      coldStartMs = Math.min(coldStartMs, nowMs);
+    }
     askedMs = needsAnswer && askedMs == Time.FOREVER ? Math.max(nowMs, busyUntilMs) : askedMs;
     (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
   }

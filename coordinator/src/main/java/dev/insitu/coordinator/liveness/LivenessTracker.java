@@ -44,6 +44,7 @@ public final class LivenessTracker {
   private boolean settled;
   private long fitSinceMs = Time.FOREVER;
   private long joinedMs;
+  private long servedMs;
   private long clusterMs;
 
   /**
@@ -159,6 +160,7 @@ public final class LivenessTracker {
 
   private void update() {
     long awakeMs = clock.awakeMs();
+    servedMs = view.assignment().isServing() ? awakeMs : servedMs;
     // A member that has just started listens first, so that it knows what the others know.
     fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS;
     fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.FOREVER;
@@ -197,7 +199,10 @@ public final class LivenessTracker {
               .reduce(clusterMs, Math::max);
     }
     own = status(owned, sinceMs, own.silent());
-    view = views.next(view, locations(heard()), elector, owned);
+    // After a long outage of the coordinators, what was known of the sites says nothing.
+    boolean stale =
+        !view.assignment().isServing() && clock.awakeMs() - servedMs > Timeouts.ALERT_DEADLINE_MS;
+    view = views.next(stale ? null : view, locations(heard()), elector, owned);
   }
 
   private MemberStatus status(long owned, long ownedSinceMs, List<String> silent) {

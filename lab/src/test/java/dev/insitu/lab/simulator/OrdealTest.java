@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 1% have a late
+ * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 0.2% have a late
  * alert, and none of them is in this sample: see docs/faults.md.
  */
 @Execution(ExecutionMode.CONCURRENT)
@@ -33,7 +33,7 @@ class OrdealTest {
   }
 
   static LongStream extendedSeeds() {
-    return LongStream.range(0, 6).map(seed -> Ordeal.FIRST_EXTENDED_SEED + seed);
+    return LongStream.range(0, 10).map(seed -> Ordeal.FIRST_EXTENDED_SEED + seed);
   }
 
   @ParameterizedTest
