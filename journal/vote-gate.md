@@ -66,6 +66,9 @@ With both, the member votes at once, like any Raft member. The mark costs one un
 file system is not rolled back in place without a reboot. We thought of keeping the mark in `/run`, but a node writes nothing outside its data folder. A farewell to one peer at a clean stop would need no
 assumption, but does nothing for `kill -9`.
 
+The two times may differ by 20 ms. We first allowed 100, and the test that restores old content in place failed once. It does so in 110 to 190 ms
+when the machine is busy, so we take it that one run was quicker than the tolerance.
+
 For the rest there is `insitu force-vote`. It counts a majority as everyone, and skips 1,000 terms, so that none which only the absent member knows is used twice.
 
 ## The model

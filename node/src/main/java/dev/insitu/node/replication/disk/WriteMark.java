@@ -23,8 +23,11 @@ final class WriteMark implements AutoCloseable {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int BYTES = 6 * Long.BYTES;
 
-  /** Inodes are stamped by a coarse clock. A write that is delayed for longer proves nothing. */
-  private static final long STAMP_TOLERANCE_MS = 100;
+  /**
+   * Inodes are stamped by a clock that ticks every 10 ms at worst. The tolerance must be shorter
+   * than it takes to copy a disk, stop its member and put the copy back.
+   */
+  private static final long STAMP_TOLERANCE_MS = 20;
 
   private final RandomAccessFile file;
   private final long identity;
@@ -36,9 +39,16 @@ final class WriteMark implements AutoCloseable {
 
   synchronized void write(long run, long term, LogPosition last) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(identity).putLong(run).putLong(term);
-    bytes.putLong(last.term()).putLong(last.index()).putLong(System.currentTimeMillis());
-    file.seek(0);
-    file.write(bytes.array());
+    bytes.putLong(last.term()).putLong(last.index());
+    // A write that was held up proves nothing, so it gets a second try.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      long nowMs = System.currentTimeMillis();
+      file.seek(0);
+      file.write(bytes.putLong(BYTES - Long.BYTES, nowMs).array());
+      if (System.currentTimeMillis() - nowMs < STAMP_TOLERANCE_MS) {
+        return;
+      }
+    }
   }
 
   /**
