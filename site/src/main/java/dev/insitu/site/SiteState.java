@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * the leader reads it to work out its next move, and sees the move take effect like everyone else.
  */
 final class SiteState {
-  /** A batch is checked for age before it is proposed; this much may pass until it is applied. */
-  private static final long IN_FLIGHT_MS = 30_000;
-
   private static final int EXPIRE_EVERY_BEATS = 64;
 
   private final String site;
@@ -185,7 +182,7 @@ final class SiteState {
       return earlier.get();
     }
     long nowMs = Math.max(Math.max(stampMs, savedAtMs), closedMs() + 1);
-    if (header.oldestMs() < nowMs - Time.LATEST_MS - IN_FLIGHT_MS) {
+    if (header.oldestMs() < nowMs - Time.LATEST_MS - Time.IN_FLIGHT_MS) {
       return new Receipt.TooOld();
     }
     Batch.Bookmark move = header.bookmark();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -18,7 +19,6 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -31,7 +31,6 @@ public final class Nodes {
   private static final Duration CALL_LIMIT = Duration.ofMillis(LONG_POLL_MS + 3_000);
   private static final Duration GIVE_UP = Duration.ofSeconds(10);
   private static final long RETRY_PAUSE_MS = 200;
-  private static final Set<Integer> WORTH_A_RETRY = Set.of(429, 503);
 
   /** A node has answered that the call is at fault, with this problem document. */
   static final class Refused extends IllegalArgumentException {
@@ -40,6 +39,17 @@ public final class Nodes {
     Refused(JsonNode problem) {
       super(problem.path("detail").asText());
       this.problem = problem;
+    }
+  }
+
+  /** A node has answered that it did nothing, since there is too much to do. */
+  static final class Overloaded extends IOException {
+    /** If above 0, the batch is too costly ever to be taken, and parts of this size are not. */
+    final int maxEvents;
+
+    Overloaded(JsonNode problem) {
+      super(problem.path("detail").asText());
+      maxEvents = problem.path("max_events").asInt();
     }
   }
 
@@ -67,6 +77,7 @@ public final class Nodes {
   public JsonNode call(String method, String path, String body, String... headers)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    boolean mayBeDone = false;
     for (int attempt = 1; ; attempt++) {
       String url = urls.get(preferred);
       HttpRequest.Builder request =
@@ -74,6 +85,12 @@ public final class Nodes {
       try {
         return send((headers.length == 0 ? request : request.headers(headers)).build());
       } catch (IOException failure) {
+        if (!(failure instanceof Overloaded overloaded)) {
+          mayBeDone |= !(failure instanceof ConnectException);
+        } else if (overloaded.maxEvents > 0 && !mayBeDone) {
+          // Parts have keys of their own, so they would double what an earlier attempt had saved.
+          throw overloaded;
+        }
         preferNext();
         if (attempt >= urls.size() && System.nanoTime() - startNanos > GIVE_UP.toNanos()) {
           String reason = failure.getMessage() == null ? "can't connect" : failure.getMessage();
@@ -120,7 +137,10 @@ public final class Nodes {
     if (response.statusCode() == 200) {
       return answer;
     }
-    if (WORTH_A_RETRY.contains(response.statusCode()) || response.statusCode() >= 500) {
+    if (response.statusCode() == 429) {
+      throw new Overloaded(answer);
+    }
+    if (response.statusCode() >= 500) {
       throw new IOException(answer.path("detail").asText());
     }
     throw new Refused(answer);

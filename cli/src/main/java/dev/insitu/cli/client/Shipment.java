@@ -1,5 +1,7 @@
 package dev.insitu.cli.client;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.node.ingest.BatchFormat;
 import java.io.IOException;
@@ -37,8 +39,9 @@ final class Shipment {
   private long sentCharacters;
   private int heldRows;
 
-  /** One site's rows, and for each line of their text the line of the file that it came from. */
-  private record Batch(String site, Nodes members, StringBuilder text, List<Long> fileLines) {}
+  private record Row(long fileLine, String text) {}
+
+  private record Batch(String site, Nodes members, List<Row> rows) {}
 
   Shipment(Path file, Target target, String stream, BatchFormat format, String header) {
     this.file = file;
@@ -57,12 +60,9 @@ final class Shipment {
                     .formatted(file, fileLine, batches.keySet().iterator().next(), site)
                 + savedSoFar());
       }
-      batches.put(
-          site, new Batch(site, target.nodesOf(site), new StringBuilder(), new ArrayList<>()));
+      batches.put(site, new Batch(site, target.nodesOf(site), new ArrayList<>()));
     }
-    Batch batch = batches.get(site);
-    batch.text.append(row);
-    row.lines().forEach(line -> batch.fileLines.add(fileLine));
+    batches.get(site).rows.add(new Row(fileLine, row));
     characters += row.length();
     if (++heldRows == MOST_ROWS || characters - sentCharacters >= MOST_CHARACTERS) {
       flush();
@@ -81,10 +81,9 @@ final class Shipment {
 
   private void flush() throws IOException, InterruptedException {
     for (Batch batch : batches.values()) {
-      if (!batch.fileLines.isEmpty()) {
+      if (!batch.rows.isEmpty()) {
         send(batch);
-        batch.text.setLength(0);
-        batch.fileLines.clear();
+        batch.rows.clear();
       }
     }
     heldRows = 0;
@@ -98,11 +97,21 @@ final class Shipment {
     // If the file names no site, all of it must at least go where its first batch went.
     String site = batch.site.isEmpty() ? saved.keySet().stream().findAny().orElse("") : batch.site;
     String query = site.isEmpty() ? "" : "?site=" + Nodes.segment(site);
+    String body = batch.rows.stream().map(Row::text).collect(joining("", header, ""));
     try {
-      JsonNode receipt = batch.members.call("POST", path + query, header + batch.text, headers);
+      JsonNode receipt = batch.members.call("POST", path + query, body, headers);
       saved.merge(receipt.get("site").asText(), receipt.get("count").asLong(), Long::sum);
     } catch (Nodes.Refused refused) {
       throw new Rejected(describe(refused.problem, batch) + savedSoFar());
+    } catch (Nodes.Overloaded tooCostly) {
+      int count = batch.rows.size();
+      if (tooCostly.maxEvents >= count) {
+        throw new Rejected(tooCostly.getMessage() + savedSoFar());
+      }
+      for (int from = 0; from < count; from += tooCostly.maxEvents) {
+        List<Row> part = batch.rows.subList(from, Math.min(count, from + tooCostly.maxEvents));
+        send(new Batch(batch.site, batch.members, part));
+      }
     } catch (IOException unconfirmed) {
       throw new IOException(unconfirmed.getMessage() + savedSoFar() + ", and one batch may be");
     }
@@ -110,10 +119,11 @@ final class Shipment {
 
   private String describe(JsonNode problem, Batch batch) {
     int index = problem.path("line").asInt() - 1 - (header.isEmpty() ? 0 : 1);
-    return index < 0 || index >= batch.fileLines.size()
+    List<Long> fileLines =
+        batch.rows.stream().flatMap(row -> row.text.lines().map(line -> row.fileLine)).toList();
+    return index < 0 || index >= fileLines.size()
         ? problem.path("detail").asText()
-        : "%s, line %d: %s"
-            .formatted(file, batch.fileLines.get(index), problem.path("reason").asText());
+        : "%s, line %d: %s".formatted(file, fileLines.get(index), problem.path("reason").asText());
   }
 
   private String savedSoFar() {

@@ -70,7 +70,7 @@ final class RuleChanges {
     checkSites(rule);
     return readLatest(
             before -> {
-              requireRoomFor(rule, before.rules());
+              requireRoomFor(rule, before.rules().stream().map(RuleVersion::rule).toList());
               return new Command.PutRule(rule.text(), chassis.nowMs() + NOTICE_MS);
             })
         .thenCompose(this::append)
@@ -109,12 +109,9 @@ final class RuleChanges {
   }
 
   /** Every rule tests each event of its stream, and every lane indexes it, at every site. */
-  private static void requireRoomFor(Rule rule, List<RuleVersion> current) {
+  static void requireRoomFor(Rule rule, List<Rule> current) {
     List<Rule> others =
-        current.stream()
-            .map(RuleVersion::rule)
-            .filter(other -> !other.name().equals(rule.name()))
-            .toList();
+        current.stream().filter(other -> !other.name().equals(rule.name())).toList();
     if (others.size() >= MAX_RULES) {
       throw new Problem(422, "a cluster has at most " + MAX_RULES + " rules: delete one first");
     }

@@ -64,7 +64,8 @@ final class EventBuilder {
     }
     timed = true;
     timeMs = Math.max(Time.DAWN, Math.min(Time.FOREVER, sentMs)) + intake.shiftMs();
-    if (timeMs < intake.nowMs() - Time.LATEST_MS) {
+    // It may have been sent just in time. The rest of that grace is for its wait for the log.
+    if (timeMs < intake.nowMs() - Time.LATEST_MS - Time.IN_FLIGHT_MS / 6) {
       throw bad(TIME, sentMs + " is too old: over an hour before now, " + senderNow());
     }
     if (timeMs > intake.nowMs() + Time.EARLIEST_MS) {

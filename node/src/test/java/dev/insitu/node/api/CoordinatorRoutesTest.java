@@ -161,6 +161,8 @@ class CoordinatorRoutesTest {
     JsonNode mistake = client.call("PUT", "/v1/rules/busy", rule.replace("premium", "x")).json();
     assertThat(List.of(mistake.get("line").asInt(), mistake.get("column").asInt()))
         .containsExactly(2, 7);
+    String costly = rule.replace("COUNT(*) >= 3", "COUNT(*) > 4000000000");
+    assertThat(client.call("PUT", "/v1/rules/busy", costly).status()).isEqualTo(422);
     assertThat(client.call("DELETE", "/v1/rules/idle", "").status()).isEqualTo(404);
   }
 }

@@ -147,7 +147,8 @@ public final class AdmissionControl {
       pushes.endBeat(inBeatMs / 1000.0);
       inBeatMs = 0;
     }
-    if (nowMs - reportedMs > beatMs + beatMs / 2) {
+    // Two commits make every report somewhat late. A queue builds once it misses the next beat.
+    if (nowMs - reportedMs > 2L * beatMs) {
       filter.slowDown(LEAST_FILTER_RATE);
     } else {
       filter.confirm();

@@ -116,6 +116,18 @@ class AdmissionControlTest {
     assertThat(refused.get("costly")).isGreaterThan(970);
   }
 
+  @Test
+  void aBusyFilterThatKeepsUpIsNotSlowed() {
+    run(
+        20,
+        tick -> {
+          // Each report is filed 400 ms after its beat.
+          filterLagMs = 400 + (nowMs + 100) % TOPOLOGY.beatMs();
+          offer("switch", new Load(4_000 * 1_000, 1));
+        });
+    assertThat(refused).isEmpty();
+  }
+
   /** A coordinator that complains above 200 ms of work. It notes what waits, and the most ever. */
   private void serve(int capacity, long[] waiting) {
     waiting[0] =
