@@ -5,6 +5,7 @@ One file for each key decision: the problem, the options with their numbers, and
 **The filter**
 - [What a match is](match-semantics.md), and how its probability is found.
 - [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up.
+- [Bytes for whole rulebooks](whole-rulebooks.md): ceilings for each rule, under claims that all share.
 - [Hot keys](hot-keys.md).
 - [The stall that was no change of lane](changing-lanes.md).
 

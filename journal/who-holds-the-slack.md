@@ -72,6 +72,8 @@ levels. We keep 1.
 
 ## Sharing a lane
 
+Rules in a lane no longer share one weight: see [whole rulebooks](whole-rulebooks.md).
+
 | all three example rules | first 10 minutes | last hour |
 | --- | --- | --- |
 | a lane for each rule | 235 | 41.5 |
