@@ -150,7 +150,7 @@ public final class ClusterClock {
         if (theirs.isRecollection()) {
           consider(from, new ClockOffsetEstimate(theirs, theirOffsetMs, roundTripMs));
         } else {
-          learn(from, theirs, theirOffsetMs, steadyMs);
+          learn(from, theirs, discounted(theirOffsetMs, roundTripMs), steadyMs);
         }
       }
       return true;
@@ -161,6 +161,18 @@ public final class ClusterClock {
       refreshFrom(from, steadyMs);
     }
     return false;
+  }
+
+  /**
+   * A slow reading, as from a peer that has just started, may have waited on one way only. It moves
+   * a clock that is set no further than it proves.
+   */
+  private long discounted(long theirOffsetMs, long roundTripMs) {
+    long errorMs =
+        trust.isLive() && roundTripMs > Time.CLOCK_TOLERANCE_MS - ownErrorMs()
+            ? roundTripMs / 2
+            : 0;
+    return Math.max(theirOffsetMs - errorMs, Math.min(theirOffsetMs + errorMs, offsetMs));
   }
 
   private void refreshFrom(String peer, long steadyMs) {
