@@ -1,24 +1,19 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PullPlan;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.WorkBudget;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,20 +37,16 @@ final class LaneEvaluator {
 
   private static final long DELETED_RULE_UNITS = 100 * WorkBudget.UNITS_PER_MILLISECOND;
 
-  private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
-
   final LaneState state;
 
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Map<String, Long> workByRule;
   private final ClaimRebalancer rebalancer;
+  private final ProposedAlerts proposals;
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
-
-  /** For each rule, its alerts on their way to the log. They get there in this order. */
-  private final Map<String, ArrayDeque<Proposal>> proposals = new LinkedHashMap<>();
 
   /** By the id of the rule, the pulls that pushed events have called for. */
   private final Map<Integer, Long> pulls = new HashMap<>();
@@ -71,6 +62,7 @@ final class LaneEvaluator {
     this.shard = shard;
     this.workByRule = workByRule;
     this.rebalancer = new ClaimRebalancer(environment.output());
+    this.proposals = new ProposedAlerts(state, environment);
     this.lanes = lanes;
   }
 
@@ -93,7 +85,7 @@ final class LaneEvaluator {
     if (before.lane() != later.lane() || !before.unheard().equals(later.unheard())) {
       state.openKeys().forEach(state::wake);
     }
-    proposals.values().removeIf(this::wakeAnswered);
+    proposals.wakeAnswered();
   }
 
   /** Wakes the keys that wait for the watermark, or for a request that may be lost. */
@@ -259,7 +251,7 @@ final class LaneEvaluator {
     EvaluationContext then = input.key().context();
     LaneRule rule = input.key().rule();
     Span ends = input.ends();
-    decision.alerts().forEach(alert -> propose(key, alert));
+    decision.alerts().forEach(alert -> proposals.propose(key, alert));
     key.waiting = Span.hull(decision.waiting(), key.waiting);
     key.pending = Span.hull(decision.pending(), key.pending);
     key.needsBeat |= decision.needsBeat();
@@ -311,45 +303,6 @@ final class LaneEvaluator {
     }
     int first = PushedEvent.indexOf(key.events(), pending.firstMs());
     return first < key.events().size() ? key.events().get(first).timeMs() : state.context().nowMs();
-  }
-
-  private void propose(OpenKey key, Command.Alert alert) {
-    AlertProposer.Ticket ticket = environment.proposer().propose(alert);
-    key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
-    proposals
-        .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
-        .add(new Proposal(alert, ticket, key));
-  }
-
-  /**
-   * Wakes the keys whose alerts have reached the log or were lost, and returns whether none is
-   * left. A lost alert that can still be on time is proposed again as it is, since it is still
-   * true, and working it out anew could take further round trips.
-   */
-  private boolean wakeAnswered(ArrayDeque<Proposal> queue) {
-    while (!queue.isEmpty() && queue.element().ticket().isDone()) {
-      Proposal done = queue.remove();
-      Command.Alert alert = done.alert();
-      if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
-          && alert.unheard().equals(state.context().unheardNames())
-          && !isStoodFor(alert)
-          && state.openKey(alert.key()) == done.key()) {
-        propose(done.key(), alert);
-      } else {
-        state.wake(done.key());
-      }
-    }
-    return queue.isEmpty();
-  }
-
-  private boolean isStoodFor(Command.Alert alert) {
-    long quietMs = environment.alertLog().ruleOf(alert).quietMs();
-    Long near =
-        environment
-            .alertLog()
-            .alertedEnds(alert.rule(), alert.key())
-            .higher(alert.endMs() - quietMs);
-    return near != null && near - alert.endMs() < quietMs;
   }
 
   private boolean takeRecheckIfDue(OpenKey key) {

@@ -1,0 +1,71 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.Command;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The alerts of one lane in one shard that are on their way to the log. */
+final class ProposedAlerts {
+  private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
+
+  private final LaneState state;
+  private final ShardEnvironment environment;
+
+  /** By the name of the rule, in the order in which they reach the log. */
+  private final Map<String, ArrayDeque<Proposal>> proposals = new LinkedHashMap<>();
+
+  ProposedAlerts(LaneState state, ShardEnvironment environment) {
+    this.state = state;
+    this.environment = environment;
+  }
+
+  boolean isEmpty() {
+    return proposals.isEmpty();
+  }
+
+  void wakeAnswered() {
+    proposals.values().removeIf(this::wakeAnswered);
+  }
+
+  void propose(OpenKey key, Command.Alert alert) {
+    AlertProposer.Ticket ticket = environment.proposer().propose(alert);
+    key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
+    proposals
+        .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
+        .add(new Proposal(alert, ticket, key));
+  }
+
+  /**
+   * Wakes the keys whose alerts have reached the log or were lost, and returns whether none is
+   * left. A lost alert that can still be on time is proposed again as it is, since it is still
+   * true, and working it out anew could take further round trips.
+   */
+  private boolean wakeAnswered(ArrayDeque<Proposal> queue) {
+    while (!queue.isEmpty() && queue.element().ticket().isDone()) {
+      Proposal done = queue.remove();
+      Command.Alert alert = done.alert();
+      if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
+          && alert.unheard().equals(state.context().unheardNames())
+          && !isStoodFor(alert)
+          && state.openKey(alert.key()) == done.key()) {
+        propose(done.key(), alert);
+      } else {
+        state.wake(done.key());
+      }
+    }
+    return queue.isEmpty();
+  }
+
+  private boolean isStoodFor(Command.Alert alert) {
+    long quietMs = environment.alertLog().ruleOf(alert).quietMs();
+    Long near =
+        environment
+            .alertLog()
+            .alertedEnds(alert.rule(), alert.key())
+            .higher(alert.endMs() - quietMs);
+    return near != null && near - alert.endMs() < quietMs;
+  }
+}
