@@ -142,6 +142,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public HttpServer serve(HttpServer.Settings settings) throws IOException {
+    WarmupCluster.runInBackground();
     return Api.forCoordinator(settings, this);
   }
 
