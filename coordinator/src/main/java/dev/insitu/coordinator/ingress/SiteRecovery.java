@@ -20,6 +20,7 @@ final class SiteRecovery {
   private boolean repeat;
   private int nextPart;
   private long progressMs;
+  private long sentMs;
   private int tries;
 
   SiteRecovery(Recover.Scope scope) {
@@ -88,8 +89,18 @@ final class SiteRecovery {
       request = null;
       tries++;
     }
-    if (shards == Shards.NONE || (request != null && !repeat)) {
+    if (shards == Shards.NONE) {
       return null;
+    }
+    if (request != null && !repeat) {
+      // A cut toward the site loses requests without a sign. A repeat restarts nothing, so it needs
+      // no backoff.
+      boolean unanswered =
+          nextPart == 0
+              && siteIsAnswering
+              && Math.abs(nowMs - sentMs) > Timeouts.ALERT_DEADLINE_MS / 2;
+      sentMs = unanswered ? nowMs : sentMs;
+      return unanswered ? request : null;
     }
     if (request == null) {
       request = new Recover(ids.getAsLong(), shards, scope, from, settledBeat);
@@ -97,6 +108,7 @@ final class SiteRecovery {
     }
     repeat = false;
     progressMs = nowMs;
+    sentMs = nowMs;
     return request;
   }
 }
