@@ -3,29 +3,49 @@ package dev.insitu.node.link;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Hands the messages of one connection on, and stops reading it while the receiver lags. */
+/**
+ * Hands the messages of one connection on, and stops reading it while the receiver lags.
+ *
+ * <p>A gateway passes most restatements on to its neighbours, and sites can send them faster than
+ * those links take them. One that is dropped there starts its site's recovery anew, so they wait
+ * here until there is room.
+ */
 final class Inbox {
   private static final int LIMIT_BYTES = 32 * 1024;
+  private static final int LINGERS_PER_LOOK = 5;
+
+  private record Delivery(String from, Message message, int bytes) {}
 
   private final Supplier<Topology> topology;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
   private final BiPredicate<String, Message> interceptor;
+  private final BooleanSupplier neighboursLag;
   private final Channel channel;
+  private final Queue<Delivery> held = new ArrayDeque<>();
   private final AtomicInteger waitingBytes = new AtomicInteger();
+
+  /** Whether a restatement is with the receiver, or waits for the next look at the neighbours. */
+  private boolean waiting;
 
   Inbox(
       Supplier<Topology> topology,
       Executor executor,
       BiConsumer<String, Message> receiver,
       BiPredicate<String, Message> interceptor,
+      BooleanSupplier neighboursLag,
       Channel channel) {
+    this.neighboursLag = neighboursLag;
     this.topology = topology;
     this.executor = executor;
     this.receiver = receiver;
@@ -44,14 +64,39 @@ final class Inbox {
     if (waitingBytes.addAndGet(bytes) >= LIMIT_BYTES) {
       throttle();
     }
-    executor.execute(
-        () -> {
-          int before = waitingBytes.getAndAdd(-bytes);
-          if (before >= LIMIT_BYTES && before - bytes < LIMIT_BYTES && channel.isActive()) {
-            channel.eventLoop().execute(this::throttle);
-          }
-          receiver.accept(from, message);
-        });
+    held.add(new Delivery(from, message, bytes));
+    handOn();
+  }
+
+  private void handOn() {
+    while (!waiting && !held.isEmpty()) {
+      boolean paced = held.element().message() instanceof Message.Restatements;
+      waiting = paced;
+      if (paced && neighboursLag.getAsBoolean()) {
+        channel
+            .eventLoop()
+            .schedule(this::resume, Peer.LINGER_MICROS * LINGERS_PER_LOOK, TimeUnit.MICROSECONDS);
+      } else {
+        Delivery next = held.remove();
+        executor.execute(() -> receive(next, paced));
+      }
+    }
+  }
+
+  private void resume() {
+    waiting = false;
+    handOn();
+  }
+
+  private void receive(Delivery delivery, boolean paced) {
+    int before = waitingBytes.getAndAdd(-delivery.bytes());
+    if (before >= LIMIT_BYTES && before - delivery.bytes() < LIMIT_BYTES && channel.isActive()) {
+      channel.eventLoop().execute(this::throttle);
+    }
+    receiver.accept(delivery.from(), delivery.message());
+    if (paced && !channel.eventLoop().isShuttingDown()) {
+      channel.eventLoop().execute(this::resume);
+    }
   }
 
   /** Counts bytes that wait to be decoded. Only the event loop may call it. */

@@ -18,6 +18,10 @@ final class Outbox {
   static final int CONGESTED_BYTES = 16 * 1024;
 
   static final int FULL_BYTES = 4 * 1024 * 1024;
+
+  /** Checkpoints alone never fill an outbox so far, as they wait while it is congested. */
+  private static final int LAGGING_BYTES = FULL_BYTES / 16;
+
   private static final int BATCH_BYTES = 64 * 1024;
   private static final int MESSAGE_GUESS_BYTES = 32;
   private static final int RECORD_GUESS_BYTES = 10;
@@ -70,6 +74,10 @@ final class Outbox {
 
   synchronized boolean isCongested() {
     return backlogBytes >= CONGESTED_BYTES;
+  }
+
+  synchronized boolean lags() {
+    return backlogBytes >= LAGGING_BYTES;
   }
 
   static int guessBytes(Message message) {

@@ -24,7 +24,7 @@ final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
   /** Lets messages that are sent together share a TLS record and a TCP segment. */
-  private static final long LINGER_MICROS = 1_000;
+  static final long LINGER_MICROS = 1_000;
 
   final String name;
   final TrafficClass trafficClass;
@@ -82,6 +82,10 @@ final class Peer {
     if (flushDue.compareAndSet(false, true)) {
       loop.schedule(this::flush, LINGER_MICROS, TimeUnit.MICROSECONDS);
     }
+  }
+
+  boolean isLive() {
+    return !live.isEmpty();
   }
 
   void setStanding(boolean kept) {
