@@ -17,10 +17,16 @@ final class Outbox {
   /** An eighth of a second of a 1 Mbit/s link. */
   static final int CONGESTED_BYTES = 16 * 1024;
 
+  /**
+   * A new standby gets every key, and a sender that looks every few milliseconds must keep its link
+   * busy.
+   */
+  private static final int NEAR_CONGESTED_BYTES = 10 * CONGESTED_BYTES;
+
   static final int FULL_BYTES = 4 * 1024 * 1024;
 
   /** Checkpoints alone never fill an outbox so far, as they wait while it is congested. */
-  private static final int LAGGING_BYTES = FULL_BYTES / 16;
+  private static final int LAGGING_BYTES = FULL_BYTES / 8;
 
   private static final int BATCH_BYTES = 64 * 1024;
   private static final int MESSAGE_GUESS_BYTES = 32;
@@ -30,9 +36,11 @@ final class Outbox {
 
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final LinkCounters counters;
+  private final int congestedBytes;
   private long backlogBytes;
 
-  Outbox(LinkCounters counters) {
+  Outbox(boolean distant, LinkCounters counters) {
+    this.congestedBytes = distant ? CONGESTED_BYTES : NEAR_CONGESTED_BYTES;
     this.counters = counters;
   }
 
@@ -73,7 +81,7 @@ final class Outbox {
   }
 
   synchronized boolean isCongested() {
-    return backlogBytes >= CONGESTED_BYTES;
+    return backlogBytes >= congestedBytes;
   }
 
   synchronized boolean lags() {

@@ -68,7 +68,7 @@ final class Peer {
     this.distant = distant;
     this.arbiter = arbiter;
     this.counters = counters;
-    this.outbox = new Outbox(counters);
+    this.outbox = new Outbox(distant, counters);
     this.loop = loop;
     this.dialer = dialer;
   }
