@@ -1,0 +1,53 @@
+# What the sharded coordinator can carry
+
+These figures replace those of [the old coordinator](coordinator-memory.md). Each is from one run on virtual machines, whose speeds
+differ by up to a factor of two. A core here is a virtual one. The drivers were throwaway programs, and are not in the repository.
+
+## Heap in a storm of three hours
+
+This is simulated and extrapolated. We played the three example rules at 400 sites, with two coordinators in each location and a storm
+on 5% of the phones from the start. Every 15 minutes we walked the objects of the active location's coordinators, which are the owners and
+their near copies, and added up their sizes. The alert store is left out, as it is on disk. The last column extends the line
+through the two sizes, at their highest readings, to 30 million phones.
+
+| storm | build | 40,000 phones | 120,000 phones | 30 million phones |
+| --- | --- | --- | --- | --- |
+| `storm` | before 1052f7d | 25.5 MB | 71.1 MB | 17.1 GB |
+| `storm` | after | 20.5 MB | 55.9 MB | **13.3 GB** |
+| `mixed` | before 1052f7d | 17.3 MB | 47.0 MB | 11.1 GB |
+| `mixed` | after | 14.8 MB | 38.0 MB | **8.7 GB** |
+
+The heap stops growing after about 45 minutes. The aim was 16 GB, which the live objects meet. A real heap must be larger: sites are throttled
+once the owners' own estimate passes a third of it. That estimate extends to 10.8 GB in the `storm`, so a location needs about 33 GB of heap to refuse nothing.
+The simulated coordinators had no budget, so we did not see refusals or their absence directly.
+
+The change packs keys of up to 256 events and sites, where it was 64, and leaves the key's own text out of each event.
+
+## Pushed events a core-second
+
+Eight real sites pushed every event (`central`) to coordinators that were pinned to their cores, with no added delay. All events were of a
+`mixed` storm, under the main rule with a window of 30 s, so that a steady state comes soon. The rate rose every 15 s. The limit is the
+last step before a site first refused a batch. Processor time is the whole process's, with TLS, decoding, the collector and the alert log. The commit is 2def9e2.
+
+| coordinators | limit, events a second | cores used there | events a core-second | against the first row |
+| --- | --- | --- | --- | --- |
+| one, with one core | 15,000 | 0.6 | 25,000 | |
+| one, with four cores | 56,000 | 1.8 | 32,000 | **3.7** |
+| four, with one core each | 32,000 | 2.3 | 14,000 | **2.1** |
+
+An earlier run of the second row, with a faster rise, reached 80,000 a second at 37,000 to 41,000 a core-second, but had one refusal on the way.
+A steady 30,000 a second took 38,000 a core-second. So **the aim of 40,000 is missed, narrowly, and so is three times the load for four times the coordinators.**
+Four coordinators pass three quarters of all events on, and copy every changed key to a neighbour, which a single one does not do.
+No alert was late below these limits. Above them, four coordinators had alerts of up to 4.7 s before backpressure caught up.
+
+The limit comes at about half of the cores, since all sites report on the same beat, and backpressure sets in when keys wait for a quarter of a second.
+
+The first profile had over half of a shard's time in unpacking keys. Two things were behind it. Every event of a key was decoded, though most are older than the
+window that is evaluated, so values are now decoded when they are read. And each byte's bounds check was a real call, which we put down to the compiler's rule against inlining methods of
+an exception class. The profile is flat now: evaluation has a quarter of the shards' time, and link decoding a quarter of all.
+
+## Alerts a second
+
+The same sites sent three calls for each new phone, each three a match, to one coordinator with four cores. The rate rose from 1,000 to 10,000 alerts
+a second in 100 s. All 550,000 were served, with no refusal. At 5,000 a second the slowest took 667 ms from its last event's time, and at 10,000 it took 777 ms and 1.4 cores.
+The slowest of all, 1,015 ms, was in the first seconds. The log had one member and no delay, so a real one adds a round trip or two. We counted these alerts, and did not hold them against the reference.
