@@ -206,12 +206,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     boolean caughtUp = chassis.log().isCaughtUp();
     if (!tracking) {
       tracking = true;
-      livenessThread.repeat(
-          Chassis.POLL_MS,
+      Runnable poll =
           () ->
               coordinator
                   .liveness()
-                  .poll(chassis.hindrance().isEmpty(), steadyMs(), chassis.nowMs()));
+                  .poll(chassis.hindrance().isEmpty(), steadyMs(), chassis.nowMs());
+      // While the links are not read, silence says nothing, so their stalls must count as pauses.
+      chassis.links().repeat(Chassis.POLL_MS, () -> livenessThread.execute(poll));
     }
     coordinator.poll(chassis.nowMs());
     if (caughtUp) {

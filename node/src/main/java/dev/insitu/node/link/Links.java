@@ -138,6 +138,14 @@ public final class Links implements Network, AutoCloseable {
     return peer != null && peer.outbox.isCongested();
   }
 
+  /**
+   * Runs a short task at intervals on the thread that reads the links, and so not while that
+   * stalls.
+   */
+  public void repeat(long periodMs, Runnable task) {
+    loop.scheduleWithFixedDelay(task, 0, periodMs, TimeUnit.MILLISECONDS);
+  }
+
   /** The totals for links within this node's site or location. */
   public LinkCounters near() {
     return near;
