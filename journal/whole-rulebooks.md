@@ -96,6 +96,9 @@ nearly every key is just under one of them. The three example rules take 3 µs, 
   unlikely steps, and asking one claimant fewer to release. Travellers are over half of that figure.
 - **We guessed that evicting pushed events after two windows was safe.** The answer to a pull can hold
   events of the window before, which were then fetched again: 11 bytes in a storm. It is three now.
+- **A new seed cost 1,702 on sparse keys,** where the three that we had tuned on cost under 300. Two early broadcasts made a quarter of the sites give up
+  the allowance, claiming overspent, and they pushed everything for the rest of the run. Each time that they tried again, their own pushes hid that light claims
+  were the cost. They now forget those, and return at once to an allowance that had been paying. That seed now costs 262 in its last third, but still about 700 in its first half hour.
 
 ## What is still missed: sparse keys
 

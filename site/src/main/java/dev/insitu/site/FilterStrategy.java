@@ -70,6 +70,14 @@ final class FilterStrategy {
   /** What claiming the keys that rely on the allowance would cost, as last estimated. */
   private double claimsSpared;
 
+  /** Whether filtering was paying when the allowance was last given up. */
+  private boolean allowancePaid;
+
+  /**
+   * What giving up the allowance has cost beyond the estimate. It doubles with each such mistake.
+   */
+  private double mistaken;
+
   private double sparedPerHorizon;
   private long estimatedMs = Time.DAWN;
   private long strayMs = Time.DAWN;
@@ -145,7 +153,8 @@ final class FilterStrategy {
   private void giveUp(long nowMs) {
     if (mode == Mode.CLAIMING
         && recentLightClaims > recentSaid / 2
-        && nowMs - triedAllowanceMs > HORIZON_MS) {
+        && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
+      mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
       tryAllowance(nowMs);
     } else {
       boolean relapse = nowMs - changedMs < pushingForMs;
@@ -172,8 +181,9 @@ final class FilterStrategy {
     regret = Math.max(0, regret - sparedPerHorizon * (nowMs - strayMs) / HORIZON_MS);
     regret += pulls * (REQUEST + REPLY) + (alone ? EXCHANGE : 0);
     strayMs = nowMs;
-    if (regret > claimsSpared + EXCHANGE) {
+    if (regret > claimsSpared + mistaken + EXCHANGE) {
       change(Mode.CLAIMING, nowMs);
+      allowancePaid = credit > 0;
     }
   }
 
@@ -203,7 +213,12 @@ final class FilterStrategy {
   }
 
   void change(Mode next, long nowMs) {
-    credit = mode == Mode.PUSHING ? 0 : credit;
+    if (mode == Mode.PUSHING) {
+      // What was pushed says nothing about what filtering spends its bytes on.
+      credit = 0;
+      recentSaid = 0;
+    }
+    allowancePaid = false;
     mode = next;
     changedMs = nowMs;
     regret = 0;
