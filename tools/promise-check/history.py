@@ -32,7 +32,7 @@ class History:
         """Each version of an added rule, as a rule named NAME@VERSION."""
         added, in_force = {}, {}
         for note in self.notes["change"]:
-            if "rule" not in note:
+            if "rule" not in note or note["status"] == 400:
                 continue
             is_known = 200 <= note["status"] < 300
             earliest, latest = [note["body"]["effective_at"]] * 2 if is_known else (
