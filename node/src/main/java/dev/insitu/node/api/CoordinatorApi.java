@@ -43,6 +43,9 @@ public interface CoordinatorApi extends NodeApi {
 
   CompletableFuture<RuleChange> deleteRule(String name);
 
+  /** Completes when this coordinator knows of every change that was confirmed before the call. */
+  CompletableFuture<?> catchUp();
+
   /** How the rule would be watched if it were put now. */
   Explanation explain(Rule rule);
 

@@ -59,9 +59,16 @@ final class RuleRoutes {
         });
   }
 
+  /**
+   * A coordinator that is behind would refuse a good rule for a column that it has yet to hear of.
+   */
   private CompletableFuture<Reply> put(Request request) {
     String name = request.arguments().get(0);
-    Rule rule = parse(request.body());
+    byte[] text = request.body();
+    return coordinator.catchUp().thenComposeAsync(current -> put(name, parse(text)));
+  }
+
+  private CompletableFuture<Reply> put(String name, Rule rule) {
     if (!rule.name().equals(name)) {
       throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
     }

@@ -335,6 +335,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public CompletableFuture<?> catchUp() {
+    return chassis.askUpToDate(this::streams);
+  }
+
+  @Override
   public CompletableFuture<RuleChange> deleteRule(String name) {
     return ruleChanges.delete(name);
   }

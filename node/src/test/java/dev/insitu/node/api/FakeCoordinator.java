@@ -84,6 +84,11 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public CompletableFuture<?> catchUp() {
+    return completedFuture(List.of());
+  }
+
+  @Override
   public CompletableFuture<RuleChange> deleteRule(String name) {
     return CompletableFuture.failedFuture(Problem.notFound("no such rule"));
   }
