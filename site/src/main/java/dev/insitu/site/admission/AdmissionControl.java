@@ -148,8 +148,10 @@ public final class AdmissionControl {
       inBeatMs = 0;
     }
     // Two commits make every report somewhat late. A queue builds once it misses the next beat.
-    if (nowMs - reportedMs > 2L * beatMs) {
-      filter.slowDown(LEAST_FILTER_RATE);
+    // Cheap events are held back only a beat later still, when their alerts are about to be late.
+    long lagMs = nowMs - reportedMs;
+    if (lagMs > 2L * beatMs) {
+      filter.slowDown(lagMs > 3L * beatMs ? LEAST_FILTER_RATE : USUAL_FILTER_RATE / 2);
     } else {
       filter.confirm();
     }

@@ -104,9 +104,9 @@ final class FairQueue {
   /** The real queue is too long. Lowers the rate below what is being used, down to a floor. */
   void slowDown(double leastRate) {
     calmBeats = 0;
-    if (beatsSinceCut >= FEEDBACK_BEATS) {
+    if (beatsSinceCut >= FEEDBACK_BEATS && rate > leastRate) {
       beatsSinceCut = 0;
-      rate = Math.min(rate, Math.max(leastRate, CUT * Math.min(rate, usedRate)));
+      rate = Math.max(leastRate, CUT * Math.min(rate, usedRate));
     }
   }
 

@@ -128,6 +128,16 @@ class AdmissionControlTest {
     assertThat(refused).isEmpty();
   }
 
+  @Test
+  void cheapEventsAreRefusedOnlyWhenTheirAlertsWouldBeLate() {
+    filterLagMs = 1_400;
+    run(10, tick -> offer("switch", new Load(2_000 * 1_000, 1)));
+    assertThat(refused).isEmpty();
+    filterLagMs = 1_600;
+    run(10, tick -> offer("switch", new Load(2_000 * 1_000, 1)));
+    assertThat(refused).containsKey("switch");
+  }
+
   /** A coordinator that complains above 200 ms of work. It notes what waits, and the most ever. */
   private void serve(int capacity, long[] waiting) {
     waiting[0] =
