@@ -155,7 +155,7 @@ final class LaneEvaluator {
       OpenKey.Background costly = key.background.get(rule);
       PullRound pull = key.pulls.get(member.id());
       if (costly != null) {
-        costly.deferred = own.hull(costly.deferred);
+        costly.deferred = Span.hull(fresh, costly.deferred);
       } else if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
         key.waiting = own.hull(key.waiting);
         undecided.add(rule);
@@ -240,7 +240,10 @@ final class LaneEvaluator {
       again = input.ends().hull(again);
     }
     if (again != null) {
-      state.reopen(key.state.key, again);
+      // These ends are no news to the other rules. Two costly ones would else wake each other for
+      // ever.
+      key.waiting = again.hull(key.waiting);
+      state.wake(key);
     } else if (key.fresh == null) {
       closeIfDecided(key);
     }
@@ -342,7 +345,7 @@ final class LaneEvaluator {
     key.pending = null;
     key.needsBeat = false;
     key.needsWatermark = false;
-    key.proposed.removeIf(alert -> alert.ticket().isDone());
+    key.forgetAnsweredProposals();
 
     ends = ends == null ? null : ends.within(context.horizonMs(), Time.FOREVER - 1);
     return ends == null || ends.isEmpty() ? null : ends;

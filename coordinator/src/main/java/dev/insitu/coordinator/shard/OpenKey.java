@@ -7,6 +7,7 @@ import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,21 @@ final class OpenKey {
 
   OpenKey(KeyState state) {
     this.state = state;
+  }
+
+  /** An evaluation in the background may count on an alert that was lost, so it is done again. */
+  void forgetAnsweredProposals() {
+    for (Iterator<Proposed> each = proposed.iterator(); each.hasNext(); ) {
+      Proposed alert = each.next();
+      if (alert.ticket().isDone()) {
+        each.remove();
+        Background costly = background.get(alert.rule());
+        if (costly != null) {
+          costly.deferred =
+              new Span(alert.endMs(), alert.endMs()).hull(costly.ends).hull(costly.deferred);
+        }
+      }
+    }
   }
 
   /** The first end that is not decided, or {@link Time#FOREVER}. */
