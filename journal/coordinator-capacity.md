@@ -15,9 +15,9 @@ through the two sizes, at their highest readings, to 30 million phones.
 | `storm` | before 1052f7d | 25.5 MB | 71.1 MB | 17.1 GB |
 | `storm` | after | 20.5 MB | 55.9 MB | **13.3 GB** |
 | `mixed` | before 1052f7d | 17.3 MB | 47.0 MB | 11.1 GB |
-| `mixed` | after | 14.8 MB | 38.0 MB | **8.7 GB** |
+| `mixed` | after | 14.8 MB | 38.3 MB | **8.8 GB** |
 
-The heap stops growing after about 45 minutes. The aim was 16 GB, which the live objects meet. A real heap must be larger: sites are throttled
+The heap stops growing after about 45 minutes. We stopped the larger `storm` after the change at two and a half hours. The aim was 16 GB, which the live objects meet. A real heap must be larger: sites are throttled
 once the owners' own estimate passes a third of it. That estimate extends to 10.8 GB in the `storm`, so a location needs about 33 GB of heap to refuse nothing.
 The simulated coordinators had no budget, so we did not see refusals or their absence directly.
 
