@@ -17,6 +17,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
 - [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).
+- [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 
 **Keeping data**
 - [The replication library](replication-library.md), [the layer on Ratis before it](replication-on-ratis.md), [the libraries' bugs](library-bugs/README.md) and [the vote gate](vote-gate.md).
