@@ -10,12 +10,12 @@ time from wall clocks that had been set 9 s ahead.
 ## What a node remembers
 
 Each node now keeps one line in the file `clock` of its data folder: a reading of cluster time, beside
-the machine's steady clock, the name of its boot, and its wall clock. It is written once a minute, and within a quarter of a
+the machine's monotonic clock, the name of its boot, and its wall clock. It is written once a minute, and within a quarter of a
 second when one of those clocks has moved against the others. At a start it gives one of three kinds of recollection.
 
 | kind | when | how right |
 | --- | --- | --- |
-| by the steady clock | the same boot, no suspension, and under an hour old | exact, whatever the wall clock did |
+| by the monotonic clock | the same boot, no suspension, and under an hour old | exact, whatever the wall clock did |
 | by the wall clock | otherwise | right unless the wall clock was set while the node was down |
 | the bare wall clock | no memory, a damaged one, or a wall clock that now reads earlier than it did then | a guess, but never before the memory |
 
@@ -32,13 +32,13 @@ recollection is of a better kind doesn't take the proposal, and the lead changes
 - **The log's last `saved_at` alone** is a lower bound, and says nothing of how long the site was down. It
   already keeps `saved_at` from running backwards.
 - **The wall clock's offset alone** fails in just the case that the check made: a clock set before a restart.
-- **The uptime as the steady clock** counts suspensions, but some containers are shown an uptime of their
+- **The uptime as the monotonic clock** counts suspensions, but some containers are shown an uptime of their
   own under the host's boot. So the uptime only detects suspensions. That matters more than it did: a restart used
   to cure a cluster whose machines had all slept, and now it would remember the lost hours.
 - **Passing on the median** instead of each node's own recollection would let one wrong disk vote twice.
 
 Senders' clocks were estimated against cluster time, so a step forward looked like a delayed request for
-4 s. They are now estimated against the steady clock, and follow a step at once.
+4 s. They are now estimated against the monotonic clock, and follow a step at once.
 
 ## What was tested
 

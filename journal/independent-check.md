@@ -181,7 +181,7 @@ Run 4's first three findings did not recur. Under packet loss no healthy site wa
 
 Two things were not tried. Datagrams alone were to be dropped at one site, but the machines have neither
 `iptables` nor `nft`. And a power loss here kills the programs and drops unsynced writes, but the kernel
-and its steady clock run on. So the clock results say nothing of a machine that was really off.
+and its monotonic clock run on. So the clock results say nothing of a machine that was really off.
 
 ## Run 6
 

@@ -16,7 +16,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Site;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -96,7 +96,7 @@ public final class Soak implements Network {
         batch.add(calls.next());
       }
       long nowMs = batch.get(batch.size() - 1).time() + 1;
-      byte[] encoded = Saves.encode(new Batch(Traffic.CALLS, new Batch.Identity(index, 0, 0), 0, batch));
+      byte[] encoded = BatchCodec.encode(new Batch(Traffic.CALLS, new Batch.Identity(index, 0, 0), 0, batch));
       run(() -> site.poll(nowMs));
       run(() -> log.add(site.entryFor(List.of(encoded), nowMs)));
       events += batch.size();

@@ -46,8 +46,8 @@ final class ConsoleTour implements AutoCloseable {
             .launch(new BrowserType.LaunchOptions().setExecutablePath(chromium))
             .newPage();
     page.setViewportSize(1440, 900);
-    page.setDefaultTimeout(TestCluster.PATIENCE_MS);
-    PlaywrightAssertions.setDefaultAssertionTimeout(TestCluster.PATIENCE_MS);
+    page.setDefaultTimeout(TestCluster.TIMEOUT_MS);
+    PlaywrightAssertions.setDefaultAssertionTimeout(TestCluster.TIMEOUT_MS);
     page.onPageError(complaints::add);
     page.onDialog(dialog -> complaints.add("a script opened a dialog"));
     page.onConsoleMessage(

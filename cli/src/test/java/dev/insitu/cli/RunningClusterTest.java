@@ -69,7 +69,7 @@ class RunningClusterTest {
   @Order(1)
   void nothingIsLostAndEachMatchIsAlertedOnceThroughAKillAndACut() throws Exception {
     TrafficSpec traffic =
-        TrafficSpec.of(Scenario.ORDINARY, 1, TestCluster.SITES, 2_000, Time.FOREVER)
+        TrafficSpec.of(Scenario.ORDINARY, 1, TestCluster.SITES, 2_000, Time.MAX_TIME)
             .withFraudsPerMinute(60, 1_000);
     FaultPlan faults = new FaultPlan(List.of(Harm.KILL, Harm.CUT), Aim.SITE_LEADER, 2, 4_000);
 

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Real processes with the example rules, driven through the command line. */
 record TestCluster(Path folder, LocalCluster processes) {
   static final int SITES = 3;
-  static final long PATIENCE_MS = 60_000;
+  static final long TIMEOUT_MS = 60_000;
   static final Path RULES = Path.of("../examples/rules.sql");
 
   static TestCluster up(Path folder) throws IOException {
@@ -50,7 +50,7 @@ record TestCluster(Path folder, LocalCluster processes) {
 
   /** Waits until the condition holds, or patience ends. The caller asserts what must be so. */
   static void await(Callable<Boolean> condition) throws Exception {
-    long limitNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MS);
+    long limitNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
     while (!condition.call() && System.nanoTime() < limitNanos) {
       Thread.sleep(250);
     }

@@ -31,10 +31,10 @@ public record ClockMemory(long clusterMs, String boot, long bootMs, long wallMs)
     return passedMs >= 0
         ? recollection(ClockSourceRank.WALL_MEMORY, passedMs, now)
         : new ClockOffsetEstimate(
-            ClockSourceRank.WALL, Math.max(clusterMs, now.wallMs()) - now.steadyMs(), 0);
+            ClockSourceRank.WALL, Math.max(clusterMs, now.wallMs()) - now.monotonicMs(), 0);
   }
 
   private ClockOffsetEstimate recollection(ClockSourceRank trust, long passedMs, Moment now) {
-    return new ClockOffsetEstimate(trust, clusterMs + passedMs - now.steadyMs(), 0);
+    return new ClockOffsetEstimate(trust, clusterMs + passedMs - now.monotonicMs(), 0);
   }
 }

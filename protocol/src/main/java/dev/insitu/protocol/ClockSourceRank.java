@@ -11,7 +11,7 @@ enum ClockSourceRank {
   /** A wall clock, and a memory of how far it was off. Wrong if it has been set since. */
   WALL_MEMORY,
   PROPOSED_FROM_WALL_MEMORY,
-  /** A memory of cluster time against a steady clock that has run ever since. */
+  /** A memory of cluster time against a monotonic clock that has run ever since. */
   BOOT_MEMORY,
   PROPOSED_FROM_BOOT_MEMORY,
   /** Running nodes have handed it on from an authority. */

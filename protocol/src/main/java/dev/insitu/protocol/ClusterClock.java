@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * One node's view of cluster time: its own steady clock plus an offset learned from its peers.
+ * One node's view of cluster time: its own monotonic clock plus an offset learned from its peers.
  *
  * <p>The lead of the active team is the authority. Only when nobody within reach knows cluster time
  * do the nodes go by their {@link ClockOffsetEstimates}. A site then makes do with those of its
@@ -35,7 +35,7 @@ public final class ClusterClock {
   private volatile boolean set;
   private volatile boolean memorable;
   private ClockSourceRank trust;
-  private long guessAtMs = Time.FOREVER;
+  private long guessAtMs = Time.MAX_TIME;
   private boolean leading;
   private String source = "";
   private long refreshedMs;
@@ -51,7 +51,7 @@ public final class ClusterClock {
     this.coordinators = Set.copyOf(topology.coordinators());
     this.atSite = !coordinators.contains(node);
 
-    this.startedMs = start.steadyMs();
+    this.startedMs = start.monotonicMs();
     this.nextPingMs = startedMs;
     this.offsetMs = start.wallMs() - startedMs;
     ClockOffsetEstimate own =
@@ -74,16 +74,16 @@ public final class ClusterClock {
   }
 
   /** Cluster time. This and the next three methods may be called from any thread. */
-  public long now(long steadyMs) {
-    return steadyMs + offsetMs;
+  public long now(long monotonicMs) {
+    return monotonicMs + offsetMs;
   }
 
   /**
    * Cluster time or somewhat less. A site saves and closes by this: if a guess were ahead, its
    * events would get no verdict until true time had caught up.
    */
-  public long notAhead(long steadyMs) {
-    return now(steadyMs) - doubtMs;
+  public long notAhead(long monotonicMs) {
+    return now(monotonicMs) - doubtMs;
   }
 
   public boolean isSet() {
@@ -93,18 +93,19 @@ public final class ClusterClock {
   /** What to keep for the next start. A guess is not kept, or it would return as a certainty. */
   public Optional<ClockMemory> memory(Moment now) {
     return memorable
-        ? Optional.of(new ClockMemory(now(now.steadyMs()), now.boot(), now.bootMs(), now.wallMs()))
+        ? Optional.of(
+            new ClockMemory(now(now.monotonicMs()), now.boot(), now.bootMs(), now.wallMs()))
         : Optional.empty();
   }
 
   /** Tells a coordinator's clock who is the authority: the active location's lead, or nobody. */
-  public void followLead(String lead, long steadyMs) {
+  public void followLead(String lead, long monotonicMs) {
     boolean active = lead.equals(node);
     if (!active && !lead.isEmpty() && !lead.equals(source)) {
-      refreshFrom(lead, steadyMs);
+      refreshFrom(lead, monotonicMs);
     }
     if (leading && !active) {
-      nextPingMs = steadyMs;
+      nextPingMs = monotonicMs;
     }
     leading = active;
     if (leading && !set) {
@@ -113,44 +114,44 @@ public final class ClusterClock {
   }
 
   /** Asks peers for the time when that is due, and returns when to call again at the latest. */
-  public long poll(long steadyMs) {
-    guessAtMs = Math.min(guessAtMs, steadyMs + FRESH_MS);
-    if (!set && atSite && steadyMs >= guessAtMs) {
+  public long poll(long monotonicMs) {
+    guessAtMs = Math.min(guessAtMs, monotonicMs + FRESH_MS);
+    if (!set && atSite && monotonicMs >= guessAtMs) {
       guess();
     }
-    if (steadyMs >= nextPingMs) {
+    if (monotonicMs >= nextPingMs) {
       for (String peer : peers) {
         // The last source is asked alone, and the other coordinators only if it is silent.
         if (!trust.isLive()
             || (!leading
                 && (retryMs == RETRY_MS ? peer.equals(source) : coordinators.contains(peer)))) {
-          network.send(peer, new Message.Ping(steadyMs));
+          network.send(peer, new Message.Ping(monotonicMs));
         }
       }
-      nextPingMs = steadyMs + retryMs;
+      nextPingMs = monotonicMs + retryMs;
       retryMs = Math.min(retryMs + RETRY_MS, trust.isLive() ? 30_000 : 1_000);
     }
     return nextPingMs;
   }
 
   /** Sees every message, and returns whether this one was only about time. */
-  public boolean receive(String from, Message message, long steadyMs) {
+  public boolean receive(String from, Message message, long monotonicMs) {
     if (message instanceof Message.Ping ping) {
-      network.send(from, answer(ping, steadyMs));
+      network.send(from, answer(ping, monotonicMs));
       return true;
     }
     if (message instanceof Message.Pong pong) {
-      long roundTripMs = steadyMs - pong.sentMs();
+      long roundTripMs = monotonicMs - pong.sentMs();
       // A reading errs by at most half its round trip.
       if (pong.sentMs() >= startedMs
           && roundTripMs >= 0
           && roundTripMs <= 2 * (Time.CLOCK_TOLERANCE_MS - ownErrorMs())) {
         ClockSourceRank theirs = ClockSourceRank.of(pong.trust());
-        long theirOffsetMs = pong.clusterMs() + roundTripMs / 2 - steadyMs;
+        long theirOffsetMs = pong.clusterMs() + roundTripMs / 2 - monotonicMs;
         if (theirs.isRecollection()) {
           consider(from, new ClockOffsetEstimate(theirs, theirOffsetMs, roundTripMs));
         } else {
-          learn(from, theirs, discounted(theirOffsetMs, roundTripMs), steadyMs);
+          learn(from, theirs, discounted(theirOffsetMs, roundTripMs), monotonicMs);
         }
       }
       return true;
@@ -158,7 +159,7 @@ public final class ClusterClock {
     Message content = message instanceof Message.Relay relay && atSite ? relay.message() : message;
     if (content instanceof Message.Subscribe subscribe
         && subscribe.action() == Message.Subscribe.Action.TRY) {
-      refreshFrom(from, steadyMs);
+      refreshFrom(from, monotonicMs);
     }
     return false;
   }
@@ -175,18 +176,19 @@ public final class ClusterClock {
     return Math.max(theirOffsetMs - errorMs, Math.min(theirOffsetMs + errorMs, offsetMs));
   }
 
-  private void refreshFrom(String peer, long steadyMs) {
-    if (trust.isLive() && steadyMs - refreshedMs > FRESH_MS) {
-      refreshedMs = steadyMs;
+  private void refreshFrom(String peer, long monotonicMs) {
+    if (trust.isLive() && monotonicMs - refreshedMs > FRESH_MS) {
+      refreshedMs = monotonicMs;
       source = peer;
-      nextPingMs = steadyMs;
+      nextPingMs = monotonicMs;
       retryMs = RETRY_MS;
     }
   }
 
   /** A guess is not passed on, so that no recollection is counted twice. */
-  private Message.Pong answer(Message.Ping ping, long steadyMs) {
-    long clusterMs = trust.isRecollection() ? steadyMs + estimates.own().offsetMs() : now(steadyMs);
+  private Message.Pong answer(Message.Ping ping, long monotonicMs) {
+    long clusterMs =
+        trust.isRecollection() ? monotonicMs + estimates.own().offsetMs() : now(monotonicMs);
     ClockSourceRank shown = leading && trust.isLive() ? ClockSourceRank.AUTHORITY : trust;
     return new Message.Pong(ping.sentMs(), clusterMs, shown.ordinal());
   }
@@ -224,7 +226,7 @@ public final class ClusterClock {
     set = true;
   }
 
-  private void learn(String from, ClockSourceRank theirs, long theirOffsetMs, long steadyMs) {
+  private void learn(String from, ClockSourceRank theirs, long theirOffsetMs, long monotonicMs) {
     boolean fromCoordinator = coordinators.contains(from);
     // A first reading may have waited for its link, so one that moves the clock is soon checked.
     boolean steady = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) < 2 * Time.CLOCK_NOISE_MS;
@@ -241,8 +243,8 @@ public final class ClusterClock {
     }
     if (refreshes) {
       source = from;
-      refreshedMs = steadyMs;
-      nextPingMs = steadyMs + (steady ? Time.timeToDrift(2 * Time.CLOCK_NOISE_MS) : FRESH_MS);
+      refreshedMs = monotonicMs;
+      nextPingMs = monotonicMs + (steady ? Time.timeToDrift(2 * Time.CLOCK_NOISE_MS) : FRESH_MS);
       retryMs = RETRY_MS;
     }
   }

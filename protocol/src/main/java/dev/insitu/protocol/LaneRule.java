@@ -158,7 +158,7 @@ public final class LaneRule {
     return !isTight()
         && !terms.own().isEmpty()
         && terms.of(id()).limit().size() > 1
-        && terms.of(id()).claimed().highest(Time.DAWN, Time.FOREVER) < Level.UNLIMITED;
+        && terms.of(id()).claimed().highest(Time.MIN_TIME, Time.MAX_TIME) < Level.UNLIMITED;
   }
 
   /** A level that holds a few events, and leaves room for several sites side by side. */

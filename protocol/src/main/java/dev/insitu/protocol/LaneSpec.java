@@ -33,7 +33,7 @@ public record LaneSpec(int id, Plan plan, List<Member> members) {
         id,
         plan,
         IntStream.range(0, rules.size())
-            .mapToObj(i -> new Member(i, rules.get(i).text(), 1, 0, Time.DAWN, Time.FOREVER))
+            .mapToObj(i -> new Member(i, rules.get(i).text(), 1, 0, Time.MIN_TIME, Time.MAX_TIME))
             .toList());
   }
 }

@@ -154,7 +154,7 @@ public sealed interface Message {
         int lateMinutes,
         long allowancesChangedFromMs) {
       /** For restatements of which nobody keeps count. */
-      public static final Part NONE = new Part(0, Shards.ALL, 0, false, 0, Time.FOREVER);
+      public static final Part NONE = new Part(0, Shards.ALL, 0, false, 0, Time.MAX_TIME);
     }
   }
 
@@ -171,7 +171,7 @@ public sealed interface Message {
   record Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes)
       implements Message {
     /** What a node has until the cluster is founded. */
-    public static final Catalog NONE = new Catalog(0, Time.DAWN, List.of(), List.of());
+    public static final Catalog NONE = new Catalog(0, Time.MIN_TIME, List.of(), List.of());
   }
 
   /**
@@ -322,7 +322,7 @@ public sealed interface Message {
 
   // Between any two nodes.
 
-  /** Asks for cluster time. It carries a reading of the sender's own steady clock. */
+  /** Asks for cluster time. It carries a reading of the sender's own monotonic clock. */
   record Ping(long sentMs) implements Message {}
 
   /** Answers a ping. The higher the trust, the better the sender knows cluster time. */

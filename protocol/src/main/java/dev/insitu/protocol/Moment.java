@@ -3,9 +3,9 @@ package dev.insitu.protocol;
 /**
  * All of a machine's clocks, read at one instant.
  *
- * @param steadyMs never steps, but means nothing to another process
+ * @param monotonicMs never steps, but means nothing to another process
  * @param boot names a span in which {@code bootMs} runs without a break; empty if that is unknown
- * @param bootMs a steady clock that all processes of the machine share
+ * @param bootMs a monotonic clock that all processes of the machine share
  * @param wallMs outlives a reboot, but may be set at any time
  */
-public record Moment(long steadyMs, String boot, long bootMs, long wallMs) {}
+public record Moment(long monotonicMs, String boot, long bootMs, long wallMs) {}

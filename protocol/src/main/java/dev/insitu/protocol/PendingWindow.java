@@ -23,7 +23,7 @@ public record PendingWindow(
 
   /** A place in the order in which pending windows are listed. */
   public record Cursor(String rule, String key, long endMs) implements Comparable<Cursor> {
-    public static final Cursor START = new Cursor("", "", Time.DAWN);
+    public static final Cursor START = new Cursor("", "", Time.MIN_TIME);
 
     private static final Comparator<Cursor> ORDER =
         Comparator.comparing(Cursor::rule)

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param complete whether the standby has now been told of every key
  * @param rescanFromMs the windows from this instant on must be looked at again for all keys that
- *     are near a match, or {@link Time#FOREVER}
+ *     are near a match, or {@link Time#MAX_TIME}
  * @param directory for a standby in another location: which sites have reported on which keys
  * @param copies for a standby in the same location: the keys' whole state
  */
@@ -78,6 +78,6 @@ public record ShardUpdate(
   /** The packed state of one key. */
   public record KeyCopy(int lane, ByteBuffer packed) {}
 
-  /** A key with undecided windows from this instant on. With {@link Time#FOREVER}, it has none. */
+  /** A key with undecided windows from this instant on. With {@link Time#MAX_TIME}, it has none. */
   public record OpenKey(int lane, String key, long fromMs) {}
 }

@@ -19,7 +19,7 @@ public sealed interface Statement {
   sealed interface OfKey extends Statement {
     String key();
 
-    /** The first window end that this could turn into a hit, or {@link Time#FOREVER}. */
+    /** The first window end that this could turn into a hit, or {@link Time#MAX_TIME}. */
     default long raisesFromMs() {
       if (this instanceof Push push) {
         return push.timeMs();
@@ -28,7 +28,7 @@ public sealed interface Statement {
       } else if (this instanceof Lift lift) {
         return lift.fromMs();
       }
-      return this instanceof Restate ? Time.DAWN : Time.FOREVER;
+      return this instanceof Restate ? Time.MIN_TIME : Time.MAX_TIME;
     }
   }
 
@@ -88,7 +88,7 @@ public sealed interface Statement {
   /**
    * The claims of all rules are cut to this level, also in the past, and end at {@code fromMs}.
    *
-   * @param fromMs {@link Time#FOREVER} if they go on
+   * @param fromMs {@link Time#MAX_TIME} if they go on
    * @param exceptions the rules that are cut to another level
    */
   record Release(int lane, String key, long fromMs, int level, List<RuleLevel> exceptions)

@@ -5,8 +5,9 @@ import java.util.function.IntUnaryOperator;
 
 /** A {@link Level} that changes in steps over event time. Immutable. */
 public final class Steps {
-  public static final Steps NONE = new Steps(new long[] {pack(Time.DAWN, Level.NONE)});
-  public static final Steps UNLIMITED = new Steps(new long[] {pack(Time.DAWN, Level.UNLIMITED)});
+  public static final Steps NONE = new Steps(new long[] {pack(Time.MIN_TIME, Level.NONE)});
+  public static final Steps UNLIMITED =
+      new Steps(new long[] {pack(Time.MIN_TIME, Level.UNLIMITED)});
 
   private static final int LEVEL_BITS = 6;
 
@@ -22,8 +23,8 @@ public final class Steps {
     long[] steps = new long[levels.length];
     int size = 0;
     for (int step = 0; step < levels.length; step++) {
-      long fromMs = step == 0 ? Time.DAWN : changesMs[step - 1];
-      size = append(steps, size, fromMs, Time.FOREVER, levels[step]);
+      long fromMs = step == 0 ? Time.MIN_TIME : changesMs[step - 1];
+      size = append(steps, size, fromMs, Time.MAX_TIME, levels[step]);
     }
     return trimmed(steps, size);
   }
@@ -33,12 +34,12 @@ public final class Steps {
   }
 
   public long start(int step) {
-    return step == 0 ? Time.DAWN : steps[step] >> LEVEL_BITS;
+    return step == 0 ? Time.MIN_TIME : steps[step] >> LEVEL_BITS;
   }
 
   /** The first instant after the step. */
   public long end(int step) {
-    return step + 1 < steps.length ? start(step + 1) : Time.FOREVER;
+    return step + 1 < steps.length ? start(step + 1) : Time.MAX_TIME;
   }
 
   public int level(int step) {
@@ -89,16 +90,16 @@ public final class Steps {
     return level(steps.length - 1);
   }
 
-  /** The first instant at which this level is above the other, or {@link Time#FOREVER}. */
+  /** The first instant at which this level is above the other, or {@link Time#MAX_TIME}. */
   public long firstAbove(Steps other) {
-    for (long timeMs = Time.DAWN;
-        timeMs < Time.FOREVER;
+    for (long timeMs = Time.MIN_TIME;
+        timeMs < Time.MAX_TIME;
         timeMs = Math.min(end(stepAt(timeMs)), other.end(other.stepAt(timeMs)))) {
       if (at(timeMs) > other.at(timeMs)) {
         return timeMs;
       }
     }
-    return Time.FOREVER;
+    return Time.MAX_TIME;
   }
 
   public Steps set(long fromMs, long untilMs, int level) {
@@ -138,7 +139,7 @@ public final class Steps {
   /** Drops the steps that ended before this instant. */
   public Steps forgetBefore(long timeMs) {
     int step = stepAt(timeMs);
-    return step == 0 ? this : set(Time.DAWN, start(step), level(step));
+    return step == 0 ? this : set(Time.MIN_TIME, start(step), level(step));
   }
 
   private Steps change(long fromMs, long untilMs, IntUnaryOperator change) {
@@ -174,7 +175,7 @@ public final class Steps {
   }
 
   private static long pack(long startMs, int level) {
-    return startMs == Time.DAWN ? level : startMs << LEVEL_BITS | level;
+    return startMs == Time.MIN_TIME ? level : startMs << LEVEL_BITS | level;
   }
 
   @Override

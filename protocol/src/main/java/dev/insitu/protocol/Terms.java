@@ -48,14 +48,14 @@ public record Terms(Steps shared, List<OfRule> own) {
   public Terms after(Statement.OfKey statement) {
     if (statement instanceof Statement.Claim claim) {
       UnaryOperator<Steps> raise =
-          steps -> steps.raise(claim.fromMs(), Time.FOREVER, claim.level());
+          steps -> steps.raise(claim.fromMs(), Time.MAX_TIME, claim.level());
       return claim.rule() == Statement.ALL_RULES
           ? changeAll(raise, UnaryOperator.identity())
           : change(claim.rule(), raise, UnaryOperator.identity());
     } else if (statement instanceof Statement.Limit cut) {
       return change(
           cut.rule(),
-          claimed -> claimed.lower(cut.fromMs(), Time.FOREVER, cut.level()),
+          claimed -> claimed.lower(cut.fromMs(), Time.MAX_TIME, cut.level()),
           limit -> limit.lower(cut.fromMs(), cut.untilMs(), cut.level()));
     } else if (statement instanceof Statement.Release release) {
       Terms after =
@@ -104,8 +104,8 @@ public record Terms(Steps shared, List<OfRule> own) {
 
   private static Steps released(Steps claimed, Statement.Release release, int level) {
     return claimed
-        .lower(Time.DAWN, Time.FOREVER, level)
-        .set(release.fromMs(), Time.FOREVER, Level.NONE);
+        .lower(Time.MIN_TIME, Time.MAX_TIME, level)
+        .set(release.fromMs(), Time.MAX_TIME, Level.NONE);
   }
 
   private Terms changeAll(UnaryOperator<Steps> claimed, UnaryOperator<Steps> limit) {

@@ -3,10 +3,10 @@ package dev.insitu.protocol;
 /** The spans of time that sites and coordinators agree on. */
 public final class Time {
   /** Earlier than any event, and safe to add spans to. */
-  public static final long DAWN = -(1L << 60);
+  public static final long MIN_TIME = -(1L << 60);
 
   /** Later than any event, and safe to add spans to. */
-  public static final long FOREVER = 1L << 60;
+  public static final long MAX_TIME = 1L << 60;
 
   /** How late an event may arrive. */
   public static final long LATEST_MS = 3_600_000;
@@ -18,10 +18,10 @@ public final class Time {
   public static final long EARLIEST_MS = 60_000;
 
   /** Windows that ended up to this long ago are evaluated: the hour, and some slack. */
-  public static final long JUDGED_MS = LATEST_MS + 300_000;
+  public static final long EVALUATED_MS = LATEST_MS + 300_000;
 
   /** Sites keep the events of the windows that ended up to this long ago. */
-  public static final long KEPT_MS = JUDGED_MS + 120_000;
+  public static final long KEPT_MS = EVALUATED_MS + 120_000;
 
   /**
    * The bounds of claims, pulls and limits are multiples of this where they can be: it is cheaper.

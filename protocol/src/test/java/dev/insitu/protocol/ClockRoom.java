@@ -125,9 +125,9 @@ final class ClockRoom {
 
   private void poll(Host host) {
     Moment now = host.moment();
-    host.clock.poll(now.steadyMs());
+    host.clock.poll(now.monotonicMs());
     host.clock.followLead(
-        host.name.equals("x") && now.steadyMs() >= ELECTION_MS ? "x" : "", now.steadyMs());
+        host.name.equals("x") && now.monotonicMs() >= ELECTION_MS ? "x" : "", now.monotonicMs());
     host.clock
         .memory(now)
         .filter(later -> host.disk.map(last -> last.isOutdatedBy(later)).orElse(true))

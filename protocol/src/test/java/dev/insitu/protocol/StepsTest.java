@@ -79,8 +79,8 @@ class StepsTest {
   private static Steps draw(Random random) {
     Steps steps = random.nextBoolean() ? Steps.NONE : Steps.UNLIMITED;
     for (int i = random.nextInt(6); i > 0; i--) {
-      long fromMs = random.nextInt(5) == 0 ? Time.DAWN : random.nextInt(-10, 10);
-      long untilMs = random.nextInt(5) == 0 ? Time.FOREVER : random.nextInt(-10, 10);
+      long fromMs = random.nextInt(5) == 0 ? Time.MIN_TIME : random.nextInt(-10, 10);
+      long untilMs = random.nextInt(5) == 0 ? Time.MAX_TIME : random.nextInt(-10, 10);
       steps = steps.set(fromMs, untilMs, 21 * random.nextInt(4));
     }
     return steps;

@@ -26,7 +26,7 @@ class TermsTest {
       new Lane(
           LaneSpec.of(1, Plan.ADAPTIVE, Collections.nCopies(3, SCRIPT.rules().get(0))),
           SCRIPT.streams());
-  private static final Steps ALLOWANCE = Steps.NONE.set(Time.DAWN, Time.FOREVER, 10);
+  private static final Steps ALLOWANCE = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, 10);
   private static final Terms CLAIMED = Terms.SILENT.after(new Claim(1, "k", ALL_RULES, 100, 40));
   private static final Terms LIMITED = CLAIMED.after(new Limit(1, "k", 0, 200, 300, 5));
 

@@ -127,7 +127,7 @@ final class AllowanceRescan {
                             .anyMatch(saved -> history.isKnownTo(rule.rule(), saved.seq())))) {
       filter.say(
           new Statement.Claim(
-              cache.lane().id(), history.key, Statement.ALL_RULES, Time.DAWN, Level.NONE));
+              cache.lane().id(), history.key, Statement.ALL_RULES, Time.MIN_TIME, Level.NONE));
     }
   }
 }

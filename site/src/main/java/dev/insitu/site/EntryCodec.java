@@ -117,14 +117,14 @@ final class EntryCodec {
     if (offer instanceof Entry.Fresh fresh) {
       out.writeBytes(fresh.batch());
     } else {
-      Saves.writeReceipt(out, ((Entry.Answered) offer).receipt());
+      BatchCodec.writeReceipt(out, ((Entry.Answered) offer).receipt());
     }
   }
 
   private static Entry.Offer readOffer(ByteReader in) {
     return in.readBoolean()
         ? new Entry.Fresh(in.readBytes())
-        : new Entry.Answered(Saves.readReceipt(in));
+        : new Entry.Answered(BatchCodec.readReceipt(in));
   }
 
   private static void writeCharge(ByteWriter out, Charge charge) {

@@ -59,8 +59,8 @@ final class EventStore {
       return BATCH_OVERHEAD_BYTES + head.length + (parsed == null ? 0 : LAYOUT_BYTES);
     }
 
-    Saves.Header header() {
-      return Saves.Header.read(new ByteReader(head));
+    BatchCodec.Header header() {
+      return BatchCodec.Header.read(new ByteReader(head));
     }
 
     RowLayout layout() {
@@ -96,7 +96,7 @@ final class EventStore {
 
   Receipt.Saved add(byte[] batch, long savedAtMs) {
     ByteReader in = new ByteReader(batch);
-    Saves.Header header = Saves.Header.read(in);
+    BatchCodec.Header header = BatchCodec.Header.read(in);
 
     int layoutOffset = in.position();
     RowLayout layout = RowLayout.read(in);
@@ -128,7 +128,7 @@ final class EventStore {
     if (stored == null) {
       return Optional.empty();
     }
-    Saves.Header header = stored.header();
+    BatchCodec.Header header = stored.header();
     return Optional.of(
         identity.equals(header.identity())
             ? new Receipt.Saved(
@@ -208,7 +208,7 @@ final class EventStore {
 
   /** No event that was saved in this span is older than the instant returned. */
   long oldestSavedIn(long afterMs, long untilMs) {
-    long oldestMs = afterMs < expiredThroughMs ? afterMs - Time.JUDGED_MS : Time.FOREVER;
+    long oldestMs = afterMs < expiredThroughMs ? afterMs - Time.EVALUATED_MS : Time.MAX_TIME;
     for (int i = batches.size() - 1; i >= 0 && batches.get(i).savedAtMs() > afterMs; i--) {
       if (batches.get(i).savedAtMs() <= untilMs) {
         oldestMs = Math.min(oldestMs, batches.get(i).oldestMs());

@@ -82,7 +82,7 @@ final class Feed {
     greeted = true;
     List<Note> notes = new ArrayList<>();
     long closedBeat = state.reportedBeat();
-    long oldestMs = Time.FOREVER;
+    long oldestMs = Time.MAX_TIME;
     boolean answers = greeting;
     for (; next < state.backlog().next() && next - first < MOST_MERGED; next++) {
       Backlog.Filed report = state.backlog().get(next);

@@ -58,7 +58,7 @@ final class FilterStrategy {
   private Mode mode;
   private long changedMs;
   private long updatedMs;
-  private long triedAllowanceMs = Time.DAWN;
+  private long triedAllowanceMs = Time.MIN_TIME;
   private long pushingForMs = SHORTEST_PUSHING_MS / 2;
 
   /** What the other of SILENT and CLAIMING would have saved. */
@@ -79,8 +79,8 @@ final class FilterStrategy {
   private double mistaken;
 
   private double sparedPerHorizon;
-  private long estimatedMs = Time.DAWN;
-  private long strayMs = Time.DAWN;
+  private long estimatedMs = Time.MIN_TIME;
+  private long strayMs = Time.MIN_TIME;
   private double recentIfPushed;
   private double recentSaid;
   private double recentLightClaims;
@@ -132,7 +132,7 @@ final class FilterStrategy {
    * often would all have been claimed. It then need not wait for the tallies.
    */
   private boolean keysSeldomRecur(long nowMs) {
-    return triedAllowanceMs == Time.DAWN
+    return triedAllowanceMs == Time.MIN_TIME
         && changedMs <= startedMs
         && nowMs - startedMs > HORIZON_MS / 5
         && recentLightClaims > 8 * CLAIM

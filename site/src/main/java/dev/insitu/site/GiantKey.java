@@ -27,7 +27,7 @@ final class GiantKey {
 
   /** Whether the key is giant to this rule, in the windows that end from this instant on. */
   static boolean is(LaneCache cache, RuleState rule, String key, long firstEndMs) {
-    LongList seqs = cache.index().candidates(key, firstEndMs - rule.rule.withinMs(), Time.FOREVER);
+    LongList seqs = cache.index().candidates(key, firstEndMs - rule.rule.withinMs(), Time.MAX_TIME);
     if (seqs.size() <= FEW_EVENTS) {
       return false;
     }
@@ -70,7 +70,7 @@ final class GiantKey {
       filter.say(new Statement.Limit(pull.lane(), key, rule.id(), fromMs, fromMs, Level.UNLIMITED));
       return;
     }
-    int claimed = filter.terms().of(rule.id()).claimed().highest(untilMs, Time.FOREVER);
+    int claimed = filter.terms().of(rule.id()).claimed().highest(untilMs, Time.MAX_TIME);
     filter.say(new Statement.Limit(pull.lane(), key, rule.id(), fromMs, untilMs, Level.NONE));
     if (claimed > Level.NONE) {
       filter.say(new Statement.Claim(pull.lane(), key, rule.id(), untilMs, claimed));

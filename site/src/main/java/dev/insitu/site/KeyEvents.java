@@ -27,7 +27,7 @@ final class KeyEvents {
   private final long nowMs;
   private final @Nullable KeyHistory history;
   private List<SavedEvent> events = List.of();
-  private long readFromMs = Time.FOREVER;
+  private long readFromMs = Time.MAX_TIME;
   private @Nullable KeyLoad load;
 
   /** The rules with windows up to this long have had their weights summed into the load. */

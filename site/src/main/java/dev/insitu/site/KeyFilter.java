@@ -51,7 +51,7 @@ final class KeyFilter {
     this.rules = rules;
     this.nowMs = nowMs;
     KeyHistory found = cache.find(key);
-    this.history = found == null ? new KeyHistory(key, Time.DAWN) : found;
+    this.history = found == null ? new KeyHistory(key, Time.MIN_TIME) : found;
     this.events = new KeyEvents(cache, key, nowMs);
     this.pushes = new Pushes(lane, history, events);
     this.terms = history.terms;
@@ -100,8 +100,8 @@ final class KeyFilter {
     LongList unchecked = cache.unchecked().get(history.key);
     List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
     for (RuleFilter rule : rules) {
-      long fromMs = Math.min(recheckFromMs.getOrDefault(rule, Time.FOREVER), admit(rule, fresh));
-      if (fromMs < Time.FOREVER
+      long fromMs = Math.min(recheckFromMs.getOrDefault(rule, Time.MAX_TIME), admit(rule, fresh));
+      if (fromMs < Time.MAX_TIME
           && !recheckFromMs.containsKey(rule)
           && GiantKey.is(cache, rule.state(), history.key, fromMs)) {
         fresh.stream()
@@ -110,7 +110,7 @@ final class KeyFilter {
                     rule.rule().isRelevant(saved.event())
                         && !pushes.isKnownTo(rule.rule(), saved.seq()))
             .forEach(saved -> push(rule, saved));
-      } else if (fromMs < Time.FOREVER) {
+      } else if (fromMs < Time.MAX_TIME) {
         enforce(rule, Math.max(fromMs, nowMs - Time.KEPT_MS - rule.rule().withinMs()));
       }
     }
@@ -125,7 +125,7 @@ final class KeyFilter {
    * other one that may not fit.
    */
   private long admit(RuleFilter rule, List<SavedEvent> fresh) {
-    long fromMs = Time.FOREVER;
+    long fromMs = Time.MAX_TIME;
     Steps limit = terms.of(rule.id()).limit();
     boolean watched = rule.rule().isNearHit(terms);
     // A busy key at its limit would be read in full for every beat.
@@ -199,7 +199,7 @@ final class KeyFilter {
         && level > claimed
         && level < Level.WHOLE
         && own.limit().equals(Steps.UNLIMITED)
-        && own.claimed().highest(Time.DAWN, Time.FOREVER) == claimed) {
+        && own.claimed().highest(Time.MIN_TIME, Time.MAX_TIME) == claimed) {
       say(new Statement.Claim(lane.id(), history.key, rule.id(), Time.floor(timeMs), level));
     }
   }

@@ -25,9 +25,9 @@ final class KeyHistory {
   @Nullable KeyLoad load;
 
   /** No pushed event is older, and none is newer. */
-  long oldestSentMs = Time.FOREVER;
+  long oldestSentMs = Time.MAX_TIME;
 
-  long newestSentMs = Time.DAWN;
+  long newestSentMs = Time.MIN_TIME;
 
   private @Nullable Long2ObjectMap<Sent> sent;
 
@@ -70,8 +70,8 @@ final class KeyHistory {
     if (sent != null) {
       sent.keySet().removeIf((long pushed) -> pushed < seq);
       sent = sent.isEmpty() ? null : sent;
-      oldestSentMs = sent == null ? Time.FOREVER : oldestSentMs;
-      newestSentMs = sent == null ? Time.DAWN : newestSentMs;
+      oldestSentMs = sent == null ? Time.MAX_TIME : oldestSentMs;
+      newestSentMs = sent == null ? Time.MIN_TIME : newestSentMs;
     }
   }
 

@@ -138,7 +138,7 @@ final class KeyIndex {
 
   private KeyTable tableFor(SavedEvent saved) {
     if (tables.isEmpty()) {
-      return open(saved, FEWEST_EVENTS, Time.DAWN);
+      return open(saved, FEWEST_EVENTS, Time.MIN_TIME);
     }
     KeyTable last = tables.get(tables.size() - 1);
     long events = saved.seq() - last.firstSeq;

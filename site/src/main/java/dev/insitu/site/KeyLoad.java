@@ -36,7 +36,7 @@ final class KeyLoad {
   private @Nullable BitSet unions;
 
   /** When all bounds were last worked out together. */
-  long summedMs = Time.DAWN;
+  long summedMs = Time.MIN_TIME;
 
   private long fromMs;
 
@@ -130,11 +130,11 @@ final class KeyLoad {
     LaneRule rule = state.rule;
     long sinceMs =
         values == null
-            ? Time.DAWN
+            ? Time.MIN_TIME
             : values.getOrDefault(
-                rule.filters().get(slot - state.firstSlot).group(event), Time.DAWN);
+                rule.filters().get(slot - state.firstSlot).group(event), Time.MIN_TIME);
     return sinceMs > Math.max(fromMs, rule.fromMs()) - rule.withinMs()
-        && rule.untilMs() == Time.FOREVER;
+        && rule.untilMs() == Time.MAX_TIME;
   }
 
   void countEvent() {

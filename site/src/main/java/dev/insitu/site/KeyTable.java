@@ -24,7 +24,7 @@ final class KeyTable {
   final long openedMs;
   final int capacity;
   long lastSeq;
-  long oldestMs = Time.FOREVER;
+  long oldestMs = Time.MAX_TIME;
 
   /** Covers the earlier tables too, so that a search backward knows when to stop. */
   long newestMs;

@@ -297,7 +297,7 @@ final class LaneFilter {
       KeyHistory history = cache.find(key);
       if (history == null || history.terms.shared().last() == Level.NONE) {
         LongList seqs =
-            cache.index().candidates(key, fromMs - FilterStrategy.HORIZON_MS, Time.FOREVER);
+            cache.index().candidates(key, fromMs - FilterStrategy.HORIZON_MS, Time.MAX_TIME);
         long recent = seqs.longStream().filter(other -> other >= fromSeq).count();
         double keysLikeIt = (double) stride / Math.max(1, recent);
         unclaimed += keysLikeIt;

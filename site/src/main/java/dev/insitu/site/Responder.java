@@ -60,11 +60,11 @@ final class Responder {
         filter.history().sentCount() <= FEW_EVENTS
             && rule.allowance().highest(pull.fromMs(), pull.untilMs()) > Level.NONE
             && empty
-            && filter.terms().of(rule.id()).claimed().highest(pull.fromMs(), Time.FOREVER)
+            && filter.terms().of(rule.id()).claimed().highest(pull.fromMs(), Time.MAX_TIME)
                 == Level.NONE;
     if (rule.pushesAll() && isAboutLateEvents(rule, pull) && isCheapToRead()) {
       // Ceilings from before the site gave up filtering would be pulled anew for each late event.
-      limit(rule, Time.DAWN, Math.max(pull.untilMs(), Time.ceil(nowMs)), Level.NONE);
+      limit(rule, Time.MIN_TIME, Math.max(pull.untilMs(), Time.ceil(nowMs)), Level.NONE);
       filter.pushes().exhibit(rule.rule(), pull.fromMs(), pull.untilMs());
       filter.pushes().markPulled(rule.rule());
     } else if (pull.level() == Level.NONE) {
@@ -86,7 +86,7 @@ final class Responder {
   }
 
   private void lower(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {
-    double need = unsent.peak(pull.fromMs(), Time.FOREVER);
+    double need = unsent.peak(pull.fromMs(), Time.MAX_TIME);
     if (pull.untilMs() > pull.fromMs()
         && (need <= Level.weight(pull.level()) || fitsAfterFewPushes(pull, unsent))) {
       limit(rule, pull.fromMs(), pull.untilMs(), pull.level());
@@ -98,7 +98,7 @@ final class Responder {
       limit(
           rule, pull.fromMs(), pull.fromMs(), need < 0 ? Level.NONE : rule.levelFor(MARGIN * need));
     }
-    long lastMs = unsent.size() == 0 ? Time.DAWN : unsent.timeMs(unsent.size() - 1);
+    long lastMs = unsent.size() == 0 ? Time.MIN_TIME : unsent.timeMs(unsent.size() - 1);
     if (lastMs < nowMs - LEFT_AFTER_MS
         && filter.terms().shared().last() > Level.NONE
         && isCheapToRead()
@@ -110,8 +110,8 @@ final class Responder {
   }
 
   private static boolean fitsAfterFewPushes(Request.Pull pull, UnsentEvents unsent) {
-    unsent.removeHeaviest(Time.DAWN, Math.max(FEW_EVENTS, unsent.size() / 2));
-    return unsent.peak(pull.fromMs(), Time.FOREVER) <= Level.weight(pull.level());
+    unsent.removeHeaviest(Time.MIN_TIME, Math.max(FEW_EVENTS, unsent.size() / 2));
+    return unsent.peak(pull.fromMs(), Time.MAX_TIME) <= Level.weight(pull.level());
   }
 
   private static long withinQuota(Request.Pull pull, UnsentEvents unsent) {
@@ -142,19 +142,19 @@ final class Responder {
     if (hasLeft()) {
       release();
     } else {
-      cut(Time.FOREVER, level, 2);
+      cut(Time.MAX_TIME, level, 2);
     }
   }
 
   private boolean isCheapToRead() {
-    return cache.index().candidates(key, Time.DAWN, Time.FOREVER).size() <= MOST_TIDIED;
+    return cache.index().candidates(key, Time.MIN_TIME, Time.MAX_TIME).size() <= MOST_TIDIED;
   }
 
   /**
    * Whether the key came once, briefly, and has gone. One that stayed longer is likely to return.
    */
   private boolean hasLeft() {
-    List<SavedEvent> events = filter.events().from(Time.DAWN);
+    List<SavedEvent> events = filter.events().from(Time.MIN_TIME);
     if (events.isEmpty()) {
       return true;
     }
@@ -165,7 +165,7 @@ final class Responder {
 
   /** Gives up the claims on a key that has no unsent event from now on. */
   void release() {
-    List<SavedEvent> events = filter.events().from(Time.DAWN);
+    List<SavedEvent> events = filter.events().from(Time.MIN_TIME);
     long lastMs = events.isEmpty() ? nowMs : events.get(events.size() - 1).event().time();
     // A rough end costs fewer bits, and will do unless a window is short.
     long grainMs =
@@ -179,7 +179,8 @@ final class Responder {
   private void cut(long endMs, int leastLevel, double margin) {
     int[] levels = new int[rules.size()];
     for (int i = 0; i < levels.length; i++) {
-      double need = filter.unsent(rules.get(i).rule(), Time.DAWN).peak(Time.DAWN, Time.FOREVER);
+      double need =
+          filter.unsent(rules.get(i).rule(), Time.MIN_TIME).peak(Time.MIN_TIME, Time.MAX_TIME);
       levels[i] =
           Math.max(leastLevel, need < 0 ? Level.NONE : rules.get(i).levelFor(margin * need));
     }
@@ -188,7 +189,7 @@ final class Responder {
     common =
         common == Level.NONE
             ? common
-            : Math.max(common, endMs == Time.FOREVER ? leastLevel : TRIFLE);
+            : Math.max(common, endMs == Time.MAX_TIME ? leastLevel : TRIFLE);
     List<Statement.RuleLevel> exceptions = new ArrayList<>();
     for (int i = 0; i < levels.length; i++) {
       RuleFilter rule = rules.get(i);
@@ -199,7 +200,7 @@ final class Responder {
     Statement.Release release = new Statement.Release(lane, key, endMs, common, exceptions);
     if (!filter.terms().after(release).equals(filter.terms())) {
       filter.say(release);
-      rules.forEach(rule -> filter.recheckFrom(rule, Time.DAWN));
+      rules.forEach(rule -> filter.recheckFrom(rule, Time.MIN_TIME));
     }
   }
 }

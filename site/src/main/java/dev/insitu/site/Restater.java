@@ -52,7 +52,7 @@ final class Restater {
     /** Each key that is left, with the first window end that the asker must look at again. */
     @Nullable Iterator<Map.Entry<LaneKey, Long>> keys;
 
-    long allowancesChangedFromMs = Time.FOREVER;
+    long allowancesChangedFromMs = Time.MAX_TIME;
     int parts;
     long beat;
     int notesInBeat;
@@ -154,7 +154,7 @@ final class Restater {
           fetch.getKey(),
           fetch.getValue().fromMs(),
           fetch.getValue().untilMs(),
-          Time.FOREVER,
+          Time.MAX_TIME,
           notes);
     }
   }
@@ -195,7 +195,7 @@ final class Restater {
             ? state
                 .store()
                 .oldestSavedIn(state.topology().timeOf(request.settledBeat()), reportedMs)
-            : Time.FOREVER;
+            : Time.MAX_TIME;
     return new Recover.Part(
         request.id(),
         request.shards(),
@@ -212,19 +212,19 @@ final class Restater {
     }
     long changedFromMs =
         switch (request.scope()) {
-          case MISSED -> Time.DAWN;
+          case MISSED -> Time.MIN_TIME;
           case ALL -> request.from();
-          case RECENT -> Time.FOREVER;
+          case RECENT -> Time.MAX_TIME;
         };
     if (request.scope() == Recover.Scope.MISSED && request.from() != Recover.EVERYTHING) {
-      recovery.allowancesChangedFromMs = Time.DAWN;
+      recovery.allowancesChangedFromMs = Time.MIN_TIME;
     }
     Map<LaneKey, Long> keys = new LinkedHashMap<>();
     for (LaneCache cache : state.lanes()) {
       long pushedFromMs =
           request.scope() == Recover.Scope.RECENT
               ? state.closedMs() - cache.lane().withinMs()
-              : Time.DAWN;
+              : Time.MIN_TIME;
       for (KeyHistory history : cache.histories()) {
         boolean hasTerms =
             request.scope() != Recover.Scope.RECENT && !history.terms.equals(Terms.SILENT);
@@ -264,7 +264,12 @@ final class Restater {
     KeyHistory history = cache.find(subject.key());
     if (history == null || history.sentCount() <= MOST_RECOVERED) {
       long fromMs = Math.min(changedFromMs, state.closedMs()) - cache.lane().withinMs();
-      restate(subject, Math.max(Time.DAWN, Time.floor(fromMs)), Time.FOREVER, changedFromMs, notes);
+      restate(
+          subject,
+          Math.max(Time.MIN_TIME, Time.floor(fromMs)),
+          Time.MAX_TIME,
+          changedFromMs,
+          notes);
     } else if (scope != Recover.Scope.RECENT) {
       notes.add(
           new Note.Said(
@@ -272,7 +277,7 @@ final class Restater {
                   subject.lane(),
                   subject.key(),
                   history.newestSentMs + 1,
-                  Time.FOREVER,
+                  Time.MAX_TIME,
                   true,
                   changedFromMs)));
       notes.addAll(cache.restate(subject.key(), new long[0]));
@@ -285,15 +290,15 @@ final class Restater {
     LaneCache cache = state.lane(subject.lane());
     KeyHistory history = cache == null ? null : cache.find(subject.key());
     long[] seqs = history == null ? new long[0] : history.sentSeqs();
-    long firstMs = history == null || history.oldestSentMs >= fromMs ? Time.DAWN : fromMs;
-    if (firstMs > Time.DAWN || untilMs < Time.FOREVER || seqs.length > MOST_FETCHED) {
+    long firstMs = history == null || history.oldestSentMs >= fromMs ? Time.MIN_TIME : fromMs;
+    if (firstMs > Time.MIN_TIME || untilMs < Time.MAX_TIME || seqs.length > MOST_FETCHED) {
       long[] all = seqs;
       long[] times = Arrays.stream(all).map(this::timeOf).toArray();
       long[] before = Arrays.stream(times).filter(timeMs -> timeMs < untilMs).sorted().toArray();
       long cutMs =
           Math.max(
               firstMs,
-              before.length > MOST_FETCHED ? before[before.length - MOST_FETCHED] : Time.DAWN);
+              before.length > MOST_FETCHED ? before[before.length - MOST_FETCHED] : Time.MIN_TIME);
       seqs =
           IntStream.range(0, all.length)
               .filter(i -> times[i] >= cutMs && times[i] < untilMs)
@@ -313,6 +318,6 @@ final class Restater {
   /** An event that has expired is in no span. */
   private long timeOf(long seq) {
     SavedEvent saved = state.store().get(seq);
-    return saved == null ? Time.FOREVER : saved.event().time();
+    return saved == null ? Time.MAX_TIME : saved.event().time();
   }
 }

@@ -105,7 +105,7 @@ final class RuleFilter {
   void prepare(boolean laneHasGivenUp, long nowMs) {
     lanePushes = laneHasGivenUp;
     if (state.isOpen() && !rescanning && wantsAllowance() && allowance.last() < share) {
-      allowance = allowance.raise(Time.floor(nowMs), Time.FOREVER, share);
+      allowance = allowance.raise(Time.floor(nowMs), Time.MAX_TIME, share);
     }
   }
 
@@ -120,11 +120,12 @@ final class RuleFilter {
   long beginRescan(long nowMs, long floorMs) {
     rescanning = true;
     if (!state.isOpen()) {
-      allowance = Steps.NONE.set(Time.DAWN, Time.FOREVER, wantsAllowance() ? share : Level.NONE);
+      allowance =
+          Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : Level.NONE);
       return rule().fromMs() - rule().withinMs();
     }
     long fromMs = Time.floor(nowMs - rule().withinMs() - Time.GRAIN_MS);
-    allowance = allowance.forgetBefore(floorMs).lower(fromMs, Time.FOREVER, Level.NONE);
+    allowance = allowance.forgetBefore(floorMs).lower(fromMs, Time.MAX_TIME, Level.NONE);
     return fromMs;
   }
 

@@ -59,7 +59,7 @@ public final class Site {
 
   private boolean caughtUp;
   private boolean leading;
-  private long nowMs = Time.DAWN;
+  private long nowMs = Time.MIN_TIME;
 
   /** The log is given as a way to append to it that fails unless this member leads. */
   public Site(
@@ -110,7 +110,7 @@ public final class Site {
     List<Entry.Offer> offers = new ArrayList<>();
     for (byte[] batch : batches) {
       Optional<Receipt> earlier =
-          Optional.ofNullable(Saves.Header.read(new ByteReader(batch)).identity())
+          Optional.ofNullable(BatchCodec.Header.read(new ByteReader(batch)).identity())
               .flatMap(this::receiptFor);
       offers.add(earlier.isPresent() ? new Entry.Answered(earlier.get()) : new Entry.Fresh(batch));
     }
@@ -224,7 +224,7 @@ public final class Site {
     }
     ByteWriter receipts = new ByteWriter();
     for (Entry.Offer offer : save.offers()) {
-      Saves.writeReceipt(
+      BatchCodec.writeReceipt(
           receipts,
           offer instanceof Entry.Answered answered
               ? answered.receipt()
@@ -331,7 +331,7 @@ public final class Site {
   }
 
   private void advance() {
-    if (!leading || nowMs == Time.DAWN) {
+    if (!leading || nowMs == Time.MIN_TIME) {
       return;
     }
     if (state == null) {
@@ -354,7 +354,7 @@ public final class Site {
     return new Entry.Checkpoint(
         0,
         0,
-        Time.DAWN,
+        Time.MIN_TIME,
         topology.beatOf(nowMs) - 1,
         Math.max(0, nowMs),
         Message.Catalog.NONE,

@@ -176,7 +176,7 @@ final class SiteState {
     if (sealed || proposerEpoch != epoch) {
       return new Receipt.TryAgain();
     }
-    Saves.Header header = Saves.Header.read(new ByteReader(batch));
+    BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(batch));
     Optional<Receipt> earlier = Optional.ofNullable(header.identity()).flatMap(store::receiptFor);
     if (earlier.isPresent()) {
       return earlier.get();
@@ -249,7 +249,7 @@ final class SiteState {
         apply(((Note.Said) note).statement());
       }
     }
-    long oldestMs = Time.FOREVER;
+    long oldestMs = Time.MAX_TIME;
     if (report.complete()) {
       oldestMs = store.oldestSavedIn(topology.timeOf(reportedBeat), closedMs());
       reportedBeat = closedBeat;

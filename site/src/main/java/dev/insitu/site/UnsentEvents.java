@@ -153,7 +153,7 @@ final class UnsentEvents {
   void measure(RuleState state, KeyLoad load, EventWeigher weigher, LongPredicate isUnsent) {
     double[] peaks = new double[weights.length];
     Window window = new Window(load.fromMs());
-    Window all = new Window(Time.DAWN);
+    Window all = new Window(Time.MIN_TIME);
     // The window that ends at the start itself bounds those of late events soon after it.
     for (int i = indexOf(load.fromMs() + 1) - 1; i < size(); i++) {
       window.moveTo(i, i < 0 ? load.fromMs() : Math.max(load.fromMs(), timeMs(i)));
@@ -161,7 +161,7 @@ final class UnsentEvents {
         peaks[filter] = Math.max(peaks[filter], window.weight(filter));
       }
     }
-    all.moveTo(size() < MANY_EVENTS ? -1 : size() - 1, Time.DAWN);
+    all.moveTo(size() < MANY_EVENTS ? -1 : size() - 1, Time.MIN_TIME);
     for (int filter = 0; filter < peaks.length; filter++) {
       boolean union =
           size() >= MANY_EVENTS

@@ -91,8 +91,8 @@ class BookmarkTest {
             new Batch.Bookmark("p", from, to),
             0,
             Collections.nCopies(count, event));
-    byte[] entry = member.entryFor(List.of(Saves.encode(batch)), nowMs);
+    byte[] entry = member.entryFor(List.of(BatchCodec.encode(batch)), nowMs);
     log.add(entry);
-    return Saves.receipts(member.apply(applied++, entry)).get(0);
+    return BatchCodec.receipts(member.apply(applied++, entry)).get(0);
   }
 }

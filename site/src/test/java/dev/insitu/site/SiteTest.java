@@ -104,13 +104,14 @@ class SiteTest {
 
     byte[] entry(Batch.@Nullable Identity identity, Event... events) {
       return site.entryFor(
-          List.of(Saves.encode(new Batch(SCRIPT.streams().get(0), identity, 0, List.of(events)))),
+          List.of(
+              BatchCodec.encode(new Batch(SCRIPT.streams().get(0), identity, 0, List.of(events)))),
           nowMs);
     }
 
     Receipt append(byte[] entry) {
       log.add(entry);
-      return Saves.receipts(commit()).get(0);
+      return BatchCodec.receipts(commit()).get(0);
     }
 
     @Override
@@ -185,7 +186,7 @@ class SiteTest {
         List<LaneSpec.Member> members = new ArrayList<>(lane.spec().members());
         members.add(
             new LaneSpec.Member(
-                id, SCRIPT.rules().get(id).text(), 1, 0, harness.nowMs, Time.FOREVER));
+                id, SCRIPT.rules().get(id).text(), 1, 0, harness.nowMs, Time.MAX_TIME));
         lane = new Lane(LANE.with(members), SCRIPT.streams());
         harness.tell(new Message.Catalog(id, 0, SCRIPT.streams(), List.of(lane.spec())));
       }

@@ -7,7 +7,7 @@ import dev.insitu.node.ingest.BatchFormat;
 import dev.insitu.node.ingest.Intake;
 import dev.insitu.rules.Event;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +61,6 @@ public class IngestBenchmark {
   @Benchmark
   @OperationsPerInvocation(EVENTS)
   public byte[] decodeAndEncode() {
-    return Saves.encode(new Batch(intake.stream(), null, 0, format.decode(body, intake)));
+    return BatchCodec.encode(new Batch(intake.stream(), null, 0, format.decode(body, intake)));
   }
 }

@@ -35,7 +35,7 @@ final class Samples {
   /** The first so many calls, in time order. A scenario sets in at once. */
   static List<Event> calls(Scenario scenario, int phones, int count) {
     TrafficSpec spec =
-        TrafficSpec.of(scenario, 1, SITES, phones, Time.FOREVER).withOnset(0, phones);
+        TrafficSpec.of(scenario, 1, SITES, phones, Time.MAX_TIME).withOnset(0, phones);
     Iterator<Event> calls = new Traffic(spec).all();
     return Stream.generate(calls::next).limit(count).toList();
   }

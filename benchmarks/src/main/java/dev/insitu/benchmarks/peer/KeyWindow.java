@@ -19,7 +19,7 @@ final class KeyWindow {
 
   private final ArrayDeque<Event> events = new ArrayDeque<>(2);
   private double weight;
-  private long alertedMs = Time.DAWN;
+  private long alertedMs = Time.MIN_TIME;
 
   /** Takes the events of one instant, and gives the probability if they are due an alert. */
   OptionalDouble advance(Judge judge, List<Event> instant) {

@@ -105,7 +105,7 @@ public final class BenchCommand implements Callable<Integer> {
                 .distinct()
                 .count();
     int phones = TrafficSpec.phonesFor(sites * (double) rate / options.harmless);
-    TrafficSpec usual = options.usual(scenario, sites, phones, Time.FOREVER);
+    TrafficSpec usual = options.usual(scenario, sites, phones, Time.MAX_TIME);
     double frauds = Objects.requireNonNullElse(fraudsPerMinute, harms == null ? 12.0 : 180.0);
     return options.adjust(
         usual

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record AlertFilter(
     @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
-  public static final AlertFilter ALL = new AlertFilter(null, null, Time.DAWN, Time.FOREVER, true);
+  public static final AlertFilter ALL =
+      new AlertFilter(null, null, Time.MIN_TIME, Time.MAX_TIME, true);
 
   /** Selects only alerts and revisions. */
   public AlertFilter(@Nullable String rule, @Nullable String key, long sinceMs, long untilMs) {

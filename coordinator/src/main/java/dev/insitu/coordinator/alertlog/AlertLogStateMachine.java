@@ -145,7 +145,7 @@ public final class AlertLogStateMachine {
   /** The oldest window that is known to wait for the site. */
   public long owedFromMs(String site) {
     Command.Owed debt = owed.get(site);
-    return debt == null ? Time.FOREVER : debt.fromMs();
+    return debt == null ? Time.MAX_TIME : debt.fromMs();
   }
 
   public boolean hasGap(String site, long fromMs, long untilMs) {

@@ -24,7 +24,7 @@ final class AlertedEndsIndex {
 
   private final KeyValueStore store;
   private byte[] sweepFrom = {};
-  private long completeFromMs = Time.DAWN;
+  private long completeFromMs = Time.MIN_TIME;
 
   AlertedEndsIndex(KeyValueStore store) {
     this.store = store;
@@ -33,7 +33,7 @@ final class AlertedEndsIndex {
   void load() {
     byte[] row = store.get(STATE, SWEEP_ROW);
     sweepFrom = row == null ? new byte[0] : Arrays.copyOf(row, row.length - Long.BYTES);
-    completeFromMs = row == null ? Time.DAWN : Rows.number(row, 1);
+    completeFromMs = row == null ? Time.MIN_TIME : Rows.number(row, 1);
   }
 
   AlertedEnds of(String rule, String key) {
@@ -48,7 +48,7 @@ final class AlertedEndsIndex {
             .array();
     byte[] head = store.get(ALERTED_ENDS, Rows.of(prefix, HEAD));
     return head == null
-        ? new AlertedEnds(store, prefix, 0, Time.DAWN)
+        ? new AlertedEnds(store, prefix, 0, Time.MIN_TIME)
         : new AlertedEnds(store, prefix, Rows.number(head, 2), Rows.number(head, 1));
   }
 

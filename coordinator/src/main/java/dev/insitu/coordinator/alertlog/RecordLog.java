@@ -40,7 +40,7 @@ public final class RecordLog {
   private record Bounds(long first, long next, long bytes, long leastMs, long mostMs) {}
 
   private final KeyValueStore store;
-  private Bounds written = new Bounds(0, 0, 0, Time.FOREVER, Time.DAWN);
+  private Bounds written = new Bounds(0, 0, 0, Time.MAX_TIME, Time.MIN_TIME);
   private volatile Bounds visible = written;
 
   RecordLog(KeyValueStore store) {
@@ -105,7 +105,7 @@ public final class RecordLog {
     byte[] row = store.get(STATE, BOUNDS_ROW);
     written =
         row == null
-            ? new Bounds(0, 0, 0, Time.FOREVER, Time.DAWN)
+            ? new Bounds(0, 0, 0, Time.MAX_TIME, Time.MIN_TIME)
             : new Bounds(
                 Rows.number(row, 5),
                 Rows.number(row, 4),
@@ -134,8 +134,8 @@ public final class RecordLog {
     }
     if ((offset + 1) % BLOCK_RECORDS == 0) {
       batch.put(TIME_INDEX, Rows.of(offset / BLOCK_RECORDS), Rows.of(leastMs, mostMs));
-      leastMs = Time.FOREVER;
-      mostMs = Time.DAWN;
+      leastMs = Time.MAX_TIME;
+      mostMs = Time.MIN_TIME;
     }
     long bytes = written.bytes + encoded.length + INDEX_BYTES;
     write(batch, new Bounds(written.first, offset + 1, bytes, leastMs, mostMs));

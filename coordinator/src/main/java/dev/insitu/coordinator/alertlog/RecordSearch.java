@@ -33,7 +33,7 @@ final class RecordSearch {
   }
 
   AlertPage run(long from, long until) {
-    boolean byTime = filter.sinceMs() > Time.DAWN || filter.untilMs() < Time.FOREVER;
+    boolean byTime = filter.sinceMs() > Time.MIN_TIME || filter.untilMs() < Time.MAX_TIME;
     next = from;
     while (next < until && hasRoom()) {
       if (filter.key() != null) {

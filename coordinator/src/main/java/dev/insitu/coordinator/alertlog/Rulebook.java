@@ -54,7 +54,7 @@ final class Rulebook {
   private long foundedMs;
 
   /** When the newest catalog that was taken back from a site had last been changed. */
-  private long recoveredThroughMs = Time.DAWN;
+  private long recoveredThroughMs = Time.MIN_TIME;
 
   private OptionalLong lossFoundMs = OptionalLong.empty();
 
@@ -95,7 +95,7 @@ final class Rulebook {
     found.streams().forEach(stream -> streams.put(stream.name(), stream));
     found.rules().stream()
         .flatMap(text -> parse(text).stream())
-        .forEach(rule -> join(rule, enter(rule, Time.DAWN), 0, Time.DAWN));
+        .forEach(rule -> join(rule, enter(rule, Time.MIN_TIME), 0, Time.MIN_TIME));
     publish(foundedMs);
   }
 
@@ -137,7 +137,7 @@ final class Rulebook {
     LaneSpec lane = lanes.get(change.lane());
     for (LaneSpec.Member old : lane == null ? List.<LaneSpec.Member>of() : lane.members()) {
       if (old.id() == change.rule()
-          && old.untilMs() == Time.FOREVER
+          && old.untilMs() == Time.MAX_TIME
           && old.fromMs() < change.fromMs()) {
         changeMembers(each -> each.equals(old) ? old.endingBy(change.fromMs()) : each);
         add(change.lane(), old.text(), old.version(), change.filter(), change.fromMs());
@@ -236,7 +236,7 @@ final class Rulebook {
                 member.filter(),
                 member.fromMs(),
                 member.untilMs()));
-        if (member.untilMs() == Time.FOREVER) {
+        if (member.untilMs() == Time.MAX_TIME) {
           current.putIfAbsent(rule.name(), new RuleVersion(rule, version, member.fromMs()));
         }
       }
@@ -302,7 +302,7 @@ final class Rulebook {
   private boolean canJoin(Rule rule, long fromMs, LaneSpec lane) {
     List<Rule> rules = lane.members().stream().map(this::ruleOf).toList();
     return Lane.canShare(rule, rules.get(0))
-        && (fromMs == Time.DAWN
+        && (fromMs == Time.MIN_TIME
             || rules.stream()
                 .anyMatch(other -> rule.withinMs() <= other.withinMs() + Time.LATEST_MS));
   }
@@ -321,7 +321,7 @@ final class Rulebook {
             version,
             filter,
             fromMs,
-            Time.FOREVER));
+            Time.MAX_TIME));
     lanes.put(id, lane.with(List.copyOf(members)));
   }
 

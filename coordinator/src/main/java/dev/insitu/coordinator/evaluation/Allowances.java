@@ -63,7 +63,8 @@ public final class Allowances {
 
   /** The most that a site may have, whose allowance is not known. */
   Steps boundOf(Lane lane, LaneRule rule, SiteId site) {
-    return Steps.NONE.raise(Time.DAWN, Time.FOREVER, lane.allowance(rule, roster, site.name()));
+    return Steps.NONE.raise(
+        Time.MIN_TIME, Time.MAX_TIME, lane.allowance(rule, roster, site.name()));
   }
 
   List<SiteId> allowing(LaneRule rule) {
@@ -83,6 +84,6 @@ public final class Allowances {
   }
 
   private static double partOfHit(LaneRule rule, Steps allowance) {
-    return rule.partOfHit(allowance.highest(Time.DAWN, Time.FOREVER));
+    return rule.partOfHit(allowance.highest(Time.MIN_TIME, Time.MAX_TIME));
   }
 }

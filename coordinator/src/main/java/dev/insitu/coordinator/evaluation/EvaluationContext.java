@@ -115,14 +115,14 @@ public record EvaluationContext(
   }
 
   public long asOfMs() {
-    return hasWatermark() ? asOfBeat * beatMs : Time.DAWN;
+    return hasWatermark() ? asOfBeat * beatMs : Time.MIN_TIME;
   }
 
   /**
    * Windows that ended before this instant are no longer evaluated. It leaves a minute to spare.
    */
   public long horizonMs() {
-    return nowMs - Time.JUDGED_MS - Time.EARLIEST_MS;
+    return nowMs - Time.EVALUATED_MS - Time.EARLIEST_MS;
   }
 
   public List<String> unheardNames() {

@@ -147,7 +147,8 @@ public final class KeyEvaluation {
       } else {
         Long alertMs = alertAfter(endMs);
         fromMs =
-            planner.add(endMs, ends, alertMs == null ? Time.FOREVER : alertMs - rule.quietMs()) + 1;
+            planner.add(endMs, ends, alertMs == null ? Time.MAX_TIME : alertMs - rule.quietMs())
+                + 1;
       }
       // A pull also cuts the claims beyond its span, so the far future can wait for the answer.
       if (rule.quietMs() > 1 || !PullPlanner.isUrgent(fromMs, context)) {
@@ -228,7 +229,7 @@ public final class KeyEvaluation {
       }
       Long alertMs = alertAfter(fromMs);
       long lastMs =
-          Math.min(ends.lastMs(), alertMs == null ? Time.FOREVER : alertMs - rule.quietMs());
+          Math.min(ends.lastMs(), alertMs == null ? Time.MAX_TIME : alertMs - rule.quietMs());
       lastMs = next < missing.size() ? Math.min(lastMs, missing.get(next).timeMs() - 1) : lastMs;
       Span found = windows.firstOpen(new Span(fromMs, lastMs));
       if (found != null) {

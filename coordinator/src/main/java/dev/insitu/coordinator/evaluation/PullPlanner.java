@@ -150,7 +150,7 @@ final class PullPlanner {
         && level >= allowance
         && (member.isCertain()
             || input.key().ceilings().values().stream()
-                    .filter(ceiling -> ceiling.highest(Time.DAWN, Time.FOREVER) > allowance)
+                    .filter(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) > allowance)
                     .count()
                 <= FEW_CLAIMANTS);
   }
@@ -160,7 +160,7 @@ final class PullPlanner {
         .mapToInt(
             site ->
                 Objects.requireNonNull(context.allowances().of(member, site))
-                    .highest(Time.DAWN, Time.FOREVER))
+                    .highest(Time.MIN_TIME, Time.MAX_TIME))
         .max()
         .orElse(Level.NONE);
   }

@@ -176,7 +176,7 @@ final class Windows {
   /** Whether some site is free of all limits at some time. */
   boolean hasUnlimited() {
     return ceilings.values().stream()
-        .anyMatch(ceiling -> ceiling.highest(Time.DAWN, Time.FOREVER) == Level.UNLIMITED);
+        .anyMatch(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) == Level.UNLIMITED);
   }
 
   /** The first stretch of ends, with the same window at each, at which a hit is not ruled out. */
@@ -193,7 +193,7 @@ final class Windows {
       return null;
     }
     long middleMs = middleChange(ends);
-    if (middleMs == Time.FOREVER) {
+    if (middleMs == Time.MAX_TIME) {
       return ends;
     }
     Span early = new Span(ends.firstMs(), middleMs - 1);
@@ -260,6 +260,6 @@ final class Windows {
       }
     }
     changes.sort(null);
-    return changes.isEmpty() ? Time.FOREVER : changes.getLong(changes.size() / 2);
+    return changes.isEmpty() ? Time.MAX_TIME : changes.getLong(changes.size() / 2);
   }
 }

@@ -67,7 +67,8 @@ public final class CatalogBootstrap {
     if (alertLog.isFounded()
         && alertLog.ruleSet().readableSince(catalog.version()) == Long.MAX_VALUE) {
       // An alert that was raised after the site was last settled may end up to an hour earlier.
-      long lostFromMs = Math.max(0, topology.timeOf(alertLog.settledBeat(site)) - Time.JUDGED_MS);
+      long lostFromMs =
+          Math.max(0, topology.timeOf(alertLog.settledBeat(site)) - Time.EVALUATED_MS);
       recoveries.computeIfAbsent(
           catalog.version(),
           version -> proposer.propose(new Command.Recover(catalog, lostFromMs, nowMs)));

@@ -52,7 +52,7 @@ public final class FilterPlanner {
   private final Map<RuleId, Map<SiteId, List<Integer>>> surveys = new HashMap<>();
   private final Map<RuleId, Long> talliedPulls = new HashMap<>();
 
-  private long plannedMs = Time.FOREVER;
+  private long plannedMs = Time.MAX_TIME;
   private boolean tallyDue;
 
   public FilterPlanner(SiteIds sites, AlertLogStateMachine alertLog, AlertProposer proposer) {
@@ -72,8 +72,8 @@ public final class FilterPlanner {
    * pulls.
    */
   public void poll(boolean lead, ShardDispatcher shards, SiteRouter router, long nowMs) {
-    if (!lead || plannedMs == Time.FOREVER) {
-      plannedMs = lead ? nowMs : Time.FOREVER;
+    if (!lead || plannedMs == Time.MAX_TIME) {
+      plannedMs = lead ? nowMs : Time.MAX_TIME;
       tallyDue = false;
     } else if (Math.abs(nowMs - plannedMs) >= PLAN_EVERY_MS) {
       plannedMs = nowMs;
@@ -81,7 +81,7 @@ public final class FilterPlanner {
       Set<RuleId> running = new HashSet<>();
       for (EvaluationContext context : lanes) {
         for (LaneRule rule : context.lane().members()) {
-          if (rule.untilMs() == Time.FOREVER && context.lane().plan() == Plan.ADAPTIVE) {
+          if (rule.untilMs() == Time.MAX_TIME && context.lane().plan() == Plan.ADAPTIVE) {
             running.add(new RuleId(context.lane().id(), rule.id()));
             reconsider(context, rule, nowMs);
             if (tallyDue) {
@@ -119,7 +119,7 @@ public final class FilterPlanner {
       if (!(rule.isCertain() && rule.countsSites())
           && context.hears(site)
           && allowance != null
-          && allowance.at(Time.FOREVER) == Level.NONE) {
+          && allowance.at(Time.MAX_TIME) == Level.NONE) {
         router.request(site, new Request.Tally(lane.id(), rule.id(), (int) pulls), false);
       }
     }

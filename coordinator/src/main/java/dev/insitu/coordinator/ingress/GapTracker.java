@@ -23,13 +23,13 @@ public final class GapTracker {
   private static final long MINUTE_MS = 60_000;
 
   private static final class Debt {
-    long fromMs = Time.FOREVER;
+    long fromMs = Time.MAX_TIME;
 
     /**
      * The oldest pending window. If it is at the horizon already, a brief absence loses nothing
      * more.
      */
-    long pendingFromMs = Time.FOREVER;
+    long pendingFromMs = Time.MAX_TIME;
 
     Command.@Nullable Gap gap;
     AlertProposer.@Nullable Ticket ticket;
@@ -44,11 +44,11 @@ public final class GapTracker {
   private final Map<SiteStream, Debt> debts = new LinkedHashMap<>();
 
   /** The oldest event in any site's recent reports, for this minute and for the one before. */
-  private long oldestMs = Time.FOREVER;
+  private long oldestMs = Time.MAX_TIME;
 
-  private long oldestBeforeMs = Time.FOREVER;
+  private long oldestBeforeMs = Time.MAX_TIME;
   private long minute;
-  private long settledMs = Time.DAWN;
+  private long settledMs = Time.MIN_TIME;
 
   public GapTracker(
       Topology topology,
@@ -64,7 +64,7 @@ public final class GapTracker {
   /** Notes that a shard's windows from this instant on wait for the site. */
   public void onWaiting(SiteId site, long fromMs, long nowMs) {
     SiteStream stream = streams.of(site);
-    note(site, stream.heard ? fromMs : Math.max(fromMs, nowMs - Time.JUDGED_MS));
+    note(site, stream.heard ? fromMs : Math.max(fromMs, nowMs - Time.EVALUATED_MS));
     Debt debt = Objects.requireNonNull(debts.get(stream));
     debt.pendingFromMs = Math.min(debt.pendingFromMs, fromMs);
   }
@@ -78,8 +78,8 @@ public final class GapTracker {
   /** Drops the debts, because another location now keeps them. */
   public void clear() {
     debts.clear();
-    oldestMs = Time.FOREVER;
-    oldestBeforeMs = Time.FOREVER;
+    oldestMs = Time.MAX_TIME;
+    oldestBeforeMs = Time.MAX_TIME;
   }
 
   /**
@@ -89,12 +89,12 @@ public final class GapTracker {
     if (Math.floorDiv(nowMs, MINUTE_MS) != minute) {
       minute = Math.floorDiv(nowMs, MINUTE_MS);
       oldestBeforeMs = oldestMs;
-      oldestMs = Time.FOREVER;
+      oldestMs = Time.MAX_TIME;
     }
     for (SiteStream stream : streams.all()) {
       // A site may also have come back while this coordinator only stood by.
       long owedMs = alertLog.owedFromMs(stream.site.name());
-      if (isAway(stream) || owedMs < Time.FOREVER) {
+      if (isAway(stream) || owedMs < Time.MAX_TIME) {
         note(
             stream.site,
             isAway(stream) ? Math.min(owedMs, Math.min(oldestMs, oldestBeforeMs)) : owedMs);
@@ -112,7 +112,7 @@ public final class GapTracker {
     long eventMs = topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS;
     boolean matters = eventMs < oldestMs || !stream.heard || isTooOld(eventMs, nowMs);
     if (matters && stream.closedBeat > alertLog.settledBeat(stream.site.name())) {
-      oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.JUDGED_MS));
+      oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.EVALUATED_MS));
       if (!stream.heard || isTooOld(eventMs, nowMs)) {
         note(stream.site, eventMs);
       }
@@ -171,6 +171,6 @@ public final class GapTracker {
   }
 
   private static boolean isTooOld(long timeMs, long nowMs) {
-    return timeMs < nowMs - Time.JUDGED_MS - MINUTE_MS / 2;
+    return timeMs < nowMs - Time.EVALUATED_MS - MINUTE_MS / 2;
   }
 }

@@ -78,7 +78,7 @@ public final class ShardDispatcher {
     this.shards =
         IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
     shards.forEach(shard -> gathered.add(new ArrayList<>()));
-    Arrays.fill(rescanFromMs, Time.FOREVER);
+    Arrays.fill(rescanFromMs, Time.MAX_TIME);
   }
 
   public Shard shard(int id) {
@@ -132,7 +132,7 @@ public final class ShardDispatcher {
         id -> {
           shards.get(id).release();
           gathered.get(id).clear();
-          rescanFromMs[id] = Time.FOREVER;
+          rescanFromMs[id] = Time.MAX_TIME;
         });
     owned &= kept;
     if (!active) {
@@ -210,9 +210,9 @@ public final class ShardDispatcher {
           List<ShardBatch.Statements> statements =
               gathered.get(id).isEmpty() ? List.of() : gathered.set(id, new ArrayList<>());
           shards.get(id).deliver(new ShardBatch(statements, contexts, Shards.contains(moved, id)));
-          if (rescanFromMs[id] < Time.FOREVER) {
+          if (rescanFromMs[id] < Time.MAX_TIME) {
             shards.get(id).rescan(rescanFromMs[id]);
-            rescanFromMs[id] = Time.FOREVER;
+            rescanFromMs[id] = Time.MAX_TIME;
           }
         });
     withStatements &= owned & ~due;
@@ -257,7 +257,7 @@ public final class ShardDispatcher {
   }
 
   void rescan(long some, long fromMs) {
-    if (fromMs < Time.FOREVER) {
+    if (fromMs < Time.MAX_TIME) {
       Shards.forEach(some & owned, id -> rescanFromMs[id] = Math.min(rescanFromMs[id], fromMs));
       changed |= some & owned;
     }
@@ -304,8 +304,8 @@ public final class ShardDispatcher {
     Steps before = entry.allowances.of(rule, site);
     if (!Objects.equals(allowance.level(), before)) {
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.level());
-      boolean joins = !restated && rule.id() > 0 && rule.fromMs() > Time.DAWN;
-      long openedFromMs = joins ? rule.fromMs() : Time.FOREVER;
+      boolean joins = !restated && rule.id() > 0 && rule.fromMs() > Time.MIN_TIME;
+      long openedFromMs = joins ? rule.fromMs() : Time.MAX_TIME;
       rescan(Shards.ALL, before == null ? openedFromMs : allowance.level().firstAbove(before));
       onMoved();
     }

@@ -22,9 +22,9 @@ final class SiteStream {
 
   long closedBeat = Message.Recover.EVERYTHING;
   boolean heard = true;
-  long changedMs = Time.DAWN;
-  long reconnectedMs = Time.DAWN;
-  long busyMs = Time.DAWN;
+  long changedMs = Time.MIN_TIME;
+  long reconnectedMs = Time.MIN_TIME;
+  long busyMs = Time.MIN_TIME;
 
   /** Whether answers may be among what was missed. A restatement does not stand in for them. */
   boolean missedAnswers;

@@ -50,21 +50,21 @@ final class SiteSubscription {
    */
   private boolean firstTry;
 
-  private long subscribedMs = Time.DAWN;
-  private long reportDueMs = Time.DAWN;
+  private long subscribedMs = Time.MIN_TIME;
+  private long reportDueMs = Time.MIN_TIME;
 
   /** When the oldest urgent request was sent that has no answer yet. */
-  private long askedMs = Time.FOREVER;
+  private long askedMs = Time.MAX_TIME;
 
   /** Until when the site's line may be taken up by a message that it has announced. */
-  private long busyUntilMs = Time.DAWN;
+  private long busyUntilMs = Time.MIN_TIME;
 
   private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
-  private long catalogSentMs = Time.DAWN;
+  private long catalogSentMs = Time.MIN_TIME;
 
   /** When the site was first asked to restate everything. */
-  private long coldStartMs = Time.FOREVER;
+  private long coldStartMs = Time.MAX_TIME;
 
   SiteSubscription(
       String node,
@@ -112,7 +112,7 @@ final class SiteSubscription {
   void tryAllPaths(List<String> carriers, long slackMs, long nowMs) {
     if (nowMs - subscribedMs >= 2 * Timeouts.ROUND_TRIP_MS + slackMs
         || confirmed && nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS) {
-      firstTry &= subscribedMs == Time.DAWN;
+      firstTry &= subscribedMs == Time.MIN_TIME;
       confirmed = false;
       subscribedMs = nowMs;
       members.forEach(member -> subscribe(Subscribe.Action.TRY, node, member));
@@ -144,7 +144,7 @@ final class SiteSubscription {
         reports.greeting() && (!confirmed || via.equals(node) && from.equals(leader))
             || !from.equals(leader)
                 && (progress || reports.greeting() && reports.closedBeat() >= closedBeat);
-    busyUntilMs = Time.DAWN;
+    busyUntilMs = Time.MIN_TIME;
     if (confirmed && !confirms) {
       measure(reports, progress, sinceBeatMs, nowMs);
     }
@@ -186,7 +186,7 @@ final class SiteSubscription {
     busyUntilMs =
         nowMs + Math.min(bytes / LINE_BYTES_PER_MILLISECOND, 4 * Timeouts.ALERT_DEADLINE_MS);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
-    askedMs = askedMs == Time.FOREVER ? askedMs : Math.max(askedMs, busyUntilMs);
+    askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }
 
   /**
@@ -197,14 +197,14 @@ final class SiteSubscription {
     if (next != cursor) {
       return false;
     }
-    busyUntilMs = Time.DAWN;
-    askedMs = Time.FOREVER;
+    busyUntilMs = Time.MIN_TIME;
+    askedMs = Time.MAX_TIME;
     reportDueMs = Math.max(reportDueMs, nowMs);
     return true;
   }
 
   void onCatalog() {
-    askedMs = Time.FOREVER;
+    askedMs = Time.MAX_TIME;
   }
 
   /** Sends a message to the leader, or to every member while the leader is not known. */
@@ -213,7 +213,7 @@ final class SiteSubscription {
         && recover.from() == Message.Recover.EVERYTHING) {
       coldStartMs = Math.min(coldStartMs, nowMs);
     }
-    askedMs = needsAnswer && askedMs == Time.FOREVER ? Math.max(nowMs, busyUntilMs) : askedMs;
+    askedMs = needsAnswer && askedMs == Time.MAX_TIME ? Math.max(nowMs, busyUntilMs) : askedMs;
     (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
   }
 
@@ -261,10 +261,12 @@ final class SiteSubscription {
         && reports.statements().size() < Reports.BULK) {
       reportTimeout.note(sinceBeatMs);
     }
-    if (askedMs != Time.FOREVER && progress && reports.answers()) {
+    if (askedMs != Time.MAX_TIME && progress && reports.answers()) {
       answerTimeout.note(nowMs - askedMs);
-      askedMs = Time.FOREVER;
-    } else if (askedMs != Time.FOREVER && progress && reports.statements().size() >= Reports.BULK) {
+      askedMs = Time.MAX_TIME;
+    } else if (askedMs != Time.MAX_TIME
+        && progress
+        && reports.statements().size() >= Reports.BULK) {
       // An answer can't pass the reports before it.
       askedMs = nowMs;
     }
@@ -274,8 +276,8 @@ final class SiteSubscription {
     leader = from;
     path = via;
     confirmed = true;
-    askedMs = Time.FOREVER;
-    catalogSentMs = Time.DAWN;
+    askedMs = Time.MAX_TIME;
+    catalogSentMs = Time.MIN_TIME;
     subscribe(Subscribe.Action.KEEP, via, from);
   }
 

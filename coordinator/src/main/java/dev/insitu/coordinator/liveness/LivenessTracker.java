@@ -42,7 +42,7 @@ public final class LivenessTracker {
   private MemberStatus own;
   private boolean healthy;
   private boolean settled;
-  private long fitSinceMs = Time.FOREVER;
+  private long fitSinceMs = Time.MAX_TIME;
   private long joinedMs;
   private long servedMs;
   private long clusterMs;
@@ -125,7 +125,7 @@ public final class LivenessTracker {
     table.put(origin, heartbeat.members());
     long epoch = elector.epoch();
     heartbeat.members().forEach(status -> elector.follow(origin, status));
-    fitSinceMs = elector.epoch() == epoch ? fitSinceMs : Time.FOREVER;
+    fitSinceMs = elector.epoch() == epoch ? fitSinceMs : Time.MAX_TIME;
     if (origin != location && !topology.isNeighbour(node, from)) {
       sendNear(heartbeat);
     }
@@ -163,7 +163,7 @@ public final class LivenessTracker {
     servedMs = view.assignment().isServing() ? awakeMs : servedMs;
     // A member that has just started listens first, so that it knows what the others know.
     fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS;
-    fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.FOREVER;
+    fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.MAX_TIME;
     // It does not take over before it can have heard from others that became fit at the same time,
     // or from a new active location of which it has only been told.
     boolean wasSettled = settled;

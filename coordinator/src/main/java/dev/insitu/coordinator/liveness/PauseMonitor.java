@@ -17,7 +17,7 @@ public final class PauseMonitor {
   /** The slack is at most so many session timeouts. */
   private static final int MOST_SLACK = 10;
 
-  private long lastMs = Time.FOREVER;
+  private long lastMs = Time.MAX_TIME;
   private long awakeMs;
   private double pausedMs;
 

@@ -20,7 +20,7 @@ final class SiteProber {
   private static final class Probing {
     final List<String> members;
     long sinceMs;
-    long sentMs = Time.DAWN;
+    long sentMs = Time.MIN_TIME;
 
     /** The best answer so far, and when it came. */
     Message.ProbeAck.@Nullable State state;

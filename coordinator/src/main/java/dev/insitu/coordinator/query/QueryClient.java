@@ -27,7 +27,7 @@ public final class QueryClient {
     final Message query;
     final long sinceMs;
     long unanswered;
-    long askedMs = Time.DAWN;
+    long askedMs = Time.MIN_TIME;
 
     Question(Message query, long shards, long sinceMs) {
       this.query = query;

@@ -49,7 +49,7 @@ final class CheckpointWriter implements LaneState.Listener {
   private final LongList entries = new LongArrayList();
 
   private Map<LaneKey, Long> toldOpen = Map.of();
-  private long toldRescanFromMs = Time.FOREVER;
+  private long toldRescanFromMs = Time.MAX_TIME;
   private ShardUpdate.Kind kind = ShardUpdate.Kind.RESET;
   private @Nullable KeyScan listing = new KeyScan(KeyStateStore.Selection.ALL);
   private int inheritedPosition;
@@ -153,7 +153,7 @@ final class CheckpointWriter implements LaneState.Listener {
     Map<LaneKey, Long> told = new LinkedHashMap<>();
     open.forEach(
         (key, fromMs) -> {
-          long toldMs = toldOpen.getOrDefault(key, Time.FOREVER);
+          long toldMs = toldOpen.getOrDefault(key, Time.MAX_TIME);
           told.put(key, Math.min(toldMs, fromMs));
           if (fromMs < toldMs) {
             changes.add(new ShardUpdate.OpenKey(key.lane(), key.key(), fromMs));
@@ -161,7 +161,7 @@ final class CheckpointWriter implements LaneState.Listener {
         });
     for (LaneKey key : toldOpen.keySet()) {
       if (!open.containsKey(key)) {
-        changes.add(new ShardUpdate.OpenKey(key.lane(), key.key(), Time.FOREVER));
+        changes.add(new ShardUpdate.OpenKey(key.lane(), key.key(), Time.MAX_TIME));
       }
     }
     toldOpen = told;

@@ -44,7 +44,7 @@ final class ClaimRebalancer {
     long untilMs = Time.floor(quietUntilMs);
     if (untilMs - fromMs < 4 * Request.LINGER_MS
         || lane.plan() != Plan.ADAPTIVE
-        || PushedEvent.between(state.events(), nowMs - rule.withinMs(), Time.FOREVER).size()
+        || PushedEvent.between(state.events(), nowMs - rule.withinMs(), Time.MAX_TIME).size()
             < (rule.heaviest() * HOT < 8 ? HOT : 8 * HOT)
         || isRecent(restedMs, rule.id() + " " + state.key, 2L * context.beatMs(), nowMs)) {
       return;

@@ -320,7 +320,7 @@ final class LaneEvaluator {
   private void closeIfDecided(OpenKey key) {
     if (takeRecheckIfDue(key)) {
       state.wake(key);
-    } else if (key.openFromMs() == Time.FOREVER) {
+    } else if (key.openFromMs() == Time.MAX_TIME) {
       rebalancer.shrinkClaims(key.state, state.context());
       state.close(key);
     }
@@ -347,7 +347,7 @@ final class LaneEvaluator {
     key.needsWatermark = false;
     key.forgetAnsweredProposals();
 
-    ends = ends == null ? null : ends.within(context.horizonMs(), Time.FOREVER - 1);
+    ends = ends == null ? null : ends.within(context.horizonMs(), Time.MAX_TIME - 1);
     return ends == null || ends.isEmpty() ? null : ends;
   }
 

@@ -147,7 +147,7 @@ final class LaneState {
    * at once, so they are spared the queue of due keys.
    */
   private boolean isHarmless(KeyState state, Statement.Claim claim) {
-    Span ends = Span.from(claim.raisesFromMs()).within(context.horizonMs(), Time.FOREVER - 1);
+    Span ends = Span.from(claim.raisesFromMs()).within(context.horizonMs(), Time.MAX_TIME - 1);
     return state.parties().size() < ClaimRebalancer.CROWD
         && !ends.isEmpty()
         && rulesInDoubt(state, ends).isEmpty();
@@ -233,7 +233,7 @@ final class LaneState {
   private long evictBeforeMs() {
     return context.unheard().isEmpty()
         ? context.nowMs() - 3 * lane().withinMs() - 2 * (latenessMs() + Time.EARLIEST_MS)
-        : Time.DAWN;
+        : Time.MIN_TIME;
   }
 
   private void noteLateness(long lateMs) {
@@ -250,7 +250,7 @@ final class LaneState {
   }
 
   private void reopen(OpenKey key, Span ends) {
-    key.fresh = ends.firstMs() == Time.FOREVER ? key.fresh : ends.hull(key.fresh);
+    key.fresh = ends.firstMs() == Time.MAX_TIME ? key.fresh : ends.hull(key.fresh);
     wake(key);
   }
 }

@@ -98,13 +98,13 @@ final class OpenKey {
     }
   }
 
-  /** The first end that is not decided, or {@link Time#FOREVER}. */
+  /** The first end that is not decided, or {@link Time#MAX_TIME}. */
   long openFromMs() {
     Span open = Span.hull(Span.hull(fresh, recheck), Span.hull(waiting, pending));
     for (Background costly : background.values()) {
       open = costly.ends.hull(costly.deferred).hull(open);
     }
-    return open == null ? Time.FOREVER : open.firstMs();
+    return open == null ? Time.MAX_TIME : open.firstMs();
   }
 
   /** Whether an alert may be about to be raised, which rechecking must not hold up. */

@@ -57,7 +57,7 @@ final class PendingWindowScan {
             lane.state.context().unheard().isEmpty() ? List.of() : lane.state.openKeys());
       }
     }
-    fetching.removeIf(key -> key.fetch == null || key.openFromMs() == Time.FOREVER);
+    fetching.removeIf(key -> key.fetch == null || key.openFromMs() == Time.MAX_TIME);
     return fetching.isEmpty();
   }
 
@@ -82,7 +82,7 @@ final class PendingWindowScan {
             (key.pending != null || !key.background.isEmpty()) && position < members.size();
             position++) {
           Cursor last =
-              new Cursor(members.get(position).rule().name(), key.state.key, Time.FOREVER);
+              new Cursor(members.get(position).rule().name(), key.state.key, Time.MAX_TIME);
           if (last.compareTo(page.after()) >= 0) {
             all.add(new Place(last, lane, members.get(position), key));
           }
@@ -104,7 +104,7 @@ final class PendingWindowScan {
         place.last().rule().equals(page.after().rule())
             && place.last().key().equals(page.after().key());
     Span ends =
-        open.within(resumed ? page.after().endMs() + 1 : Time.DAWN, Time.FOREVER)
+        open.within(resumed ? page.after().endMs() + 1 : Time.MIN_TIME, Time.MAX_TIME)
             .within(place.rule().fromMs(), place.rule().untilMs() - 1);
     if (ends.isEmpty()) {
       return;

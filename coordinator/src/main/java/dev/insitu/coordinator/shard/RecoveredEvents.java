@@ -137,7 +137,7 @@ final class RecoveredEvents {
             new Subject(rule.name(), member.version(), key), unused -> new Shown());
     AlertFilter recent =
         new AlertFilter(
-            rule.name(), key, context.nowMs() - Time.KEPT_MS - rule.withinMs(), Time.FOREVER);
+            rule.name(), key, context.nowMs() - Time.KEPT_MS - rule.withinMs(), Time.MAX_TIME);
     for (long end = alertLog.records().nextOffset(); own.untilOffset < end; ) {
       AlertPage page = alertLog.records().read(recent, own.untilOffset, Integer.MAX_VALUE);
       page.items().stream()

@@ -67,7 +67,7 @@ final class ShardProcessor {
   private long earnedUnits;
 
   /** Windows from this instant on must be evaluated again for every notable key. */
-  private long rescanFromMs = Time.FOREVER;
+  private long rescanFromMs = Time.MAX_TIME;
 
   private @Nullable KeyScan rescan;
   private @Nullable KeyScan lostSiteScan;
@@ -132,7 +132,7 @@ final class ShardProcessor {
    * so.
    */
   void rescan(long changedFromMs) {
-    if (changedFromMs == Time.FOREVER) {
+    if (changedFromMs == Time.MAX_TIME) {
       return;
     }
     List<LaneRule> joined =
@@ -142,7 +142,7 @@ final class ShardProcessor {
                 rule ->
                     rule.fromMs()
                         > Math.max(
-                            Time.DAWN,
+                            Time.MIN_TIME,
                             Math.min(changedFromMs, rescanFromMs) - 10 * Time.EARLIEST_MS))
             .toList();
     long fromMs = joined.stream().mapToLong(LaneRule::fromMs).reduce(changedFromMs, Math::min);
@@ -214,12 +214,12 @@ final class ShardProcessor {
     Map<LaneKey, Long> open = new LinkedHashMap<>();
     for (LaneState lane : lanes.values()) {
       for (OpenKey key : lane.openKeys()) {
-        if (key.openFromMs() < Time.FOREVER) {
+        if (key.openFromMs() < Time.MAX_TIME) {
           open.put(new LaneKey(lane.id(), key.state.key), Time.floor(key.openFromMs()));
         }
       }
     }
-    rescanFromMs = rescan == null && directory.isEmpty() ? Time.FOREVER : rescanFromMs;
+    rescanFromMs = rescan == null && directory.isEmpty() ? Time.MAX_TIME : rescanFromMs;
     for (CheckpointWriter writer : writers) {
       if (ready.contains(writer.standby)) {
         environment

@@ -19,7 +19,7 @@ final class ShardReplica {
   final Map<LaneKey, Long> openFromMs = new LinkedHashMap<>();
 
   KeyDirectory directory = new KeyDirectory();
-  long rescanFromMs = Time.FOREVER;
+  long rescanFromMs = Time.MAX_TIME;
 
   /** While the owner lists all keys again, the directory that will replace the one in use. */
   private @Nullable KeyDirectory compacted;
@@ -45,7 +45,7 @@ final class ShardReplica {
     for (ShardUpdate.OpenKey open : update.openKeys()) {
       openFromMs.compute(
           new LaneKey(open.lane(), open.key()),
-          (key, old) -> open.fromMs() == Time.FOREVER ? null : open.fromMs());
+          (key, old) -> open.fromMs() == Time.MAX_TIME ? null : open.fromMs());
     }
     rescanFromMs = update.rescanFromMs();
   }

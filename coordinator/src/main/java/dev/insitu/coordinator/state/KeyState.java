@@ -28,10 +28,10 @@ public final class KeyState {
     Terms terms = Terms.SILENT;
 
     /**
-     * The site's pushed events are known from this instant on. It is {@link Time#FOREVER} if the
+     * The site's pushed events are known from this instant on. It is {@link Time#MAX_TIME} if the
      * terms are not known either, because only the directory has told of the site.
      */
-    long knownFromMs = Time.DAWN;
+    long knownFromMs = Time.MIN_TIME;
 
     /**
      * Whether the site has pushed an event or raised its ceiling. Only then must a successor ask
@@ -115,8 +115,8 @@ public final class KeyState {
     }
     boolean begins =
         !party.contributes
-            && (statement.raisesFromMs() < Time.FOREVER
-                || statement instanceof Statement.Resend resend && resend.fromMs() > Time.DAWN);
+            && (statement.raisesFromMs() < Time.MAX_TIME
+                || statement instanceof Statement.Resend resend && resend.fromMs() > Time.MIN_TIME);
     party.contributes |= begins;
     return begins;
   }
@@ -126,7 +126,7 @@ public final class KeyState {
    * them.
    */
   private void forget(Party party, Statement.Resend resend) {
-    long fromMs = resend.cutShort() ? Time.DAWN : resend.fromMs();
+    long fromMs = resend.cutShort() ? Time.MIN_TIME : resend.fromMs();
     events.removeIf(
         event ->
             event.site().equals(party.site)
@@ -175,7 +175,7 @@ public final class KeyState {
   public void noteSharedClaims(Lane lane, long fromMs) {
     double weight = lane.allowances();
     for (Party party : parties) {
-      weight += Level.weight(party.terms.shared().highest(fromMs, Time.FOREVER));
+      weight += Level.weight(party.terms.shared().highest(fromMs, Time.MAX_TIME));
     }
     notable |= weight >= WHOLE;
   }
@@ -204,7 +204,7 @@ public final class KeyState {
   /** Notes that a site has said something of the key which this coordinator has not seen. */
   void markMissing(SiteId site) {
     Party party = partyOf(site);
-    party.knownFromMs = Time.FOREVER;
+    party.knownFromMs = Time.MAX_TIME;
     party.contributes = true;
   }
 
@@ -225,7 +225,7 @@ public final class KeyState {
     events.forEach(event -> pushers.add(event.site()));
     for (Party party : parties) {
       party.terms = party.terms.forgetBefore(timeMs, lane);
-      party.knownFromMs = party.isMissing(timeMs) ? party.knownFromMs : Time.DAWN;
+      party.knownFromMs = party.isMissing(timeMs) ? party.knownFromMs : Time.MIN_TIME;
     }
     parties.removeIf(
         party ->

@@ -149,7 +149,7 @@ final class KeyStateCodec {
       out.writeByte(claim.level());
     } else {
       out.writeByte(party.contributes ? CONTRIBUTOR : BYSTANDER);
-      out.writeSignedLong(party.knownFromMs == Time.DAWN ? 0 : party.knownFromMs | 1);
+      out.writeSignedLong(party.knownFromMs == Time.MIN_TIME ? 0 : party.knownFromMs | 1);
       Plain.writeTerms(out, party.terms);
     }
   }
@@ -164,12 +164,12 @@ final class KeyStateCodec {
     } else {
       // The instant is a multiple of the grain, so its lowest bit is free to tell 0 from the dawn.
       long known = in.readSignedLong();
-      party.knownFromMs = known == 0 ? Time.DAWN : known & ~1;
+      party.knownFromMs = known == 0 ? Time.MIN_TIME : known & ~1;
       party.terms = Plain.readTerms(in);
     }
   }
 
   private static Statement.@Nullable Claim plainClaim(KeyState.Party party) {
-    return party.knownFromMs == Time.DAWN ? party.terms.asClaim(0, "") : null;
+    return party.knownFromMs == Time.MIN_TIME ? party.terms.asClaim(0, "") : null;
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The instants from one to another, both included. */
 public record Span(long firstMs, long lastMs) {
   public static Span from(long firstMs) {
-    return new Span(firstMs, Time.FOREVER);
+    return new Span(firstMs, Time.MAX_TIME);
   }
 
   /** The smallest span that holds both. Null stands for no span. */

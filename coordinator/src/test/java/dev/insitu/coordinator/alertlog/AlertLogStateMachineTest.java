@@ -102,7 +102,7 @@ class AlertLogStateMachineTest {
     assertThat(state.rules()).extracting(RuleVersion::version).containsExactly(1, 1, 2);
     assertThat(state.catalog().lanes()).hasSize(2);
     List<LaneSpec.Member> members = state.catalog().lanes().get(1).members();
-    assertThat(members).extracting(LaneSpec.Member::untilMs).containsExactly(7_000L, Time.FOREVER);
+    assertThat(members).extracting(LaneSpec.Member::untilMs).containsExactly(7_000L, Time.MAX_TIME);
     assertThat(members.get(1).fromMs()).isEqualTo(7_000);
   }
 

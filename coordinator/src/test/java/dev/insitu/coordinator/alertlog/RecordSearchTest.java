@@ -42,8 +42,8 @@ class RecordSearchTest {
             new AlertFilter(
                 random.nextBoolean() ? "monthly" : null,
                 random.nextBoolean() ? KEYS.get(random.nextInt(KEYS.size())) : null,
-                timed ? sinceMs : Time.DAWN,
-                timed ? sinceMs + random.nextInt(40_000) : Time.FOREVER,
+                timed ? sinceMs : Time.MIN_TIME,
+                timed ? sinceMs + random.nextInt(40_000) : Time.MAX_TIME,
                 trial % 4 != 0);
         int from = (int) first + random.nextInt(2000);
         List<AlertPage.Item> expected =

@@ -126,7 +126,7 @@ class CheckpointTest {
       for (int i = 0; round >= 5 && round <= 10 && i < 1_400; i++) {
         writer.onContributor(lane.id(), round + " expired " + i, SITE);
       }
-      ShardUpdate update = writer.next(Map.of(lane.id(), lane), Map.of(), Time.FOREVER);
+      ShardUpdate update = writer.next(Map.of(lane.id(), lane), Map.of(), Time.MAX_TIME);
       replica.apply(Objects.requireNonNull(update));
       largest = Math.max(largest, replica.directory.size());
       KeyStateStore successor = store(replica.directory);

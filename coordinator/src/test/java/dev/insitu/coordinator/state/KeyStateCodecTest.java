@@ -70,7 +70,7 @@ class KeyStateCodecTest {
           case 0 ->
               new Statement.Claim(0, key, random.nextInt(Statement.ALL_RULES, 1), timeMs, level);
           case 1 -> new Statement.Limit(0, key, 0, timeMs, instant(5), level);
-          case 2 -> new Statement.Resend(0, key, timeMs, Time.FOREVER, false, timeMs);
+          case 2 -> new Statement.Resend(0, key, timeMs, Time.MAX_TIME, false, timeMs);
           default ->
               new Statement.Push(
                   0,

@@ -48,7 +48,7 @@ class KeyStateStoreTest {
     Statement.Limit limit = new Statement.Limit(0, "", 0, 0, 10, Level.NONE);
     for (int key = 0; key < 5_000; key++) {
       take("+38é" + key, 399, recent);
-      take("+38é" + key, 3, claim("", Time.DAWN));
+      take("+38é" + key, 3, claim("", Time.MIN_TIME));
       take("+38é" + key, 4, recent);
       take("+38é" + key, 4, limit);
     }
@@ -58,7 +58,7 @@ class KeyStateStoreTest {
         .extracting(KeyState.Party::terms)
         .containsExactly(
             Terms.SILENT.after(recent),
-            Terms.SILENT.after(claim("", Time.DAWN)),
+            Terms.SILENT.after(claim("", Time.MIN_TIME)),
             Terms.SILENT.after(recent).after(limit));
   }
 
@@ -90,7 +90,8 @@ class KeyStateStoreTest {
     }
     assertThat(heldBytes()).isPositive();
 
-    IntStream.range(0, 7).forEach(key -> store.expire(LANE, phone(key), Time.KEPT_MS, Time.DAWN));
+    IntStream.range(0, 7)
+        .forEach(key -> store.expire(LANE, phone(key), Time.KEPT_MS, Time.MIN_TIME));
     assertThat(store.size()).isZero();
     assertThat(heldBytes()).isZero();
   }
@@ -113,7 +114,7 @@ class KeyStateStoreTest {
   private void take(String key, int site, Statement.OfKey statement) {
     KeyState state = store.open(LANE, key);
     state.apply(LANE, SITES.all().get(site), statement);
-    store.close(state, Time.DAWN);
+    store.close(state, Time.MIN_TIME);
   }
 
   private void push(String key, int site, long timeMs) {

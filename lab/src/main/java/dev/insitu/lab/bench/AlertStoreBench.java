@@ -82,7 +82,7 @@ public final class AlertStoreBench {
     slowest = 0;
     for (int i = 0; i < 200; i++) {
       start = System.nanoTime();
-      AlertFilter filter = new AlertFilter(null, key(), Time.DAWN, Time.FOREVER, true);
+      AlertFilter filter = new AlertFilter(null, key(), Time.MIN_TIME, Time.MAX_TIME, true);
       for (AlertPage page = records.read(filter, 0, 1000); page.next() < records.nextOffset(); ) {
         page = records.read(filter, page.next(), 1000);
       }

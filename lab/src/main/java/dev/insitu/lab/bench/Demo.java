@@ -44,7 +44,7 @@ public final class Demo {
   private final Audience audience;
   private final CentralCost central;
   private final LongAdder events = new LongAdder();
-  private volatile long promptSinceMs = Time.FOREVER;
+  private volatile long promptSinceMs = Time.MAX_TIME;
   private volatile boolean showing;
 
   public Demo(LocalCluster cluster, Audience audience) throws IOException, InterruptedException {
@@ -59,7 +59,7 @@ public final class Demo {
     int sites = client.sites().size();
     int phones = TrafficSpec.phonesFor((double) sites * eventsPerSecond);
     TrafficSpec traffic =
-        TrafficSpec.of(Scenario.ORDINARY, 1, sites, phones, Time.FOREVER)
+        TrafficSpec.of(Scenario.ORDINARY, 1, sites, phones, Time.MAX_TIME)
             .withFraudsPerMinute(FRAUDS_PER_MINUTE, FRAUD_PACE_MS);
     try (Crew crew = new Crew()) {
       crew.start(new LogReader(client, client.coordinators().members.get(0), this::seen));
@@ -88,7 +88,7 @@ public final class Demo {
 
   private void acknowledged(Sender.Ack ack) {
     boolean prompt = ack.atMs() - ack.dueMs() <= PROMPT_MS;
-    promptSinceMs = prompt ? Math.min(promptSinceMs, ack.atMs()) : Time.FOREVER;
+    promptSinceMs = prompt ? Math.min(promptSinceMs, ack.atMs()) : Time.MAX_TIME;
     central.add(ack.events());
     if (showing) {
       events.add(ack.events().size());

@@ -32,9 +32,9 @@ public final class Sender {
   private static final int BACKFILL_IN_FLIGHT = 3;
 
   /** Twice what a healthy site may take; then another member is tried. */
-  private static final long LIVE_PATIENCE_MS = 500;
+  private static final long LIVE_TIMEOUT_MS = 500;
 
-  private static final long BACKFILL_PATIENCE_MS = 5_000;
+  private static final long BACKFILL_TIMEOUT_MS = 5_000;
 
   /**
    * A saved batch.
@@ -66,9 +66,9 @@ public final class Sender {
   public void backfill(Iterator<Event> calls, long originMs, long untilMs)
       throws InterruptedException {
     Semaphore slots = new Semaphore(BACKFILL_IN_FLIGHT);
-    BlockingQueue<List<Event>> batches = prepare(calls, untilMs, Time.FOREVER);
+    BlockingQueue<List<Event>> batches = prepare(calls, untilMs, Time.MAX_TIME);
     for (List<Event> batch; !(batch = batches.take()).isEmpty(); ) {
-      launch(batch, originMs, Clock.nowMs(), BACKFILL_PATIENCE_MS, slots);
+      launch(batch, originMs, Clock.nowMs(), BACKFILL_TIMEOUT_MS, slots);
     }
     slots.acquire(BACKFILL_IN_FLIGHT);
   }
@@ -77,11 +77,11 @@ public final class Sender {
   public void play(Iterator<Event> calls, long originMs, BooleanSupplier stop)
       throws InterruptedException {
     Semaphore slots = new Semaphore(LIVE_IN_FLIGHT);
-    BlockingQueue<List<Event>> batches = prepare(calls, Time.FOREVER, BATCH_MS);
+    BlockingQueue<List<Event>> batches = prepare(calls, Time.MAX_TIME, BATCH_MS);
     for (List<Event> batch; !stop.getAsBoolean() && !(batch = batches.take()).isEmpty(); ) {
       long dueMs = originMs + batch.get(batch.size() - 1).time();
       Clock.sleepUntil(dueMs);
-      launch(batch, originMs, dueMs, LIVE_PATIENCE_MS, slots);
+      launch(batch, originMs, dueMs, LIVE_TIMEOUT_MS, slots);
     }
     slots.acquire(LIVE_IN_FLIGHT);
   }

@@ -36,8 +36,8 @@ final class DeadlineCheck {
         (key, records) -> {
           for (Seen seen : records) {
             List<Saved> window = evidence.window(key, seen.alert().endMs());
-            long completedMs = seen.alert().revision() ? Time.FOREVER : completedMs(window);
-            if (completedMs < Time.FOREVER && excuse(window, completedMs, seen.atMs()).isEmpty()) {
+            long completedMs = seen.alert().revision() ? Time.MAX_TIME : completedMs(window);
+            if (completedMs < Time.MAX_TIME && excuse(window, completedMs, seen.atMs()).isEmpty()) {
               delays.add(new Checker.Delay(completedMs, Math.max(0, seen.atMs() - completedMs)));
             }
           }
@@ -76,7 +76,7 @@ final class DeadlineCheck {
 
   /** When the first alert that stands for the window with this end was seen. */
   private long firstSeenMs(TreeMap<Long, Long> seenByEnd, long endMs) {
-    long firstMs = Time.FOREVER;
+    long firstMs = Time.MAX_TIME;
     if (!seenByEnd.isEmpty()) {
       for (long seenMs :
           seenByEnd.subMap(endMs - rule.quietMs(), false, endMs + rule.quietMs(), false).values()) {
@@ -121,9 +121,9 @@ final class DeadlineCheck {
     List<Fault> outages =
         evidence.faults.stream()
             .filter(it -> it.recoveredMs() > Math.max(completedMs, endMs + Time.LATEST_MS))
-            .filter(it -> it.fromMs() <= endMs + Time.JUDGED_MS && delays(it, window))
+            .filter(it -> it.fromMs() <= endMs + Time.EVALUATED_MS && delays(it, window))
             .toList();
-    if (seenMs < Time.FOREVER) {
+    if (seenMs < Time.MAX_TIME) {
       String detail = "%s was seen %d ms later".formatted(name, seenMs - completedMs);
       found.add(new Violation(Kind.LATE, detail));
     } else if (outages.isEmpty()) {
@@ -145,14 +145,14 @@ final class DeadlineCheck {
   /** When the first event at the window's end was acknowledged, under a rule in force. */
   private long openedMs(List<Saved> window) {
     long endMs = window.get(window.size() - 1).timeMs();
-    long firstMs = Time.FOREVER;
+    long firstMs = Time.MAX_TIME;
     for (int i = window.size() - 1; i >= 0 && window.get(i).timeMs() == endMs; i--) {
       firstMs = Math.min(firstMs, window.get(i).ackedAtMs());
     }
     return Math.max(firstMs, evidence.term.fromMs());
   }
 
-  /** The time of the acknowledgement that made the window a hit, or {@code Time.FOREVER}. */
+  /** The time of the acknowledgement that made the window a hit, or {@code Time.MAX_TIME}. */
   private long completedMs(List<Saved> window) {
     long[] acksMs = window.stream().mapToLong(Saved::ackedAtMs).sorted().distinct().toArray();
     int low = 0;
@@ -165,7 +165,7 @@ final class DeadlineCheck {
         low = middle + 1;
       }
     }
-    return low == acksMs.length ? Time.FOREVER : Math.max(acksMs[low], openedMs(window));
+    return low == acksMs.length ? Time.MAX_TIME : Math.max(acksMs[low], openedMs(window));
   }
 
   private boolean isHitBy(List<Saved> window, long ackedByMs) {

@@ -4,7 +4,7 @@ package dev.insitu.lab.history;
  * Something that was done to the cluster, and so what it may be forgiven.
  *
  * @param site the site that it was done to; empty for the kinds that concern no site
- * @param untilMs when it was undone and the machines were back; {@code Time.FOREVER} if never
+ * @param untilMs when it was undone and the machines were back; {@code Time.MAX_TIME} if never
  */
 public record Fault(Kind kind, String site, long fromMs, long untilMs) {
   static final long DEADLINE_MS = 2_000;

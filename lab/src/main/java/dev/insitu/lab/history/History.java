@@ -54,7 +54,7 @@ public final class History {
 
   /** The history of a cluster that has these rules throughout. */
   public History(List<Rule> rules) {
-    rules.forEach(rule -> terms.add(new Term(rule, Time.DAWN, Time.FOREVER)));
+    rules.forEach(rule -> terms.add(new Term(rule, Time.MIN_TIME, Time.MAX_TIME)));
   }
 
   /** A version of a rule that holds for the windows that end from one time and before another. */
@@ -63,7 +63,7 @@ public final class History {
   }
 
   /**
-   * Events that a site saved. Every saved event must be recorded, with {@code Time.FOREVER} if its
+   * Events that a site saved. Every saved event must be recorded, with {@code Time.MAX_TIME} if its
    * acknowledgement never came. Recording one again is harmless, and the earlier time counts.
    */
   public synchronized void saved(String stream, List<SavedEvent> events, long ackedAtMs) {

@@ -62,7 +62,7 @@ final class SavedCheck {
       boolean intact =
           present
               ? served.get(seq) == History.fingerprint(event.saved())
-              : event.ackedAtMs() == Time.FOREVER;
+              : event.ackedAtMs() == Time.MAX_TIME;
       if (!intact && harmed++ == 0) {
         report(violations, source, (present ? "changed " : "lost ") + event.saved());
       }

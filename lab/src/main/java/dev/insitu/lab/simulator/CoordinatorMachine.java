@@ -100,10 +100,10 @@ final class CoordinatorMachine extends Machine implements Workers {
    */
   private void poll() {
     LivenessTracker liveness = coordinator.liveness();
-    liveness.poll(log.isCaughtUp(this), steadyMs(), nowMs());
+    liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
     coordinator.poll(nowMs());
-    liveness.poll(log.isCaughtUp(this), steadyMs(), nowMs());
-    clock().followLead(liveness.view().assignment().lead(), steadyMs());
+    liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
+    clock().followLead(liveness.view().assignment().lead(), monotonicMs());
     after(POLL_MS, this::poll);
   }
 

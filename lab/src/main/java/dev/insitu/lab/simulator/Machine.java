@@ -72,12 +72,12 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     return clock;
   }
 
-  long steadyMs() {
+  long monotonicMs() {
     return partition.timeline.nowMs();
   }
 
   long nowMs() {
-    return clock.now(steadyMs());
+    return clock.now(monotonicMs());
   }
 
   /** Gives the machine a file that lists other coordinators. */
@@ -95,7 +95,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   /** Makes the next start one on a machine that has been off, and kept only its wall clock. */
   void reboot() {
     boots++;
-    bootedMs = steadyMs();
+    bootedMs = monotonicMs();
   }
 
   void start() {
@@ -148,8 +148,8 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   void receive(String from, Message message) {
-    if (!clock.receive(from, message, steadyMs())) {
-      clock.poll(steadyMs());
+    if (!clock.receive(from, message, monotonicMs())) {
+      clock.poll(monotonicMs());
       handle(from, message);
     }
   }
@@ -169,7 +169,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   private void tendClock() {
     clockMemory = clock.memory(moment()).or(() -> clockMemory);
-    after(Math.min(1_000, Math.max(1, clock.poll(steadyMs()) - steadyMs())), this::tendClock);
+    after(Math.min(1_000, Math.max(1, clock.poll(monotonicMs()) - monotonicMs())), this::tendClock);
   }
 
   private ClusterClock newClock() {
@@ -177,6 +177,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   private Moment moment() {
-    return new Moment(steadyMs(), "boot " + boots, steadyMs() - bootedMs, steadyMs() + wallSkewMs);
+    return new Moment(
+        monotonicMs(), "boot " + boots, monotonicMs() - bootedMs, monotonicMs() + wallSkewMs);
   }
 }

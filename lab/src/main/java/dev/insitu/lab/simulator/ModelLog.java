@@ -37,7 +37,7 @@ final class ModelLog {
   private static final class Mirror {
 
     int applied;
-    long levelMs = Time.DAWN;
+    long levelMs = Time.MIN_TIME;
   }
 
   final Partition partition;
@@ -51,7 +51,7 @@ final class ModelLog {
   private long firstIndex;
   private @Nullable Machine leader;
   private long term;
-  private long electionMs = Time.FOREVER;
+  private long electionMs = Time.MAX_TIME;
 
   /** A wide log spans locations, and its bytes are counted. */
   ModelLog(World world, Partition partition, SplittableRandom random, boolean wide) {
@@ -146,8 +146,8 @@ final class ModelLog {
   void tend() {
     long nowMs = partition.timeline.nowMs();
     if (leader != null && hasQuorum(leader)) {
-      electionMs = Time.FOREVER;
-    } else if (electionMs == Time.FOREVER) {
+      electionMs = Time.MAX_TIME;
+    } else if (electionMs == Time.MAX_TIME) {
       electionMs =
           nowMs
               + random.nextLong(LEAST_ELECTION_MS, MOST_ELECTION_MS)
@@ -193,7 +193,7 @@ final class ModelLog {
         tell(elected, member, false);
       }
       leader = elected;
-      electionMs = Time.FOREVER;
+      electionMs = Time.MAX_TIME;
       catchUp(elected);
       tell(elected, member, true);
     }
@@ -265,7 +265,7 @@ final class ModelLog {
       for (; mirror.applied < voter.applied; mirror.applied++) {
         machine.apply(mirror.applied, entries.get(mirror.applied));
       }
-      mirror.levelMs = voter.caughtUp ? partition.timeline.nowMs() : Time.DAWN;
+      mirror.levelMs = voter.caughtUp ? partition.timeline.nowMs() : Time.MIN_TIME;
     }
   }
 

@@ -182,7 +182,7 @@ final class Nemesis {
     world.timeline.after(spanMs, machine::start);
   }
 
-  /** The worst for cluster time: the steady clock starts anew, and the wall clock is set too. */
+  /** The worst for cluster time: the monotonic clock starts anew, and the wall clock is set too. */
   private void cutPower(long spanMs, Machine machine) {
     crash(spanMs, machine);
     machine.reboot();

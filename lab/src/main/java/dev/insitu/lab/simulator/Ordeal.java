@@ -14,9 +14,9 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.site.Batch;
+import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
-import dev.insitu.site.Saves;
 import dev.insitu.site.Site;
 import java.util.List;
 import java.util.Objects;
@@ -37,7 +37,7 @@ public final class Ordeal {
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
 
-  private static final long CLIENT_PATIENCE_MS = 700;
+  private static final long CLIENT_TIMEOUT_MS = 700;
 
   /** The fingerprint covers every record of the alert log and every byte count. */
   public record Result(Checker.Verdict verdict, long fingerprint) {}
@@ -154,7 +154,7 @@ public final class Ordeal {
     SiteMachine member = members.get(random.nextInt(members.size()));
     if (member.isReady()) {
       member
-          .save(Saves.encode(batch))
+          .save(BatchCodec.encode(batch))
           .thenAccept(
               receipt -> {
                 answered.complete(receipt);
@@ -164,7 +164,7 @@ public final class Ordeal {
               });
     }
     world.timeline.after(
-        member.isReady() ? CLIENT_PATIENCE_MS : 50 + (nowMs() - sinceMs) / 20,
+        member.isReady() ? CLIENT_TIMEOUT_MS : 50 + (nowMs() - sinceMs) / 20,
         () -> {
           if (!answered.isDone()) {
             send(batch, sinceMs, answered);
@@ -225,8 +225,8 @@ public final class Ordeal {
 
   private void readBack() {
     for (RuleVersion added : world.coordinators.get(0).coordinator().alertLog().rules()) {
-      if (added.fromMs() > Time.DAWN) {
-        history.inForce(added.rule(), added.fromMs(), Time.FOREVER);
+      if (added.fromMs() > Time.MIN_TIME) {
+        history.inForce(added.rule(), added.fromMs(), Time.MAX_TIME);
       }
     }
     world.coordinators.forEach(

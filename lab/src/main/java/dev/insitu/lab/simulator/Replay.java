@@ -8,7 +8,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -156,7 +156,7 @@ public final class Replay {
           Runnable save =
               () -> {
                 machine.partition.meter.now().events += events.size();
-                machine.save(Saves.encode(new Batch(stream, null, 0, events)));
+                machine.save(BatchCodec.encode(new Batch(stream, null, 0, events)));
               };
           readAhead.add(() -> machine.partition.offer(atMs, save));
         });

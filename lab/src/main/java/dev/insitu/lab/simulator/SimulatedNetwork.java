@@ -49,7 +49,7 @@ final class SimulatedNetwork {
       decoder = new LinkDecoder(beatMs, context(to, from));
       wireCost = new WireCostModel(from.partition.timeline);
       line = line(from, to);
-      lastArrivalMs = from.steadyMs();
+      lastArrivalMs = from.monotonicMs();
     }
   }
 
@@ -105,7 +105,7 @@ final class SimulatedNetwork {
   boolean isCongested(Machine from, Machine to) {
     Connection connection = from.connections.get(to);
     Line line = connection == null ? line(from, to) : connection.line;
-    return line.busyUntilMs > from.steadyMs() + CONGESTED_MS;
+    return line.busyUntilMs > from.monotonicMs() + CONGESTED_MS;
   }
 
   void send(Machine from, Machine to, Message message) {
@@ -129,7 +129,7 @@ final class SimulatedNetwork {
     byte[] bytes = connection.encoder.encode(message);
     // Decoding is done at once, on the sender's thread. After a loss nothing more is delivered.
     Message received = connection.decoder.decode(bytes);
-    long leavesMs = from.steadyMs();
+    long leavesMs = from.monotonicMs();
     if (connection.far) {
       int wireBytes = connection.wireCost.wireBytes(message, bytes);
       meter.count(

@@ -1,8 +1,8 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.protocol.Message;
+import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Receipt;
-import dev.insitu.site.Saves;
 import dev.insitu.site.Site;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,10 +29,10 @@ final class SiteMachine extends Machine {
 
   /** Saves an encoded batch. If this fails, the batch may have been saved all the same. */
   CompletableFuture<Receipt> save(byte[] batch) {
-    return log.append(this, site.entryFor(List.of(batch), clock().notAhead(steadyMs())))
+    return log.append(this, site.entryFor(List.of(batch), clock().notAhead(monotonicMs())))
         .thenCompose(
             result -> {
-              Receipt receipt = Saves.receipts(result).get(0);
+              Receipt receipt = BatchCodec.receipts(result).get(0);
               if (!(receipt instanceof Receipt.TryAgain)) {
                 return CompletableFuture.completedFuture(receipt);
               }
@@ -90,7 +90,7 @@ final class SiteMachine extends Machine {
       for (boolean behind = true; behind; ) {
         behind = site.catchUp();
       }
-      site.poll(clock().notAhead(steadyMs()));
+      site.poll(clock().notAhead(monotonicMs()));
     }
   }
 

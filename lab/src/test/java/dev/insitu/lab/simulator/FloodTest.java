@@ -13,7 +13,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.Load;
 import java.util.ArrayList;
@@ -156,7 +156,7 @@ class FloodTest {
             .map(values -> new Event(member.nowMs(), site, values))
             .toList();
     Batch batch = new Batch(world.script.streams().get(0), null, 0, calls);
-    byte[] encoded = Saves.encode(batch);
+    byte[] encoded = BatchCodec.encode(batch);
     Load load = member.site().estimate(batch, encoded.length).load();
     if (member.site().admission().admit(source, load) != AdmissionControl.Verdict.ADMITTED) {
       return false;

@@ -121,7 +121,7 @@ class ForgottenStateTest {
 
   private static boolean isAllowance(Object sent) {
     return sent instanceof Statement.Allowance allowance
-        && allowance.level().at(Time.FOREVER) > Level.NONE;
+        && allowance.level().at(Time.MAX_TIME) > Level.NONE;
   }
 
   private static void bringNearAMatch(Stage stage) {

@@ -11,7 +11,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -124,7 +124,7 @@ class HostileTrafficTest {
           .sites
           .get(calls.get(0).site())
           .get(0)
-          .save(Saves.encode(new Batch(world.script.streams().get(0), null, 0, calls)));
+          .save(BatchCodec.encode(new Batch(world.script.streams().get(0), null, 0, calls)));
     }
 
     void pass(long spanMs) {

@@ -11,7 +11,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -196,7 +196,7 @@ class RestoredLogTest {
     Event call =
         new Event(
             member.nowMs(), site, List.of(new Value.Text(caller), new Value.Chance(0), added));
-    member.save(Saves.encode(new Batch(stream, null, 0, List.of(call))));
+    member.save(BatchCodec.encode(new Batch(stream, null, 0, List.of(call))));
     stage.pass(2_000);
   }
 

@@ -130,7 +130,7 @@ class ScenarioTest {
     } else if (said instanceof Statement.Lift lift) {
       return "free on %s until %s".formatted(lift.key(), seconds(lift.untilMs()));
     } else if (said instanceof Statement.Allowance allowance) {
-      return "allowance is now " + weight(allowance.level().at(Time.FOREVER));
+      return "allowance is now " + weight(allowance.level().at(Time.MAX_TIME));
     } else if (said instanceof Request.Pull pull) {
       return "pull %s down to %s, from %s until %s"
           .formatted(

@@ -10,7 +10,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -84,7 +84,7 @@ final class Stage {
         .sites
         .get(site)
         .get(0)
-        .save(Saves.encode(new Batch(world.script.streams().get(0), null, 0, events)));
+        .save(BatchCodec.encode(new Batch(world.script.streams().get(0), null, 0, events)));
   }
 
   CoordinatorMachine active() {

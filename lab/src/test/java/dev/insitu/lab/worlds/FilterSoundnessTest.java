@@ -87,8 +87,8 @@ class FilterSoundnessTest {
                 hit.text(),
                 1,
                 trial.random().nextInt(Filter.of(hit).size()),
-                Time.DAWN,
-                Time.FOREVER),
+                Time.MIN_TIME,
+                Time.MAX_TIME),
             hit);
     List<Event> known = new ArrayList<>();
     List<Event> hidden = new ArrayList<>();

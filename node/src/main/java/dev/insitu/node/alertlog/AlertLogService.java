@@ -103,7 +103,7 @@ public final class AlertLogService implements Webhook.Progress {
             replica.tail(),
             folder.resolve("transfers"),
             chassis.links(),
-            chassis::steadyMs);
+            chassis::monotonicMs);
     ReplicatedLog log =
         votes ? chassis.joinGroup(replica, applyThread) : new MirrorLog(voter, context);
     Mirroring end =

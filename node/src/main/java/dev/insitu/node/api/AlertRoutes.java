@@ -66,8 +66,8 @@ final class AlertRoutes {
   }
 
   private static AlertFilter filterOf(Request request) {
-    long sinceMs = request.time("since", Time.DAWN);
-    long untilMs = request.time("until", Time.FOREVER);
+    long sinceMs = request.time("since", Time.MIN_TIME);
+    long untilMs = request.time("until", Time.MAX_TIME);
     if (sinceMs > untilMs) {
       throw Problem.badRequest("since must not be later than until");
     }

@@ -31,6 +31,6 @@ public final class Api {
     List<Route> routes = new ArrayList<>(own);
     routes.addAll(StreamRoutes.forReading(node));
     routes.addAll(new HealthRoutes(node).routes());
-    return new HttpServer(settings, routes, node::steadyMs, node.metrics());
+    return new HttpServer(settings, routes, node::monotonicMs, node.metrics());
   }
 }

@@ -73,7 +73,7 @@ final class EventRoutes {
             .orElseThrow(() -> new Problem(415, "send application/x-ndjson or text/csv"));
     Optional<Batch.Identity> identity =
         request.header("Idempotency-Key").map(key -> identify(key, stream, request.body()));
-    long nowMs = site.clusterMs(request.arrival().steadyMs());
+    long nowMs = site.clusterMs(request.arrival().monotonicMs());
     long shiftMs = shiftMs(request, nowMs);
     BitSet summed = site.summedColumns(stream.name());
     Intake intake = new Intake(site.site(), stream, summed, nowMs, shiftMs);
@@ -126,8 +126,8 @@ final class EventRoutes {
       throw Problem.badRequest("Source is longer than " + MAX_SOURCE_LENGTH + " characters");
     }
     checkUnit(sentAtMs.get(), nowMs);
-    // Estimates are kept against the steady clock, so that they outlive a step of cluster time.
-    long arrivedMs = request.arrival().steadyMs();
+    // Estimates are kept against the monotonic clock, so that they outlive a step of cluster time.
+    long arrivedMs = request.arrival().monotonicMs();
     return nowMs
         - arrivedMs
         + senderClocks

@@ -28,7 +28,7 @@ public interface NodeApi {
   List<Schema> streams();
 
   /** A clock that never steps, counted from any origin. */
-  long steadyMs();
+  long monotonicMs();
 
   PrometheusRegistry metrics();
 }

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 public interface SiteApi extends NodeApi {
   String site();
 
-  /** The cluster time at a reading of {@link #steadyMs}. */
-  long clusterMs(long steadyMs);
+  /** The cluster time at a reading of {@link #monotonicMs}. */
+  long clusterMs(long monotonicMs);
 
   /** Whether the site had saved events before this member began to serve. */
   default boolean startedWithEvents() {

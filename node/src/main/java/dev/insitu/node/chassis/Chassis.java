@@ -42,7 +42,7 @@ public final class Chassis implements AutoCloseable {
   private static final long METRICS_MS = 500;
 
   /** How long a client's call may wait for the core, the log or other nodes. */
-  private static final long PATIENCE_MS = 5000;
+  private static final long TIMEOUT_MS = 5000;
 
   private final NodeConfig config;
   private final Script script;
@@ -158,7 +158,7 @@ public final class Chassis implements AutoCloseable {
   }
 
   private void receive(String from, Message message) {
-    if (!clock.receive(from, message, steadyMs()) && !healthCollector.receive(from, message)) {
+    if (!clock.receive(from, message, monotonicMs()) && !healthCollector.receive(from, message)) {
       role.receive(from, message);
     }
   }
@@ -175,8 +175,8 @@ public final class Chassis implements AutoCloseable {
 
   private void poll() {
 
-    clock.poll(steadyMs());
-    healthCollector.poll(steadyMs());
+    clock.poll(monotonicMs());
+    healthCollector.poll(monotonicMs());
     role.poll();
   }
 
@@ -203,7 +203,7 @@ public final class Chassis implements AutoCloseable {
 
   public CompletableFuture<HealthCollector.Report> askAllNodes() {
     return forClient(
-        core.ask(() -> healthCollector.ask(steadyMs())).thenCompose(report -> report),
+        core.ask(() -> healthCollector.ask(monotonicMs())).thenCompose(report -> report),
         "this node is too busy to ask the others");
   }
 
@@ -218,7 +218,7 @@ public final class Chassis implements AutoCloseable {
   public <T> CompletableFuture<T> forClient(CompletableFuture<T> outcome, String excuse) {
     return outcome
         .copy()
-        .orTimeout(PATIENCE_MS, MILLISECONDS)
+        .orTimeout(TIMEOUT_MS, MILLISECONDS)
         .exceptionally(
             failure -> {
               Throwable cause =
@@ -229,12 +229,12 @@ public final class Chassis implements AutoCloseable {
             });
   }
 
-  public long steadyMs() {
-    return machine.steadyMs();
+  public long monotonicMs() {
+    return machine.monotonicMs();
   }
 
   public long nowMs() {
-    return clock.now(steadyMs());
+    return clock.now(monotonicMs());
   }
 
   public NodeConfig config() {
@@ -265,7 +265,7 @@ public final class Chassis implements AutoCloseable {
 
   /** The time by which a site saves and closes. */
   public long savingMs() {
-    return clock.notAhead(steadyMs());
+    return clock.notAhead(monotonicMs());
   }
 
   public ClusterClock clock() {

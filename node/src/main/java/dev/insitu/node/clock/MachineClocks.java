@@ -34,7 +34,7 @@ public final class MachineClocks {
   }
 
   /** Never goes back. A suspension shows as a pause, from the next {@link #read} on. */
-  public long steadyMs() {
+  public long monotonicMs() {
     return bootMs() - originMs + sleptMs;
   }
 

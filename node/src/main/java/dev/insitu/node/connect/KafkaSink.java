@@ -67,13 +67,13 @@ public final class KafkaSink implements Connector {
       long offset = position(clients);
       // Written before any record, so that a topic with records and no position is never normal.
       commit(clients, new AlertPage(List.of(), offset));
-      long committedMs = coordinator.steadyMs();
+      long committedMs = coordinator.monotonicMs();
       while (assignment.lasts()) {
         AlertPage page = AlertTail.read(coordinator, this, offset, RECORDS_PER_TRANSACTION);
         // A broker forgets an offset that nobody commits, so it is renewed even without records.
-        if (page.next() > offset || coordinator.steadyMs() - committedMs > CHECKPOINT_MS) {
+        if (page.next() > offset || coordinator.monotonicMs() - committedMs > CHECKPOINT_MS) {
           commit(clients, page);
-          committedMs = coordinator.steadyMs();
+          committedMs = coordinator.monotonicMs();
           offset = page.next();
           assignment.carried(page.items().size());
         }
@@ -91,7 +91,7 @@ public final class KafkaSink implements Connector {
       newestCopiedMs = dated ? Long.parseLong(position.metadata()) : 0;
       barrier.get().get();
       return AlertTail.resumeAt(
-          coordinator, position.offset(), dated ? newestCopiedMs : Time.FOREVER);
+          coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
     }
     if (clients.consumer().endOffsets(partitions).values().stream().anyMatch(end -> end > 0)) {
       throw new IOException(

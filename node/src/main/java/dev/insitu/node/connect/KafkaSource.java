@@ -59,13 +59,13 @@ public final class KafkaSource implements Connector {
     }
     try (KafkaClients clients = KafkaClients.open(kafka, Map.of())) {
       Map<TopicPartition, Long> bookmarks = resume(clients);
-      long countedMs = site.steadyMs();
+      long countedMs = site.monotonicMs();
       while (assignment.lasts()) {
         if (!save(clients, bookmarks, assignment)) {
           return;
         }
-        if (site.steadyMs() - countedMs > CHECKPOINT_MS) {
-          countedMs = site.steadyMs();
+        if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
+          countedMs = site.monotonicMs();
           if (clients.partitionsOf(source.topic()).size() != bookmarks.size()) {
             return;
           }
@@ -100,7 +100,7 @@ public final class KafkaSource implements Connector {
       KafkaClients clients, Map<TopicPartition, Long> bookmarks, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(Duration.ofMillis(POLL_MS));
-    long nowMs = site.clusterMs(site.steadyMs());
+    long nowMs = site.clusterMs(site.monotonicMs());
     Schema stream =
         Schema.named(source.stream(), site.streams())
             .orElseThrow(

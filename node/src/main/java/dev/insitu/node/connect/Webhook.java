@@ -61,10 +61,10 @@ public final class Webhook implements Connector {
     long noted = progress.posted().get();
     offset = Math.max(offset, noted);
     while (assignment.lasts()) {
-      if (offset > noted && coordinator.steadyMs() - notedMs >= CHECKPOINT_MS) {
+      if (offset > noted && coordinator.monotonicMs() - notedMs >= CHECKPOINT_MS) {
         progress.notePosted(offset).get();
         noted = offset;
-        notedMs = coordinator.steadyMs();
+        notedMs = coordinator.monotonicMs();
       }
       AlertPage page = AlertTail.read(coordinator, this, offset, PAGE);
       for (AlertPage.Item item : page.items()) {

@@ -31,7 +31,7 @@ public final class SiteStatsReporter implements Network {
   /** The TCP/IP headers of a packet and of its acknowledgement. */
   private static final int HEADER_BYTES = 2 * 52;
 
-  private record Reading(long steadyMs, long events, long bytes) {}
+  private record Reading(long monotonicMs, long events, long bytes) {}
 
   private final Network links;
   private final LinkCounters distant;
@@ -59,14 +59,14 @@ public final class SiteStatsReporter implements Network {
   }
 
   /** The offset is how far this machine's wall clock is ahead of cluster time. */
-  public void poll(Site site, boolean leading, long steadyMs, long clockOffsetMs) {
-    Reading now = new Reading(steadyMs, site.savedEvents(), distantBytes());
-    long elapsedMs = steadyMs - last.steadyMs;
-    if (!leading || last.steadyMs == 0) {
-      leadingSinceMs = steadyMs;
+  public void poll(Site site, boolean leading, long monotonicMs, long clockOffsetMs) {
+    Reading now = new Reading(monotonicMs, site.savedEvents(), distantBytes());
+    long elapsedMs = monotonicMs - last.monotonicMs;
+    if (!leading || last.monotonicMs == 0) {
+      leadingSinceMs = monotonicMs;
       vitals = Message.Vitals.NONE;
       last = now;
-    } else if (elapsedMs >= periodMs(steadyMs)) {
+    } else if (elapsedMs >= periodMs(monotonicMs)) {
       long eventsPerMinute = Math.max(0, now.events - last.events) * 60_000 / elapsedMs;
       vitals =
           new Message.Vitals(
@@ -87,8 +87,8 @@ public final class SiteStatsReporter implements Network {
         + distant.get(Count.RECEIVED_DATAGRAM_BYTES);
   }
 
-  private double periodMs(long steadyMs) {
-    double grownMs = SHARE_OF_TENURE * (steadyMs - leadingSinceMs);
+  private double periodMs(long monotonicMs) {
+    double grownMs = SHARE_OF_TENURE * (monotonicMs - leadingSinceMs);
     return Math.max(OverviewCollector.SAMPLE_EVERY_MS, Math.min(LONGEST_PERIOD_MS, grownMs));
   }
 

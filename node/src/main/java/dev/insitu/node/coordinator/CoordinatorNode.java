@@ -210,7 +210,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
           () ->
               coordinator
                   .liveness()
-                  .poll(chassis.hindrance().isEmpty(), steadyMs(), chassis.nowMs());
+                  .poll(chassis.hindrance().isEmpty(), monotonicMs(), chassis.nowMs());
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
       chassis.links().repeat(Chassis.POLL_MS, () -> livenessThread.execute(poll));
     }
@@ -219,7 +219,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       noteRules(logService.state().ruleSet());
     }
     noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
-    chassis.clock().followLead(coordinator.liveness().view().assignment().lead(), steadyMs());
+    chassis.clock().followLead(coordinator.liveness().view().assignment().lead(), monotonicMs());
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
     overviews.poll(chassis.nowMs());
@@ -412,8 +412,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public long steadyMs() {
-    return chassis.steadyMs();
+  public long monotonicMs() {
+    return chassis.monotonicMs();
   }
 
   @Override

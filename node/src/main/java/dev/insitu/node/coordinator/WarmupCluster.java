@@ -18,7 +18,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
-import dev.insitu.site.Saves;
+import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Site;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
@@ -128,7 +128,7 @@ final class WarmupCluster implements Workers {
       }
       Site site = site(group.members().get(0));
       Batch batch = new Batch(script.streams().get(0), null, 0, events);
-      site.apply(index++, site.entryFor(List.of(Saves.encode(batch)), nowMs));
+      site.apply(index++, site.entryFor(List.of(BatchCodec.encode(batch)), nowMs));
       step = 8;
     }
   }

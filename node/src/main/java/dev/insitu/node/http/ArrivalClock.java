@@ -12,21 +12,21 @@ import java.util.function.LongSupplier;
 public final class ArrivalClock {
   static final long TICK_MS = 50;
 
-  /** A reading of the steady clock, and whether it was taken as soon as the request came. */
-  public record Arrival(long steadyMs, boolean prompt) {}
+  /** A reading of the monotonic clock, and whether it was taken as soon as the request came. */
+  public record Arrival(long monotonicMs, boolean prompt) {}
 
-  private final LongSupplier steadyMs;
+  private final LongSupplier monotonicMs;
   private long tickedMs;
   private long doubtedUntilMs;
 
-  ArrivalClock(LongSupplier steadyMs) {
-    this.steadyMs = steadyMs;
-    this.tickedMs = steadyMs.getAsLong();
+  ArrivalClock(LongSupplier monotonicMs) {
+    this.monotonicMs = monotonicMs;
+    this.tickedMs = monotonicMs.getAsLong();
     this.doubtedUntilMs = tickedMs;
   }
 
   void tick() {
-    long nowMs = steadyMs.getAsLong();
+    long nowMs = monotonicMs.getAsLong();
     if (isPause(nowMs)) {
       // Reading all that waited takes longer after a longer pause, but senders can't wait for ever.
       long aftermathMs = Math.min(nowMs - tickedMs, SenderClocks.TRUSTED_MS);
@@ -43,7 +43,7 @@ public final class ArrivalClock {
   }
 
   Arrival read() {
-    long nowMs = steadyMs.getAsLong();
+    long nowMs = monotonicMs.getAsLong();
     return new Arrival(nowMs, !isPause(nowMs) && nowMs >= doubtedUntilMs);
   }
 }

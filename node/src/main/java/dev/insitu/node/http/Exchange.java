@@ -139,7 +139,7 @@ final class Exchange {
     server.metrics.count(
         label(),
         reply instanceof Reply.Whole whole ? whole.status() : 200,
-        server.clock.read().steadyMs() - arrival.steadyMs());
+        server.clock.read().monotonicMs() - arrival.monotonicMs());
   }
 
   private boolean isRead() {

@@ -44,14 +44,15 @@ public final class HttpServer implements AutoCloseable {
 
   /** Starts to serve these routes. The clock must never step. */
   public HttpServer(
-      Settings settings, List<Route> routes, LongSupplier steadyMs, PrometheusRegistry metrics)
+      Settings settings, List<Route> routes, LongSupplier monotonicMs, PrometheusRegistry metrics)
       throws IOException {
     tls = settings.https().isPresent() ? Https.load(settings.https().get()) : null;
     Router router = new Router(routes, settings.tokens());
     thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
-    state = new ServerState(router, settings.limits(), new HttpMetrics(metrics), steadyMs, thread);
+    state =
+        new ServerState(router, settings.limits(), new HttpMetrics(metrics), monotonicMs, thread);
     thread.scheduleWithFixedDelay(state.clock::tick, 0, ArrivalClock.TICK_MS, MILLISECONDS);
     address = listen(settings.address());
   }

@@ -24,7 +24,7 @@ public final class ReorderBuffer {
   private long nextInStream;
   private long askedFor = -1;
   private int unconfirmed;
-  private long confirmedMs = Time.DAWN;
+  private long confirmedMs = Time.MIN_TIME;
 
   public ReorderBuffer(Consumer<byte[]> receiver) {
     this.receiver = receiver;

@@ -35,9 +35,9 @@ public final class RetransmitSender {
   /** The number that the other end would give the next message in the stream. */
   private long nextInStream;
 
-  private long leasedUntilMs = Time.DAWN;
-  private long pausedUntilMs = Time.DAWN;
-  private long nextTrialMs = Time.DAWN;
+  private long leasedUntilMs = Time.MIN_TIME;
+  private long pausedUntilMs = Time.MIN_TIME;
+  private long nextTrialMs = Time.MIN_TIME;
 
   public RetransmitSender(Ways ways) {
     this.ways = ways;
@@ -63,7 +63,7 @@ public final class RetransmitSender {
   public void confirm(long number, long nowMs) {
     forgetBefore(number);
     // The sender relies on datagrams until the next confirmation is well overdue.
-    leasedUntilMs = nowMs < pausedUntilMs ? Time.DAWN : nowMs + 3L * LinkTimeouts.PROBE_MS / 2;
+    leasedUntilMs = nowMs < pausedUntilMs ? Time.MIN_TIME : nowMs + 3L * LinkTimeouts.PROBE_MS / 2;
   }
 
   /** Returns whether the missing message was a datagram. If not, it is in the stream or unsent. */
@@ -73,7 +73,7 @@ public final class RetransmitSender {
     }
     forgetBefore(missing);
     repeatAll();
-    leasedUntilMs = Time.DAWN;
+    leasedUntilMs = Time.MIN_TIME;
     pausedUntilMs = nowMs + LinkTimeouts.PROBE_MS;
     return true;
   }

@@ -10,7 +10,7 @@ final class SteadyFlowDetector {
 
   static final int STEADY_AFTER = 3;
 
-  private long lastMs = Time.DAWN;
+  private long lastMs = Time.MIN_TIME;
   private int streak;
 
   /** Notes a routine message, and returns whether it is part of such a flow. */

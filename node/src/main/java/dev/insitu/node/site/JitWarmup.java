@@ -30,7 +30,7 @@ final class JitWarmup {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
   private static final int BATCHES = 100;
   private static final int EVENTS = 50;
-  private static final int PATIENCE_MS = 30_000;
+  private static final int TIMEOUT_MS = 30_000;
 
   private final String token = UUID.randomUUID().toString();
   private int serial;
@@ -77,7 +77,7 @@ final class JitWarmup {
             "",
             body);
     try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
-      socket.setSoTimeout(PATIENCE_MS);
+      socket.setSoTimeout(TIMEOUT_MS);
       socket.getOutputStream().write(request.getBytes(UTF_8));
       String answer = new String(socket.getInputStream().readAllBytes(), UTF_8);
       if (!answer.startsWith("HTTP/1.1 200")) {

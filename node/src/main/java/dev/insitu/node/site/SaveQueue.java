@@ -29,7 +29,7 @@ final class SaveQueue {
   static final int ENTRY_BYTES = 512 << 10;
 
   /** Long enough for an election. After that, the client does better to try another member. */
-  static final long PATIENCE_MS = 1500;
+  static final long TIMEOUT_MS = 1500;
 
   static final String UNCONFIRMED =
       "two members of this site did not confirm the batch in time, so it may or may not be saved;"
@@ -40,7 +40,7 @@ final class SaveQueue {
       byte[] batch, boolean repeatable, long sinceMs, CompletableFuture<Receipt> receipt) {}
 
   private final Function<List<byte[]>, CompletableFuture<List<Receipt>>> append;
-  private final LongSupplier steadyMs;
+  private final LongSupplier monotonicMs;
   private final Deque<Waiting> queue = new ArrayDeque<>();
   private int heldBytes;
   private int entriesInFlight;
@@ -48,9 +48,9 @@ final class SaveQueue {
 
   /** {@code append} writes one entry, and gives a receipt for each batch in it. */
   SaveQueue(
-      Function<List<byte[]>, CompletableFuture<List<Receipt>>> append, LongSupplier steadyMs) {
+      Function<List<byte[]>, CompletableFuture<List<Receipt>>> append, LongSupplier monotonicMs) {
     this.append = append;
-    this.steadyMs = steadyMs;
+    this.monotonicMs = monotonicMs;
   }
 
   CompletableFuture<Receipt> save(byte[] batch, boolean repeatable) {
@@ -59,7 +59,7 @@ final class SaveQueue {
           Problem.overloaded("batches arrive faster than this site can save them"));
     }
     Waiting waiting =
-        new Waiting(batch, repeatable, steadyMs.getAsLong(), new CompletableFuture<>());
+        new Waiting(batch, repeatable, monotonicMs.getAsLong(), new CompletableFuture<>());
     heldBytes += batch.length;
     queue.add(waiting);
     if (mayGoAtOnce()) {
@@ -74,7 +74,7 @@ final class SaveQueue {
 
   void poll() {
     bytesSincePoll = 0;
-    while (!queue.isEmpty() && steadyMs.getAsLong() - queue.peek().sinceMs > PATIENCE_MS) {
+    while (!queue.isEmpty() && monotonicMs.getAsLong() - queue.peek().sinceMs > TIMEOUT_MS) {
       giveUp(queue.remove());
     }
     if (entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {

@@ -20,9 +20,9 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;
+import dev.insitu.site.BatchCodec;
 import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
-import dev.insitu.site.Saves;
 import dev.insitu.site.Site;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -85,7 +85,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             pages,
             statsReporter,
             entry -> chassis.log().appendAsLeader(entry));
-    saves = new SaveQueue(this::append, chassis::steadyMs);
+    saves = new SaveQueue(this::append, chassis::monotonicMs);
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
     metrics.coreGauge("insitu_site_held_events", "Events that have not expired", site::heldEvents);
@@ -164,7 +164,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       if (!site.isReady()) {
         catchUp();
       }
-      statsReporter.poll(site, leading, steadyMs(), System.currentTimeMillis() - chassis.nowMs());
+      statsReporter.poll(
+          site, leading, monotonicMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
       summedColumns =
           site.catalog().streams().stream()
@@ -185,8 +186,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   private void catchUp() {
-    long untilMs = chassis.steadyMs() + CATCH_UP_MS;
-    for (boolean behind = true; behind && chassis.steadyMs() < untilMs; ) {
+    long untilMs = chassis.monotonicMs() + CATCH_UP_MS;
+    for (boolean behind = true; behind && chassis.monotonicMs() < untilMs; ) {
       behind = site.catchUp();
     }
   }
@@ -196,7 +197,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         .log()
         .append(site.entryFor(batches, chassis.savingMs()))
         .whenCompleteAsync((result, failure) -> {}, chassis.core())
-        .thenApply(Saves::receipts);
+        .thenApply(BatchCodec::receipts);
   }
 
   @Override
@@ -232,7 +233,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public CompletableFuture<Receipt> save(Batch batch, String source) {
-    byte[] encoded = Saves.encode(batch);
+    byte[] encoded = BatchCodec.encode(batch);
     if (encoded.length > MAX_BATCH_BYTES) {
       throw Problem.tooLarge("the batch is too large to save at once: send it in parts");
     }
@@ -279,13 +280,13 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public long steadyMs() {
-    return chassis.steadyMs();
+  public long monotonicMs() {
+    return chassis.monotonicMs();
   }
 
   @Override
-  public long clusterMs(long steadyMs) {
-    return chassis.clock().now(steadyMs);
+  public long clusterMs(long monotonicMs) {
+    return chassis.clock().now(monotonicMs);
   }
 
   @Override

@@ -13,9 +13,9 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.site.Batch;
+import dev.insitu.site.BatchCodec;
 import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
-import dev.insitu.site.Saves;
 import dev.insitu.site.Site;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayDeque;
@@ -76,8 +76,8 @@ final class WarmupSite implements SiteApi, Network {
   @Override
   public CompletableFuture<Receipt> save(Batch batch, String source) {
     passTime();
-    byte[] entry = site.entryFor(List.of(Saves.encode(batch)), nowMs);
-    return completedFuture(Saves.receipts(site.apply(index++, entry)).get(0));
+    byte[] entry = site.entryFor(List.of(BatchCodec.encode(batch)), nowMs);
+    return completedFuture(BatchCodec.receipts(site.apply(index++, entry)).get(0));
   }
 
   @Override
@@ -111,13 +111,13 @@ final class WarmupSite implements SiteApi, Network {
   }
 
   @Override
-  public long steadyMs() {
+  public long monotonicMs() {
     return nowMs;
   }
 
   @Override
-  public long clusterMs(long steadyMs) {
-    return steadyMs;
+  public long clusterMs(long monotonicMs) {
+    return monotonicMs;
   }
 
   @Override

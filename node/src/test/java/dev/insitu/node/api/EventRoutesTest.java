@@ -83,7 +83,7 @@ class EventRoutesTest {
   void aRepeatGetsTheSameAnswerEvenOnceItsEventsAreTooOld() {
     String first = post(BATCH, "Idempotency-Key", "k").body();
     assertThat(post(BATCH + ",+3,1\n", "Idempotency-Key", "k").status()).isEqualTo(422);
-    site.steadyMs = 3_000_000;
+    site.monotonicMs = 3_000_000;
     assertThat(post(BATCH, "Idempotency-Key", "k").body()).isEqualTo(first);
     assertThat(post(BATCH, "Idempotency-Key", "other").body()).contains("too old");
     assertThat(site.events).hasSize(2);
@@ -91,7 +91,7 @@ class EventRoutesTest {
 
   @Test
   void aFirstRequestThatWaitedThroughAPauseIsRefused() {
-    site.steadyMs = 6000;
+    site.monotonicMs = 6000;
     assertThat(post(BATCH, "Source", "switch", "Sent-At", "10000000").status()).isEqualTo(503);
     assertThat(site.events).isEmpty();
   }

@@ -5,7 +5,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
 
-/** A node whose steady clock moves only when a test moves it. */
+/** A node whose monotonic clock moves only when a test moves it. */
 class FakeNode implements NodeApi {
   static final Schema CALLS =
       new Schema(
@@ -15,7 +15,7 @@ class FakeNode implements NodeApi {
               new Schema.Column("premium", Schema.Type.UNCERTAIN_BOOLEAN)));
 
   volatile Optional<String> hindrance = Optional.empty();
-  volatile long steadyMs;
+  volatile long monotonicMs;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
 
   @Override
@@ -32,8 +32,8 @@ class FakeNode implements NodeApi {
   public void forceVote(String node) {}
 
   @Override
-  public long steadyMs() {
-    return steadyMs;
+  public long monotonicMs() {
+    return monotonicMs;
   }
 
   @Override

@@ -29,8 +29,8 @@ final class FakeSite extends FakeNode implements SiteApi {
   }
 
   @Override
-  public long clusterMs(long steadyMs) {
-    return START_MS + steppedMs + steadyMs;
+  public long clusterMs(long monotonicMs) {
+    return START_MS + steppedMs + monotonicMs;
   }
 
   @Override
@@ -46,7 +46,7 @@ final class FakeSite extends FakeNode implements SiteApi {
   }
 
   private Receipt add(Batch batch) {
-    long nowMs = clusterMs(steadyMs);
+    long nowMs = clusterMs(monotonicMs);
     Receipt receipt =
         new Receipt.Saved(events.size(), batch.events().size(), nowMs, batch.shiftMs());
     batch.events().forEach(event -> events.add(new SavedEvent(events.size(), nowMs, event)));

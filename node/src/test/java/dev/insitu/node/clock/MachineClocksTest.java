@@ -22,7 +22,7 @@ class MachineClocksTest {
     Files.writeString(uptime, "3700.25 380.00\n");
     Moment after = machine.read();
 
-    assertThat(after.steadyMs()).isEqualTo(3_600_000).isLessThanOrEqualTo(machine.steadyMs());
+    assertThat(after.monotonicMs()).isEqualTo(3_600_000).isLessThanOrEqualTo(machine.monotonicMs());
     assertThat(after.boot()).startsWith("f00d").isNotEqualTo(before.boot());
   }
 

@@ -81,7 +81,7 @@ class SaveQueueTest {
   @Test
   void givesUpAfterAWhile() {
     var named = queue.save(new byte[1], true);
-    nowMs += SaveQueue.PATIENCE_MS + 1;
+    nowMs += SaveQueue.TIMEOUT_MS + 1;
     entries.get(0).fail();
     queue.poll();
     assertThat(status(named)).isEqualTo(503);

@@ -198,11 +198,11 @@ public final class Plain {
 
   public static Steps readSteps(ByteReader in) {
     int changes = in.readCount();
-    Steps steps = Steps.NONE.set(Time.DAWN, Time.FOREVER, readLevel(in));
+    Steps steps = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, readLevel(in));
     long startMs = 0;
     for (int i = 0; i < changes; i++) {
       startMs += in.readSignedLong();
-      steps = steps.set(startMs, Time.FOREVER, readLevel(in));
+      steps = steps.set(startMs, Time.MAX_TIME, readLevel(in));
     }
     return steps;
   }

@@ -306,7 +306,9 @@ final class Samples {
   private Steps steps() {
     Steps steps = flag() ? Steps.NONE : Steps.UNLIMITED;
     for (int i = random.nextInt(6); i > 0; i--) {
-      steps = steps.set(flag() ? Time.DAWN : instant(), flag() ? Time.FOREVER : instant(), level());
+      steps =
+          steps.set(
+              flag() ? Time.MIN_TIME : instant(), flag() ? Time.MAX_TIME : instant(), level());
     }
     return steps;
   }
@@ -353,7 +355,7 @@ final class Samples {
   }
 
   private long time() {
-    return flag() ? instant() : oneOf(Time.DAWN, Time.FOREVER, number());
+    return flag() ? instant() : oneOf(Time.MIN_TIME, Time.MAX_TIME, number());
   }
 
   private long instant() {

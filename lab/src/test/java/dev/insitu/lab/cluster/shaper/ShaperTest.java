@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class ShaperTest {
   private static final int ROUND_TRIP_MS = 40;
-  private static final int PATIENCE_MS = 30_000;
+  private static final int TIMEOUT_MS = 30_000;
   private static final int SILENCE_MS = 300;
 
   private final Shaper shaper = new Shaper(Map.of("s0", 1.0, "west", 1000.0), ROUND_TRIP_MS);
@@ -52,9 +52,9 @@ class ShaperTest {
     shaper.traffic(true);
     long startNanos = System.nanoTime();
     site.getOutputStream().write(1);
-    assertThat(read(coordinator, PATIENCE_MS)).isEqualTo(1);
+    assertThat(read(coordinator, TIMEOUT_MS)).isEqualTo(1);
     coordinator.getOutputStream().write(new byte[] {2, 2, 2});
-    assertThat(read(site, PATIENCE_MS)).isEqualTo(2);
+    assertThat(read(site, TIMEOUT_MS)).isEqualTo(2);
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos).toMillis())
         .isGreaterThanOrEqualTo(ROUND_TRIP_MS);
@@ -70,7 +70,7 @@ class ShaperTest {
     long startNanos = System.nanoTime();
     CompletableFuture.runAsync(() -> sendAndClose(twoSeconds));
 
-    coordinator.setSoTimeout(PATIENCE_MS);
+    coordinator.setSoTimeout(TIMEOUT_MS);
     assertThat(coordinator.getInputStream().readAllBytes()).isEqualTo(twoSeconds);
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()).isGreaterThan(2000);
   }
@@ -89,11 +89,11 @@ class ShaperTest {
       assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
 
       shaper.setCut("s0", false, false);
-      assertThat(read(site, PATIENCE_MS)).isEqualTo(2);
-      assertThat(read(site, PATIENCE_MS)).isEqualTo(-1);
-      listener.setSoTimeout(PATIENCE_MS);
+      assertThat(read(site, TIMEOUT_MS)).isEqualTo(2);
+      assertThat(read(site, TIMEOUT_MS)).isEqualTo(-1);
+      listener.setSoTimeout(TIMEOUT_MS);
       try (Socket accepted = listener.accept()) {
-        assertThat(read(accepted, PATIENCE_MS)).isEqualTo(3);
+        assertThat(read(accepted, TIMEOUT_MS)).isEqualTo(3);
       }
     }
   }
@@ -103,11 +103,11 @@ class ShaperTest {
     shaper.setCut("s0", true, false);
     site.getOutputStream().write(1);
     coordinator.getOutputStream().write(2);
-    assertThat(read(site, PATIENCE_MS)).isEqualTo(2);
+    assertThat(read(site, TIMEOUT_MS)).isEqualTo(2);
     assertSilent(coordinator);
 
     shaper.setCut("s0", false, false);
-    assertThat(read(coordinator, PATIENCE_MS)).isEqualTo(1);
+    assertThat(read(coordinator, TIMEOUT_MS)).isEqualTo(1);
   }
 
   private void sendAndClose(byte[] bytes) {

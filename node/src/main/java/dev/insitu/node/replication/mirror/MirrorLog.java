@@ -28,17 +28,17 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   private final SnapshotDownload download;
   private final MirrorCalls calls = new MirrorCalls(this::send);
 
-  private long followedMs = Time.DAWN;
+  private long followedMs = Time.MIN_TIME;
   private boolean rewind = true;
 
   // The voter had this entry at this time, so the mirror is level as of then once it has it too.
   private long targetIndex;
-  private long targetMs = Time.DAWN;
+  private long targetMs = Time.MIN_TIME;
 
   private volatile String voter;
   private volatile String voterTrouble = "";
-  private volatile long heardMs = Time.DAWN;
-  private volatile long levelMs = Time.DAWN;
+  private volatile long heardMs = Time.MIN_TIME;
+  private volatile long levelMs = Time.MIN_TIME;
   private volatile boolean closed;
 
   /** The supplier names the voter to follow now. It is asked at every poll. */
@@ -90,9 +90,9 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
       follow();
     }
     calls.onApplied(tail.lastIndex());
-    if (targetMs != Time.DAWN && tail.lastIndex() >= targetIndex) {
+    if (targetMs != Time.MIN_TIME && tail.lastIndex() >= targetIndex) {
       levelMs = targetMs;
-      targetMs = Time.DAWN;
+      targetMs = Time.MIN_TIME;
     }
   }
 
@@ -117,10 +117,10 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
       download.onOffer(status.snapshot());
     }
     if (!status.caughtUp() || status.snapshot() != 0) {
-      levelMs = Time.DAWN;
-      targetMs = Time.DAWN;
+      levelMs = Time.MIN_TIME;
+      targetMs = Time.MIN_TIME;
     } else if (status.sent() != Message.VoterStatus.UNMATCHED
-        && (targetMs == Time.DAWN || tail.lastIndex() >= status.applied())) {
+        && (targetMs == Time.MIN_TIME || tail.lastIndex() >= status.applied())) {
       targetIndex = status.applied();
       targetMs = heardMs;
     }

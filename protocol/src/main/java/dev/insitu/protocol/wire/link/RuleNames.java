@@ -27,7 +27,7 @@ public final class RuleNames {
         names.put(new Account(lane.id(), member.id()), List.of(nameOf(member, catalog)));
       }
       List<LaneSpec.Member> live =
-          lane.members().stream().filter(member -> member.untilMs() == Time.FOREVER).toList();
+          lane.members().stream().filter(member -> member.untilMs() == Time.MAX_TIME).toList();
       names.put(
           new Account(lane.id(), Statement.ALL_RULES),
           (live.isEmpty() ? lane.members() : live)

@@ -175,7 +175,7 @@ final class StatementModel extends BatchModel<Statement> {
           lane,
           key,
           start(Field.RESEND, resend.fromMs()),
-          end(Field.RESEND, Time.DAWN, resend.untilMs()),
+          end(Field.RESEND, Time.MIN_TIME, resend.untilMs()),
           cutShort.code(0, resend.cutShort()),
           start(Field.CHANGE, resend.changedFromMs()));
     } else if (given instanceof Allowance allowance) {

@@ -11,8 +11,8 @@ final class TimeModel {
     GRAINS,
     COARSE_GRAINS,
     MILLISECONDS,
-    DAWN,
-    FOREVER
+    MIN_TIME,
+    MAX_TIME
   }
 
   private static final Form[] FORMS = Form.values();
@@ -40,7 +40,7 @@ final class TimeModel {
 
   /** The instant itself, unless it is too far from all others to be a reference for them. */
   static long finiteOr(long timeMs, long otherwiseMs) {
-    return timeMs == Time.DAWN || timeMs == Time.FOREVER ? otherwiseMs : timeMs;
+    return timeMs == Time.MIN_TIME || timeMs == Time.MAX_TIME ? otherwiseMs : timeMs;
   }
 
   long code(int context, long nearMs, long timeMs) {
@@ -55,16 +55,16 @@ final class TimeModel {
                   Math.floorDiv(nearMs, Time.COARSE_GRAIN_MS),
                   timeMs / Time.COARSE_GRAIN_MS);
       case MILLISECONDS -> milliseconds.near(context, nearMs, timeMs);
-      case DAWN -> Time.DAWN;
-      case FOREVER -> Time.FOREVER;
+      case MIN_TIME -> Time.MIN_TIME;
+      case MAX_TIME -> Time.MAX_TIME;
     };
   }
 
   private Form formOf(long timeMs) {
-    if (timeMs == Time.DAWN) {
-      return Form.DAWN;
-    } else if (timeMs == Time.FOREVER) {
-      return Form.FOREVER;
+    if (timeMs == Time.MIN_TIME) {
+      return Form.MIN_TIME;
+    } else if (timeMs == Time.MAX_TIME) {
+      return Form.MAX_TIME;
     }
     if (coarse && timeMs % Time.COARSE_GRAIN_MS == 0) {
       return Form.COARSE_GRAINS;

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The encoding of batches on their way into the site's log, and of receipts on their way back. */
-public final class Saves {
+public final class BatchCodec {
   private static final int SAVED = 0;
   private static final int KEY_REUSED = 1;
   private static final int TOO_OLD = 2;
@@ -20,7 +20,7 @@ public final class Saves {
   private static final int HAS_IDENTITY = 1;
   private static final int HAS_BOOKMARK = 2;
 
-  private Saves() {}
+  private BatchCodec() {}
 
   /**
    * The start of an encoded batch. Its events follow in a {@link RowLayout}, and then its stream.
@@ -64,7 +64,7 @@ public final class Saves {
       out.writeVarLong(bookmark.from());
       out.writeVarLong(bookmark.to());
     }
-    long oldestMs = batch.events().stream().mapToLong(Event::time).min().orElse(Time.FOREVER);
+    long oldestMs = batch.events().stream().mapToLong(Event::time).min().orElse(Time.MAX_TIME);
     out.writeSignedLong(batch.shiftMs());
     out.writeSignedLong(oldestMs);
     out.writeVarLong(batch.events().size());
