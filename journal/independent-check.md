@@ -296,6 +296,71 @@ the judge was killed within 0.1 s of its last event. The successor took over in 
 
 This is one run, and its sites had two cores a member. It does not repeat what run 10 showed on saturated cores.
 
+## Runs 12 to 25: after the rewrite
+
+The coordinator, the replicated log, the alert log, streams, backpressure and the site's filter had all been rewritten. The check
+gained `inflict.py`, which aims at leaders and at the active coordinator, and `changing.py`, which adds a column and a rule, replaces
+the rule and deletes it, one step every 8 to 15 s on average. This time the checker's author had read parts of the code.
+
+Each run had one machine of eight cores for its whole cluster and its recorder. So the nodes ran without the optimizing compiler, and a busy
+node took time from the others. Four sites got 500 innocent events a second each, from 200,000 callers, for eight minutes, with round trips
+of 80 ms, except where the table says otherwise. The faults were kills, pauses, empty and old disks, whole and one-way cuts of sites and locations,
+flapping, the death of a site, a location or all coordinators, and faults during a cut. No power was lost, and no clock was set.
+
+| run | commit | seed | coordinators | rule changes | also | faults | matches | late | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 | bf5f70a | 8101 | 3 | yes | 7 minutes | 28 | 1,994 | **33**, to 4.4 s | `M2` `M3` `M4` `P5` `P10` `S9` |
+| 13 | b1aa4a9 | 8102 | 6 | yes | | 33 | 2,190 | **427**, to 38 s | `M2` `M4` `F4` `F5` `P11` |
+| 14 | b1aa4a9 | 8103 | 3 | no | | 35 | 1,875 | 0 | `P5` `P10` |
+| 15 | b1aa4a9 | 8104 | 6 | no | | 36 | 1,873 | 0 | none |
+| 16 | b1aa4a9 | 8105 | 3 | no | 220 s, only pauses of the active one | 6 | 820 | 0 | none |
+| 17 | 2470f51 | 8106 | 3 | yes | | 32 | 2,220 | **15**, to 3.3 s | `M2` |
+| 18 | 2470f51 | 8107 | 6 | yes | | 31 | 2,100 | **154**, to 9.1 s | `M2` `P5` `P11` |
+| 19 | 2470f51 | 8108 | 3 | no | | 33 | 1,820 | 0 | none |
+| 20 | 2470f51 | 8109 | 6 | no | | 36 | 1,791 | 0 | none |
+| 21 | 7cf611b | 8110 | 3 | yes | the `central` plan | 25 | 2,258 | **781**, to 53 s | `M2` `M4` `S8` `S9` `S11` `V1` |
+| 22 | 7cf611b | 8111 | 3 | no | round trips of 150 ms | 33 | 1,852 | 0 | none |
+| 23 | 7cf611b | 8112 | 3 | yes | 60 events a second | 35 | 2,189 | **5**, to 3.9 s | `M2` `V1` |
+| 24 | 7cf611b | 8113 | 9 | no | 200 events a second | 34 | 1,790 | 0 | `C4` |
+| 25 | 5c3b21e | 8114 | 6 | yes | 10 minutes | 41 | 2,707 | **82**, to 7.7 s | `M2` |
+
+The times are those of the slowest alert that no outage excused. In no run was an acknowledged batch lost, changed or doubled, a match missed or
+alerted twice, a probability wrong or a revision missing. Without rule changes no alert was late. With them, some were in every run.
+
+1. **A rule that joins a running lane makes alerts late.** Its own first alerts took up to 9 s, with or without a fault. The slow rules counted distinct
+   sites, so that every key had to be looked at again. A takeover in the minutes after such a change was much worse. In run 13, keys waited up to 10 s
+   for their turn, the two members of a location took each other for dead again and again, and no alert came for 33 s. A site that was back stayed
+   unheard for 18 s. That each successor begins the scan anew is a guess from the code. This was not fixed: in run 25 an added rule's alerts took up to
+   7.7 s, a cut of a location delayed others to 3.2 s, and 41 were late after all coordinators had restarted.
+2. **A coordinator that is behind refuses a good rule with 400** (`V1`), three times. It had just woken, been cut off or restarted, and did not yet
+   know a column that another coordinator had confirmed. A client that believes the documents does not send a 400 again. Commit afbafb5 addresses this,
+   after the last run.
+3. **The `central` plan with rule changes was overloaded** (run 21). Senders got 429, acknowledgements took 3.1 s at p99, and a restarted coordinator
+   needed 52 s to get ready.
+4. **151 corrected times were up to 2 ms beyond the 250** (run 24), for 15 s, soon after a coordinator had come back with an empty disk.
+5. **Just after a takeover, the list of pending windows lacked known ones** (runs 12 and 14), and **cuts of 7 and 17 s brought `gap` records** (run 12).
+   Commits b1384ae and 95dcd7b address these. No needless gap has been seen since. In run 18, with rule changes, hits were missing from the list for 4 s.
+6. **One pause of the active coordinator delayed alerts to 4.4 s** in run 12. It was put down to a standby that was not yet warm, which b1384ae speeds up.
+
+The check was wrong twice, and the table has the results after its repair. It first counted 20 missed matches and 47 misplaced alerts in run 12. Their
+windows were dated ahead, and the old version of a rule had alerted them before it was replaced. The documents say that the new version judges them, but
+a second alert would be worse, so the check now allows it. In run 21 it took a refused change for the end of a version.
+
+### The tests that changed with the rewrite
+
+The ordeal's checker and limits are unchanged, its workload only grew, and `tools/planted-bugs` caught all seven bugs once one was planted anew.
+The replicated log's tests of lost entries are as strict as before, and there are more. These are weaker:
+
+- `FloodTest` allows 1.75 times the memory budget where it allowed 1.1, since light sources are now admitted up to a hard limit. Its takeover had been
+  cut down to one member. With the whole location killed it fails as it was: the successor admits the flood again, and came to hold 2.4 times its budget.
+  A new case checks only that the site is throttled again in the end.
+- `CatchUpTest` required that a site with a backlog is not named as unheard after a cut of 2 s. It now requires the opposite, and that no alert waits for it.
+- `MirrorLogTest` no longer shows that a voter ignores a stranger's entry, because that guard moved to `AlertLogService`. `MutualTlsTest` checks that a
+  stranger is refused, but not why. `StorageTest` no longer damages a marker, and `VoteGateTest` no longer checks the term. `LinkCodecTest` bounds the
+  count of records where it was exact. `BatchFormatTest` and `BatchFuzzTest` allow an event 5 s beyond the hour, as sites now do.
+- No unit test was found to stand for those of a busy site leader's signs of life, of a restatement that two leaders share, or of an allowance that
+  reopens windows. Those of packed keys and of the memory estimate are back, as `KeyStateStoreTest`.
+
 ## The project's own checker, changed in 96af406
 
 That commit added `checkWaited`, which is stricter, and `expiredWaiting`, which is a loosening. It excuses
