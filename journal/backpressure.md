@@ -43,6 +43,32 @@ stopped the site for seconds. Cutting the answers into rounds of 8,192 events ma
 alerts took 7.5 s. Now such a key is never added up again (`GiantKey`), and they took 1.2 s, though on a quieter machine. The price is
 that a key with over about 30,000 events in one site's window has its new events pushed once its claim is used up.
 
+## When is the filter late?
+
+At first the filter's rate was cut whenever a report was filed 250 ms after its beat, which [held a site with a core for each member to about 100,000 events a second](replication-library.md).
+We guessed that a longer limit would cure that, but it only helped. These are runs of `benchmarks/one-site 2g RATE 62` on a quiet machine, four side by side.
+The share is of the whole run, most of which is its warm-up, and the sender does not retry.
+
+| the rate is cut when a report is late by | refused at 150,000 a second | at 250,000 | acknowledgement p99 at 250,000 |
+| --- | --- | --- | --- |
+| 500 ms (fa09714) | 9 and 14% | 42 and 48% | 0.4 and 0.9 s |
+| **500 ms, but for cheap events 1 s** (c64d1eb) | 0, 0 and 9% | 30, 34 and 37% | 0.5 to 2.9 s |
+| never | not run | none | 0.7 to 5.3 s |
+
+At 400,000 a second (for 52 s), c64d1eb refused 43 and 44%, with a p99 of 17 and 18 s, and a third run did not finish. So a site still saves less than it could without this limit.
+We keep the limit, since a report that is over a second late leaves its alerts no time. A member at 250,000 a second fills its core, and these runs check no alerts.
+
+## A cold coordinator
+
+Ordinary traffic seldom reaches an alert, so the first flood met code that had never run, and ordinary alerts took 2.6 to 3.6 s. A coordinator now finds
+some thousands of made-up matches in the background when it starts (`WarmupCluster`), which costs about 5 s of a core and as much in the compiler.
+In six floods on a busy machine the slowest ordinary alert then took 1.0 to 1.3 s. But in two of three floods with other clusters starting beside them it took 3.4 and 5.1 s,
+and healthy sites were briefly unheard. More pushed events in the sites' own warm-up gained nothing (1.1 to 2.2 s in six floods), and were not kept.
+
+At c64d1eb we ran each of eight attacks once at its usual size and once at twice that, on three sites, and then killed and restarted all nodes. They were a key just under its threshold,
+a giant key, a huge sum, a wide predicate, forty new rules, a flood of matches, idle connections and stalled uploads. No node died and no ordinary alert took over 2 s.
+Up to five clusters ran side by side on 32 cores, at a load average of 14 to 33.
+
 ## What it does not do
 
 - A key whose events all arrive in the same reports as a flood, at one site or at the same several, waits its turn among the flood's keys.
