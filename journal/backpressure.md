@@ -68,6 +68,7 @@ and healthy sites were briefly unheard. More pushed events in the sites' own war
 At c64d1eb we ran each of eight attacks once at its usual size and once at twice that, on three sites, and then killed and restarted all nodes. They were a key just under its threshold,
 a giant key, a huge sum, a wide predicate, forty new rules, a flood of matches, idle connections and stalled uploads. No node died and no ordinary alert took over 2 s.
 Up to five clusters ran side by side on 32 cores, at a load average of 14 to 33.
+That build accepted events up to 5 s over the hour, which the first attack needs at twice its size. We took that back, since the promise is to refuse them.
 
 ## What it does not do
 

@@ -11,7 +11,7 @@ public final class Time {
   /** How late an event may arrive. */
   public static final long LATEST_MS = 3_600_000;
 
-  /** How much older an event may grow on its way from its sender into the site's log. */
+  /** How much older an event may grow on its way from its check into the site's log. */
   public static final long IN_FLIGHT_MS = 30_000;
 
   /** How far ahead of cluster time an event may be. */

@@ -64,8 +64,7 @@ final class EventBuilder {
     }
     timed = true;
     timeMs = Math.max(Time.MIN_TIME, Math.min(Time.MAX_TIME, sentMs)) + intake.shiftMs();
-    // It may have been sent just in time. The rest of that grace is for its wait for the log.
-    if (timeMs < intake.nowMs() - Time.LATEST_MS - Time.IN_FLIGHT_MS / 6) {
+    if (timeMs < intake.nowMs() - Time.LATEST_MS) {
       throw bad(TIME, sentMs + " is too old: over an hour before now, " + senderNow());
     }
     if (timeMs > intake.nowMs() + Time.EARLIEST_MS) {

@@ -122,7 +122,7 @@ class BatchFormatTest {
           ,a,1,0.5,HR,-3                    | cost must not be negative
           ,a,1,0.5,HR,"{""3"":1"            | cost holds malformed JSON
           ,a,1,0.5,HR,"{""3"":1} 4"         | something after its outcomes
-          6395006,a,1,0.5,HR,3              | too old
+          6400006,a,1,0.5,HR,3              | too old
           10060008,a,1,0.5,HR,3             | in the future
           -9223372036854775808,a,1,0.5,HR,3 | too old
           """)
@@ -213,7 +213,7 @@ class BatchFormatTest {
 
   @Test
   void takesEventsAtTheEdgesOfTheAllowedTime() {
-    assertThat(decode(CSV, HEADER + 6_395_007 + ROW + 10_060_007 + ROW)).hasSize(2);
+    assertThat(decode(CSV, HEADER + 6_400_007 + ROW + 10_060_007 + ROW)).hasSize(2);
   }
 
   @Test

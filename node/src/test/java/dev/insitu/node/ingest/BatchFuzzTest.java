@@ -36,7 +36,7 @@ class BatchFuzzTest {
   }
 
   private static void checkEvent(Event event) {
-    assertThat(event.time() - Samples.NOW_MS).isBetween(-Time.LATEST_MS - 5_000, Time.EARLIEST_MS);
+    assertThat(event.time() - Samples.NOW_MS).isBetween(-Time.LATEST_MS, Time.EARLIEST_MS);
     assertThat(event.values()).hasSameSizeAs(Samples.STREAM.columns());
     for (int column = 0; column < event.values().size(); column++) {
       checkValue(column, event.values().get(column));
