@@ -140,6 +140,32 @@ gap; [a second reviewer](review-of-the-cores.md#the-changed-tests) holds that no
 used to take any later fault as an excuse for a missing revision, and no longer does.
 [What a new judge must remember](pending-through-takeovers.md) is the other wrong answer of this kind.
 
+## After the new coordinator
+
+The ordeal now also changes streams, adds and removes coordinators, and has costly keys and recoveries of many parts. Its other faults and its limits are as they were.
+[liveness.md](liveness.md#what-the-ordeal-found) has the causes that each round found.
+
+| commit | new seeds | with a late alert | with another broken promise |
+| --- | --- | --- | --- |
+| 1203061, the old coordinator | 10,000 | 68 | none |
+| 369742e | 2,400 | 4 | about 24 |
+| 5dda582 | 5,600, a few of which never finished | 14 | 2 |
+| 9330883, with changes of coordinators | the same number, likewise | 13 | 5 |
+| **df013ef** | **20,000** | **34** | **3** |
+
+    ./insitu ordeal --seed 3000000 --seeds 18000
+    ./insitu ordeal --seed 1000003000 --seeds 2000
+
+**So the ordeal still does not pass.** Late seeds fell from 0.68% to 0.17%, and the slowest alert took 3.4 s. No seed had a missed, false or double alert. Most late seeds that we read had two faults within a second.
+One had a single fault: a gateway subscribed again and again while the site's line was full of answers to its earlier tries. The other three seeds are these.
+
+- 3001578 names a site without a fault as `unheard`. We did not read it. In others of its kind, the site's answers to probes waited behind its restatements.
+- 3006548 had two owners for a moment, and one passed over an event that the other had shown 20 ms before. A revision followed.
+- 3016099 lacks a revision, as two sites of the window were away in turn for over an hour. The log has a `gap` that covers it.
+
+We first took the seeds that never finished for slow ones. Thread dumps showed evaluations going to the background without end. By our reading, two costly rules on one key each took the other's
+second look for news. Since df013ef those seeds that we ran again finish, and so did all 20,000. Two attempts at a small test of this passed on the old code too, and we did not keep them.
+
 ## What it could not see
 
 The simulator charges nothing for processor time. On real machines a coordinator that was slow to take in

@@ -23,8 +23,8 @@ standby's copy of all reports, 45% of the old figures, went at the same time.
 | a mixed storm | the main rule | 220 | 94, 98, 102 | 110 |
 | sparse keys | the main rule | 424 to 1,215 | 256, 274, 296 | 200: missed |
 
-Six further seeds, which guided nothing, gave 86 to 131 for the twelve rules, 22 to 30 for the three, 95 to 114 for the storm, and 262 to 292 for sparse keys once
-the bug below was mended. So the storm's aim was missed on one seed of six.
+Five or six further seeds, which guided nothing, gave 86 to 171 for the twelve rules, 22 to 30 for the three, 95 to 114 for the storm, and 262 to 292 for sparse keys once
+the bug below was mended. So the storm's aim was missed on one seed of five.
 
 The first three seeds guided the tuning, and the runs come from the last few commits rather than from one. On
 our own generator, one seed each, storms that rise and fall cost 92 and sparse keys 362. Over three hours
