@@ -225,7 +225,7 @@ final class Windows {
       }
     }
     work.charge(UNITS_PER_EVENT * (16 + ceilings.size()));
-    return member.mayHit(union, unseen, WorkBudget.unlimited());
+    return member.mayHit(union, unseen, work);
   }
 
   /**

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,8 @@ final class LaneEvaluator {
 
   private static final long UNITS_PER_RULE = 200;
 
-  private static final long DELETED_RULE_UNITS = 100 * WorkBudget.UNITS_PER_MILLISECOND;
+  /** A deleted rule still answers for its windows, unless a verdict takes longer than this. */
+  private static final long DELETED_RULE_PATIENCE_MS = 10_000;
 
   final LaneState state;
 
@@ -79,8 +79,8 @@ final class LaneEvaluator {
     EvaluationContext before = state.context();
     state.update(later);
     if (before.lane() != later.lane()) {
-      // A rule may have been deleted, and must stop costing at once.
-      cancelBackground();
+      // Work for a rule whose span has changed could answer for windows that are no longer its own.
+      state.openKeys().forEach(key -> key.cancelBackground(rule -> !isUnchanged(rule)));
     }
     if (before.lane() != later.lane() || !before.unheard().equals(later.unheard())) {
       state.openKeys().forEach(state::wake);
@@ -88,10 +88,21 @@ final class LaneEvaluator {
     proposals.wakeAnswered();
   }
 
-  /** Wakes the keys that wait for the watermark, or for a request that may be lost. */
+  private boolean isUnchanged(LaneRule rule) {
+    LaneRule now = state.lane().member(rule.id());
+    return now != null && now.spec().equals(rule.spec());
+  }
+
+  /**
+   * Wakes the keys that wait for the watermark, or for a request that may be lost, and those whose
+   * costly verdict is given up.
+   */
   void wakeWaiting() {
     EvaluationContext context = state.context();
     for (OpenKey key : state.openKeys()) {
+      if (key.abandonBackground(this::isAbandoned)) {
+        state.wake(key);
+      }
       boolean asked = key.fetch != null || !key.pulls.isEmpty();
       if (key.waiting != null
           && (key.needsWatermark
@@ -102,15 +113,14 @@ final class LaneEvaluator {
     }
   }
 
-  /** Stops all background work. Its ends become due again. */
+  private boolean isAbandoned(OpenKey.Background costly) {
+    return state.context().nowMs() - costly.sinceMs > DELETED_RULE_PATIENCE_MS
+        && environment.alertLog().rules().stream()
+            .noneMatch(known -> known.rule().name().equals(costly.ruleName()));
+  }
+
   void cancelBackground() {
-    for (OpenKey key : state.openKeys()) {
-      for (OpenKey.Background costly : key.background.values()) {
-        costly.work.cancel();
-        key.fresh = costly.ends.hull(costly.deferred).hull(key.fresh);
-      }
-      key.background.clear();
-    }
+    state.openKeys().forEach(key -> key.cancelBackground(rule -> true));
   }
 
   /** Evaluates the key that has waited longest, and returns the units of work that this took. */
@@ -119,6 +129,7 @@ final class LaneEvaluator {
     EvaluationContext context = state.context();
     takeRecheckIfDue(key);
     Span fresh = key.fresh;
+    key.background.values().forEach(costly -> costly.defer(fresh));
     Span ends = takeUndecided(key, context);
     long units = UNITS_PER_KEY + UNITS_PER_RULE * state.lane().members().size();
     List<LaneRule> doubted = ends == null ? List.of() : state.rulesInDoubt(key.state, ends);
@@ -152,16 +163,17 @@ final class LaneEvaluator {
     for (LaneRule member : doubted) {
       String rule = member.rule().name();
       Span own = ends.within(member.fromMs(), member.untilMs() - 1);
-      OpenKey.Background costly = key.background.get(rule);
       PullRound pull = key.pulls.get(member.id());
-      if (costly != null) {
-        costly.deferred = Span.hull(fresh, costly.deferred);
-      } else if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
+      if (key.background.containsKey(member.id())) {
+        continue;
+      }
+      if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
         key.waiting = own.hull(key.waiting);
         undecided.add(rule);
       } else {
         boolean inTurn =
             !undecided.contains(rule)
+                && !key.awaitsEarlierVersion(member)
                 && lanes.stream()
                     .noneMatch(other -> other != this && other.holdsUp(key.state.key, member));
         KeyEvaluation.Input input =
@@ -174,7 +186,7 @@ final class LaneEvaluator {
             undecided.add(rule);
           }
         } catch (WorkBudget.Exceeded overrun) {
-          moveToBackground(key, rule, input);
+          moveToBackground(key, input);
         }
         units += work.spent();
         workByRule.merge(rule, work.spent(), Long::sum);
@@ -199,35 +211,24 @@ final class LaneEvaluator {
         mayRaise);
   }
 
-  private void moveToBackground(OpenKey key, String rule, KeyEvaluation.Input input) {
-    OpenKey.Background costly = new OpenKey.Background(input.ends(), state.context().nowMs());
-    key.background.put(rule, costly);
+  private void moveToBackground(OpenKey key, KeyEvaluation.Input input) {
+    LaneRule member = input.key().rule();
+    OpenKey.Background costly =
+        new OpenKey.Background(member, input.ends(), state.context().nowMs());
+    key.background.put(member.id(), costly);
     costly.work.start(
-        input.key().rule().rule(),
-        work -> isDeleted(rule) ? decideOrDrop(input) : KeyEvaluation.decide(input, work),
-        decision -> finish(key, rule, input, decision),
+        member.rule(),
+        work -> KeyEvaluation.decide(input, work),
+        decision -> finish(key, costly, input, decision),
         environment.workers(),
         shard);
   }
 
-  private boolean isDeleted(String rule) {
-    return environment.alertLog().rules().stream()
-        .noneMatch(known -> known.rule().name().equals(rule));
-  }
-
-  /** A deleted rule still answers for the windows before its end, but not for very costly ones. */
-  private static Decision decideOrDrop(KeyEvaluation.Input input) {
-    try {
-      return KeyEvaluation.decide(input, WorkBudget.of(DELETED_RULE_UNITS));
-    } catch (WorkBudget.Exceeded overrun) {
-      return new Decision(List.of(), null, null, null, false, false, input.key().context().nowMs());
-    }
-  }
-
   /** A decision that left sites out is dropped if the unheard sites have changed since. */
-  private void finish(OpenKey key, String rule, KeyEvaluation.Input input, Decision decision) {
-    OpenKey.Background costly = Objects.requireNonNull(key.background.remove(rule));
-    workByRule.merge(rule, costly.work.takeSpent(), Long::sum);
+  private void finish(
+      OpenKey key, OpenKey.Background costly, KeyEvaluation.Input input, Decision decision) {
+    key.background.remove(costly.member.id());
+    workByRule.merge(costly.ruleName(), costly.work.takeSpent(), Long::sum);
     EvaluationContext then = input.key().context();
     Span again = costly.deferred;
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {

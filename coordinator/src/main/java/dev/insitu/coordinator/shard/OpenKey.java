@@ -5,12 +5,14 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A key with windows that are not decided yet, and what is being done about them. */
@@ -20,8 +22,9 @@ final class OpenKey {
    */
   record Proposed(String rule, long endMs, AlertProposer.Ticket ticket) {}
 
-  /** The evaluation of some ends under one rule, which has overrun its budget. */
+  /** The evaluation of some ends under one member of the lane, which has overrun its budget. */
   static final class Background {
+    final LaneRule member;
     final Span ends;
     final long sinceMs;
     final BackgroundWork work = new BackgroundWork();
@@ -29,17 +32,30 @@ final class OpenKey {
     /** The ends that new statements have borne on since it began. */
     @Nullable Span deferred;
 
-    Background(Span ends, long sinceMs) {
+    Background(LaneRule member, Span ends, long sinceMs) {
+      this.member = member;
       this.ends = ends;
       this.sinceMs = sinceMs;
+    }
+
+    String ruleName() {
+      return member.rule().name();
+    }
+
+    /** Has those of these ends that its member answers for evaluated again once it is done. */
+    void defer(@Nullable Span more) {
+      Span own = more == null ? null : more.within(member.fromMs(), member.untilMs() - 1);
+      if (own != null && !own.isEmpty()) {
+        deferred = own.hull(deferred);
+      }
     }
   }
 
   final KeyState state;
   final List<Proposed> proposed = new ArrayList<>(0);
 
-  /** By the name of the rule. */
-  final Map<String, Background> background = new LinkedHashMap<>(0);
+  /** By the id of the lane's member, since several versions of a rule share its name. */
+  final Map<Integer, Background> background = new LinkedHashMap<>(0);
 
   /** The ends of the windows that new statements bear on. */
   @Nullable Span fresh;
@@ -89,13 +105,47 @@ final class OpenKey {
       Proposed alert = each.next();
       if (alert.ticket().isDone()) {
         each.remove();
-        Background costly = background.get(alert.rule());
-        if (costly != null) {
-          costly.deferred =
-              new Span(alert.endMs(), alert.endMs()).hull(costly.ends).hull(costly.deferred);
+        for (Background costly : background.values()) {
+          if (costly.ruleName().equals(alert.rule())) {
+            costly.defer(costly.ends);
+          }
         }
       }
     }
+  }
+
+  /** Stops the background work of these members. Its ends are evaluated at the key's next turn. */
+  void cancelBackground(Predicate<LaneRule> chosen) {
+    for (Background costly : background.values()) {
+      if (chosen.test(costly.member)) {
+        waiting = costly.ends.hull(costly.deferred).hull(waiting);
+      }
+    }
+    abandonBackground(costly -> chosen.test(costly.member));
+  }
+
+  /** Stops this background work and forgets its ends. Returns whether there was any. */
+  boolean abandonBackground(Predicate<Background> chosen) {
+    boolean any = false;
+    for (Iterator<Background> each = background.values().iterator(); each.hasNext(); ) {
+      Background costly = each.next();
+      if (chosen.test(costly)) {
+        costly.work.cancel();
+        each.remove();
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Whether an earlier version may yet raise an alert that stands for this one's hits. */
+  boolean awaitsEarlierVersion(LaneRule later) {
+    return background.values().stream()
+        .anyMatch(
+            costly ->
+                costly.ruleName().equals(later.rule().name())
+                    && costly.member.fromMs() < later.fromMs()
+                    && costly.member.rule().quietMs() > 1);
   }
 
   /** The first end that is not decided, or {@link Time#MAX_TIME}. */

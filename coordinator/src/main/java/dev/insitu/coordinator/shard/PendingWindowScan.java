@@ -95,7 +95,7 @@ final class PendingWindowScan {
   /** A site may have returned since the scan began, and the key have been decided. */
   private void list(Place place) {
     LaneState lane = place.lane().state;
-    OpenKey.Background costly = place.key().background.get(place.last().rule());
+    OpenKey.Background costly = place.key().background.get(place.rule().id());
     Span open = costly != null ? costly.ends : place.key().pending;
     if (open == null) {
       return;

@@ -245,13 +245,13 @@ final class ShardProcessor {
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
       for (OpenKey key : lane.state.openKeys()) {
-        key.background.forEach(
-            (rule, costly) -> {
-              workByRule.merge(rule, costly.work.takeSpent(), Long::sum);
-              costlyKeys.add(
-                  new ShardStats.CostlyKey(
-                      rule, key.state.key, key.state.events().size(), costly.sinceMs));
-            });
+        for (OpenKey.Background costly : key.background.values()) {
+          String rule = costly.ruleName();
+          workByRule.merge(rule, costly.work.takeSpent(), Long::sum);
+          costlyKeys.add(
+              new ShardStats.CostlyKey(
+                  rule, key.state.key, key.state.events().size(), costly.sinceMs));
+        }
       }
     }
     return new ShardStats(

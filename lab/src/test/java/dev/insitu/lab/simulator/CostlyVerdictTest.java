@@ -1,0 +1,113 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.Batch;
+import dev.insitu.site.BatchCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Verdicts that are worked out in the background, while the rules of their lane change. */
+class CostlyVerdictTest {
+  private static final String STREAM =
+      "CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN, seconds INT);";
+  private static final String RULE =
+      "CREATE RULE %s ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING %s;";
+
+  /** A window of 600 calls at 0.5 has a probability of 0.804, and one more call lifts it over. */
+  private static final String ON_THE_EDGE = "COUNT(*) >= 290 WITH PROBABILITY >= ";
+
+  /** Its table has a cell for every sum, and {@link #longCalls} make a narrow hit. */
+  private static final String LARGE_SUM = "SUM(seconds) > 2000000 WITH PROBABILITY >= 0.5";
+
+  @Test
+  void aLateBatchAcrossAReplacementIsEvaluatedUnderBothVersions() {
+    Stage stage = new Stage(STREAM + RULE.formatted("crowd", ON_THE_EDGE + 0.81));
+    put(stage, RULE.formatted("crowd", ON_THE_EDGE + 0.8101));
+    stage.pass(60_000);
+    long startMs = stage.active().nowMs() - 200_000;
+    List<Event> calls = new ArrayList<>();
+    IntStream.range(0, 1_800).forEach(i -> calls.add(call(startMs + 100L * i, 1)));
+    calls.add(call(startMs + 170_000, 1));
+    save(stage, calls);
+    stage.pass(10_000);
+
+    assertThat(stage.alerts()).isNotEmpty().allMatch(alert -> alert.version() == 2);
+    assertThat(stage.alerts().get(0).endMs()).isEqualTo(startMs + 170_000);
+  }
+
+  @Test
+  void editingOneRuleDoesNotRestartTheVerdictOfAnother() {
+    Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
+    save(stage, longCalls(stage));
+    for (int edit = 0; edit < 50 && stage.alerts().isEmpty(); edit++) {
+      put(stage, RULE.formatted("other", "COUNT(*) > " + (1_000 + edit)));
+      stage.pass(200);
+    }
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
+  }
+
+  @Test
+  void twoCostlyRulesOnOneKeyComeToRest() {
+    Stage stage =
+        new Stage(
+            STREAM
+                + RULE.formatted("one", "SUM(seconds) > 2000000 WITH PROBABILITY >= 0.528")
+                + RULE.formatted("two", "SUM(seconds) > 2000001 WITH PROBABILITY >= 0.528"));
+    save(stage, longCalls(stage));
+    stage.pass(1_000);
+    save(stage, List.of(call(stage.active().nowMs(), 1)));
+    stage.pass(15_000);
+
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(evaluating(stage)).isEmpty();
+  }
+
+  @Test
+  void aDeletedRuleStillGivesAVerdictThatTakesSeconds() {
+    Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
+    save(stage, longCalls(stage));
+    append(stage, new Command.DeleteRule("heavy", stage.active().nowMs() + 2_000));
+    stage.pass(10_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
+  }
+
+  private static List<PendingWindow> evaluating(Stage stage) {
+    List<PendingWindow> seen = new ArrayList<>();
+    for (int look = 0; look < 3; look++) {
+      seen.addAll(stage.pending(stage.active(), 10));
+    }
+    return seen;
+  }
+
+  /** Their mean is a little over 2,000,000 seconds. */
+  private static List<Event> longCalls(Stage stage) {
+    long nowMs = stage.active().nowMs();
+    return IntStream.range(0, 200).mapToObj(i -> call(nowMs, 19_910 + i)).toList();
+  }
+
+  private static Event call(long timeMs, int seconds) {
+    return new Event(
+        timeMs, "s0", List.of(new Value.Text("+1"), new Value.Chance(0.5), new Value.Int(seconds)));
+  }
+
+  private static void save(Stage stage, List<Event> calls) {
+    Batch batch = new Batch(stage.world.script.streams().get(0), null, 0, calls);
+    stage.world.sites.get("s0").get(0).save(BatchCodec.encode(batch));
+  }
+
+  private static void put(Stage stage, String rule) {
+    append(stage, new Command.PutRule(rule, stage.active().nowMs() + 2_000));
+  }
+
+  private static void append(Stage stage, Command command) {
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(command)));
+  }
+}
