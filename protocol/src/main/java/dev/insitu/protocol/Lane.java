@@ -26,6 +26,7 @@ public final class Lane {
   private final List<LaneRule> members;
   private final Map<Integer, LaneRule> byId = new HashMap<>();
   private final long withinMs;
+  private final long untilMs;
 
   public Lane(LaneSpec spec, List<Schema> streams) {
     this(spec, streams, null);
@@ -41,13 +42,16 @@ public final class Lane {
     for (LaneSpec.Member member : spec.members()) {
       LaneRule rule = compiled.get(member.id());
       if (rule == null || !rule.spec().equals(member)) {
-        rule = new LaneRule(member, Script.parseRule(member.text(), streams));
+        rule =
+            new LaneRule(
+                member, rule == null ? Script.parseRule(member.text(), streams) : rule.rule());
       }
       all.add(rule);
       byId.put(member.id(), rule);
     }
     this.members = List.copyOf(all);
     this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
+    this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
   }
 
   /** Deals rules into their lanes. */
@@ -115,6 +119,11 @@ public final class Lane {
   /** The longest window among the rules. */
   public long withinMs() {
     return withinMs;
+  }
+
+  /** No rule reads an event from this instant on. It is finite once all rules are retired. */
+  public long untilMs() {
+    return untilMs;
   }
 
   /** Every column but the key. */

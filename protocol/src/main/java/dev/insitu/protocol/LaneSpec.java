@@ -14,12 +14,16 @@ public record LaneSpec(int id, Plan plan, List<Member> members) {
    * one member ends and another begins.
    *
    * @param id what statements and requests call it; never used again in the lane
-   * @param text its CREATE RULE statement
+   * @param text its CREATE RULE statement, which a {@link CatalogDelta} may leave out
    * @param filter the position of the filter in use, among those derived from it
    */
   public record Member(int id, String text, int version, int filter, long fromMs, long untilMs) {
     public Member endingBy(long endMs) {
       return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs));
+    }
+
+    Member withText(String other) {
+      return new Member(id, other, version, filter, fromMs, untilMs);
     }
   }
 

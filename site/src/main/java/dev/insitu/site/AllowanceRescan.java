@@ -71,6 +71,7 @@ final class AllowanceRescan {
         cache.lane().stream(),
         fromSeq,
         untilSeq,
+        states.stream().mapToLong(rule -> rule.rule.untilMs()).max().orElseThrow(),
         saved -> {
           if (slice.isOver() || keysInReport == KEYS_PER_REPORT) {
             nextSeq = saved.seq();

@@ -154,11 +154,17 @@ final class EventStore {
 
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
   void scan(Schema stream, long fromSeq, long untilSeq, Predicate<SavedEvent> visitor) {
+    scan(stream, fromSeq, untilSeq, Time.MAX_TIME, visitor);
+  }
+
+  /** The same, but passes over the batches whose events all lie at or after {@code untilMs}. */
+  void scan(
+      Schema stream, long fromSeq, long untilSeq, long untilMs, Predicate<SavedEvent> visitor) {
     for (int i = batchOf(fromSeq);
         i < batches.size() && batches.get(i).firstSeq() < untilSeq;
         i++) {
       Stored stored = batches.get(i);
-      if (!stored.isOf(stream.name())) {
+      if (!stored.isOf(stream.name()) || stored.oldestMs() >= untilMs) {
         continue;
       }
       long seq = Math.max(fromSeq, stored.firstSeq());

@@ -26,6 +26,7 @@ final class EventWeigher {
   private final double[] scaleOf;
 
   // Of the event in hand. An amount is negative until it is needed.
+  private final boolean[] tested;
   private final boolean[] holds;
   private final double[] amounts;
   private Event event = new Event(0, "", List.of());
@@ -56,6 +57,7 @@ final class EventWeigher {
         scaleOf[state.firstSlot + i] = state.rule.share(i) / filter.budget();
       }
     }
+    tested = new boolean[conditions.size()];
     holds = new boolean[conditions.size()];
     amounts = new double[subjects.size()];
   }
@@ -74,14 +76,21 @@ final class EventWeigher {
 
   void take(Event next) {
     event = next;
-    for (int i = 0; i < holds.length; i++) {
-      holds[i] = conditions.get(i).evaluator().isRelevant(next);
-    }
+    Arrays.fill(tested, false);
     Arrays.fill(amounts, -1);
   }
 
+  /** A retired rule's condition is tested only on the events that are late enough for it. */
   boolean isRelevant(int position, LaneRule rule) {
-    return holds[conditionOf[position]] && rule.reads(event.time());
+    if (!rule.reads(event.time())) {
+      return false;
+    }
+    int condition = conditionOf[position];
+    if (!tested[condition]) {
+      tested[condition] = true;
+      holds[condition] = conditions.get(condition).evaluator().isRelevant(event);
+    }
+    return holds[condition];
   }
 
   /** No less than the event weighs under the filter in this slot, if it is relevant. */

@@ -142,7 +142,7 @@ final class Indexer {
                   return false;
                 }
                 for (LaneCache cache : readers) {
-                  if (saved.seq() >= cache.index().resumeSeq()) {
+                  if (cache.index().wants(saved)) {
                     slice.charge(saved.event(), cache.rules());
                     cache.index(saved, state.reportedSeq());
                   }

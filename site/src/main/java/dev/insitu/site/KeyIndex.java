@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -23,6 +24,7 @@ final class KeyIndex {
   private final List<KeyTable> tables = new ArrayList<>();
   private final Tape tape;
   private long spanMs;
+  private boolean tableEnded;
 
   // The last table's newest events wait here until it is read. Nearly every bucket is a cache miss,
   // and only in a short loop can the processor wait for many of them at once.
@@ -41,17 +43,32 @@ final class KeyIndex {
     spanMs = laterSpanMs;
   }
 
-  /** Takes over the tables of an index of earlier events. */
-  void prepend(KeyIndex earlier) {
+  /** Makes the next event begin a table. */
+  void endTable() {
+    tableEnded = true;
+  }
+
+  /** The first number of the table that covers this one, or the number itself if none does. */
+  long tableStartAt(long seq) {
+    return tables.stream()
+        .filter(table -> table.firstSeq <= seq && seq <= table.lastSeq)
+        .mapToLong(table -> table.firstSeq)
+        .findFirst()
+        .orElse(seq);
+  }
+
+  /** Takes another index's tables for a range of numbers. No table may reach across its bounds. */
+  void replace(long fromSeq, long untilSeq, KeyIndex stretch) {
     link();
-    earlier.link();
-    if (tables.isEmpty() || earlier.tables.isEmpty()) {
-      tables.addAll(earlier.tables);
-      return;
+    stretch.link();
+    tables.removeIf(table -> table.firstSeq >= fromSeq && table.firstSeq < untilSeq);
+    tables.addAll(stretch.tables);
+    tables.sort(Comparator.comparingLong(table -> table.firstSeq));
+    for (int i = 1; i < tables.size(); i++) {
+      tables.get(i).newestMs = Math.max(tables.get(i).newestMs, tables.get(i - 1).newestMs);
     }
-    long newestMs = earlier.tables.get(earlier.tables.size() - 1).newestMs;
-    tables.forEach(table -> table.newestMs = Math.max(table.newestMs, newestMs));
-    tables.addAll(0, earlier.tables);
+    // The last table may now be one that lies on the tape, or one whose events were not weighed.
+    tableEnded |= tables.isEmpty() || tables.get(tables.size() - 1).firstSeq < untilSeq;
   }
 
   long heldBytes() {
@@ -143,7 +160,7 @@ final class KeyIndex {
     KeyTable last = tables.get(tables.size() - 1);
     long events = saved.seq() - last.firstSeq;
     long ageMs = saved.savedAtMs() - last.openedMs;
-    if (events < last.capacity && ageMs < 2 * spanMs) {
+    if (!tableEnded && events < last.capacity && ageMs < 2 * spanMs) {
       return last;
     }
     long expected = Math.min(events * spanMs / Math.max(1, ageMs), MOST_GROWTH * events);
@@ -157,6 +174,7 @@ final class KeyIndex {
     link();
     KeyTable table = new KeyTable(tape, first, events, newestMs);
     tables.add(table);
+    tableEnded = false;
     return table;
   }
 

@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One lane at this site: the index of its events by key, and all that the site has promised.
  *
- * <p>Every event of the stream is in the {@link KeyIndex}, so a rule that joins needs no index of
- * its own. Most keys need no more, since the index shows that they are under the allowances. A key
- * gets a {@link KeyHistory} once anything is said of it, or once it is dear to read.
+ * <p>While a rule is in force, every event of the stream is in the {@link KeyIndex}, so a rule that
+ * joins needs no index of its own. Most keys need no more, since the index shows that they are
+ * under the allowances. A key gets a {@link KeyHistory} once anything is said of it, or once it is
+ * dear to read.
  */
 final class LaneCache {
 
@@ -61,11 +62,11 @@ final class LaneCache {
   void update(Lane later) {
     lane = later;
     rules.keySet().removeIf(id -> later.member(id) == null);
-    boolean joined = false;
+
     for (LaneRule rule : later.members()) {
       RuleState state = rules.get(rule.id());
       if (state == null) {
-        joined = true;
+
         state = new RuleState(rule);
         assignSlots(state);
         rules.put(rule.id(), state);
@@ -83,7 +84,7 @@ final class LaneCache {
         .map(history -> history.load)
         .filter(Objects::nonNull)
         .forEach(KeyLoad::forgetRecurring);
-    index.update(later, joined);
+    index.update(later);
   }
 
   private void assignSlots(RuleState state) {

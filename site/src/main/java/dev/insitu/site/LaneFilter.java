@@ -183,6 +183,7 @@ final class LaneFilter {
             cache.lane().stream(),
             state.reportedSeq(),
             state.closedSeq(),
+            doubting.stream().mapToLong(rule -> rule.rule().untilMs()).max().orElseThrow(),
             saved -> {
               Event event = saved.event();
               if (!cache.lane().hasKey(event)) {

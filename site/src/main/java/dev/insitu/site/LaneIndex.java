@@ -4,11 +4,17 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A lane's {@link KeyIndex}, and how far it has got. It grows forward with the closed events, and
  * backward when a rule joins whose window reaches before its start.
+ *
+ * <p>Once all rules of the lane are retired, it takes only the events that are late enough for
+ * them. If a rule joins after that, the stretch that its windows reach into is indexed anew.
  */
 final class LaneIndex {
   private final EventStore store;
@@ -18,8 +24,14 @@ final class LaneIndex {
   private long resumeSeq;
   private boolean built;
 
-  /** The number of the first event that the index covers. */
+  /** From this number on the index has every event, unless it {@link #isSparse}. */
   private long firstSeq;
+
+  /** Whether events that no rule reads have been left out since the last rule joined. */
+  private boolean isSparse;
+
+  /** The ids of the rules that read events from before {@link #firstSeq}, which may be missing. */
+  private final Set<Integer> unserved = new HashSet<>();
 
   /** The weights of earlier events are not known for every rule. */
   private long weighedFromSeq;
@@ -35,15 +47,32 @@ final class LaneIndex {
     this.tape = tape;
     this.lane = lane;
     this.index = new KeyIndex(tape, tableSpanMs());
-    this.firstSeq = Math.min(closedSeq, firstNeededSeq());
+    this.firstSeq = Math.min(closedSeq, firstNeededSeq(lane.members().stream()));
     this.resumeSeq = firstSeq;
     this.weighedFromSeq = firstSeq;
   }
 
-  void update(Lane later, boolean joined) {
+  void update(Lane later) {
+    for (LaneRule rule : later.members()) {
+      if (lane.member(rule.id()) == null) {
+        join(rule);
+      }
+    }
     lane = later;
-    weighedFromSeq = joined ? resumeSeq : weighedFromSeq;
+    unserved.removeIf(id -> later.member(id) == null);
     index.setSpan(tableSpanMs());
+  }
+
+  private void join(LaneRule rule) {
+    weighedFromSeq = resumeSeq;
+    if (isSparse) {
+      isSparse = false;
+      firstSeq = resumeSeq;
+      index.endTable();
+    }
+    if (firstNeededSeq(rule) < firstSeq) {
+      unserved.add(rule.id());
+    }
   }
 
   /** Whether the index has ever caught up with the closed events. */
@@ -53,12 +82,23 @@ final class LaneIndex {
 
   /** Whether it is built, and reaches back far enough for this rule. */
   boolean serves(LaneRule rule) {
-    return built && firstNeededSeq(rule) >= firstSeq;
+    return built && !unserved.contains(rule.id());
   }
 
   /** The number of the first event that is not indexed. */
   long resumeSeq() {
     return resumeSeq;
+  }
+
+  /** Whether this event must be added. Ask about each event in turn. */
+  boolean wants(SavedEvent saved) {
+    if (saved.seq() < resumeSeq) {
+      return false;
+    }
+    boolean unread =
+        saved.event().time() >= lane.untilMs() && unserved.isEmpty() && earlier == null;
+    isSparse |= unread;
+    return !unread;
   }
 
   void add(String key, SavedEvent saved, double weight) {
@@ -76,10 +116,12 @@ final class LaneIndex {
    */
   boolean extendBack(int events) {
     if (earlier == null) {
-      earlierFromSeq = firstNeededSeq();
-      if (earlierFromSeq >= firstSeq) {
+      if (unserved.isEmpty()) {
         return false;
       }
+      long neededSeq =
+          firstNeededSeq(lane.members().stream().filter(rule -> unserved.contains(rule.id())));
+      earlierFromSeq = Math.min(firstSeq, index.tableStartAt(neededSeq));
       earlier = new KeyIndex(tape, tableSpanMs());
       earlierResumeSeq = earlierFromSeq;
     }
@@ -97,9 +139,12 @@ final class LaneIndex {
         });
     earlierResumeSeq = untilSeq;
     if (untilSeq == firstSeq) {
-      index.prepend(stretch);
+      index.replace(earlierFromSeq, firstSeq, stretch);
       firstSeq = earlierFromSeq;
       earlier = null;
+      lane.members().stream()
+          .filter(rule -> firstNeededSeq(rule) >= firstSeq)
+          .forEach(rule -> unserved.remove(rule.id()));
     }
     return true;
   }
@@ -131,8 +176,8 @@ final class LaneIndex {
     return index.heldBytes() + (earlier == null ? 0 : earlier.heldBytes());
   }
 
-  private long firstNeededSeq() {
-    return lane.members().stream().mapToLong(this::firstNeededSeq).min().orElseThrow();
+  private long firstNeededSeq(Stream<LaneRule> rules) {
+    return rules.mapToLong(this::firstNeededSeq).min().orElseThrow();
   }
 
   private long firstNeededSeq(LaneRule rule) {

@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.CatalogDelta;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
@@ -52,7 +53,8 @@ final class Reporter {
   }
 
   void receive(Message.Catalog catalog) {
-    offered = catalog;
+    // The gateway sends the texts again if it finds that this site lacks them.
+    offered = CatalogDelta.apply(catalog, state.catalog()).orElse(offered);
     urgent |= catalog.version() <= state.catalogVersion();
   }
 
@@ -81,7 +83,7 @@ final class Reporter {
     if (offered != null && offered.version() > state.catalogVersion()) {
       reportDue = true;
       urgent = true;
-      return new Entry.Adopt(state.step(), offered);
+      return new Entry.Adopt(state.step(), CatalogDelta.of(offered, state.catalog()));
     }
     if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {
       return new Entry.Seal(state.step());

@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.CatalogDelta;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
@@ -210,7 +211,7 @@ final class SiteState {
     } else if (move instanceof Entry.Report report) {
       file(report);
     } else if (move instanceof Entry.Adopt adopt) {
-      adopt(adopt.catalog());
+      adopt(CatalogDelta.apply(adopt.catalog(), catalog).orElseThrow());
     } else if (move instanceof Entry.Seal) {
       sealed = true;
     } else {

@@ -74,11 +74,12 @@ class SiteTest {
             });
     int applied;
     long nowMs = 1;
+    long catalogVersion;
 
     Harness() {
       site.onLeadership(true);
       pass(0);
-      tell(new Message.Catalog(1, 0, SCRIPT.streams(), List.of(LANE)));
+      offer(LANE);
       tell(SUBSCRIBE);
       tell(RESTATE_ALL);
     }
@@ -87,6 +88,10 @@ class SiteTest {
       nowMs += spanMs;
       site.poll(nowMs);
       commit();
+    }
+
+    void offer(LaneSpec lane) {
+      tell(new Message.Catalog(++catalogVersion, 0, SCRIPT.streams(), List.of(lane)));
     }
 
     void tell(Message message) {
@@ -144,19 +149,25 @@ class SiteTest {
    */
   @Property(tries = 150)
   void unpushedEventsStayUnderTheCeilingThatWasAnnounced(@ForAll long seed) {
-    checkPromise(seed, new Weather(120, 1, 3, 60_000, 1));
+    checkPromise(seed, new Weather(120, 1, 3, 60_000, 1), false);
   }
 
   /** Keys hover around the allowance, and events and pulls reach far back. */
   @Property(tries = 40)
   void thePromiseHoldsForLightKeysAndVeryLateEvents(@ForAll long seed) {
-    checkPromise(seed, new Weather(701, 25, 12, 300_000, 0.08));
+    checkPromise(seed, new Weather(701, 25, 12, 300_000, 0.08), false);
+  }
+
+  /** The lane is left without a rule in force now and then, and its index thins out meanwhile. */
+  @Property(tries = 60)
+  void thePromiseHoldsWhenRulesAreDeletedAndOthersJoinLater(@ForAll long seed) {
+    checkPromise(seed, new Weather(701, 25, 6, 300_000, 0.3), true);
   }
 
   private record Weather(
       int beats, int checkEvery, int keys, long latestMs, double highestChance) {}
 
-  private static void checkPromise(long seed, Weather weather) {
+  private static void checkPromise(long seed, Weather weather, boolean deletes) {
     SplittableRandom random = new SplittableRandom(seed);
     Harness harness = new Harness();
     Lane lane = new Lane(LANE, SCRIPT.streams());
@@ -188,7 +199,11 @@ class SiteTest {
             new LaneSpec.Member(
                 id, SCRIPT.rules().get(id).text(), 1, 0, harness.nowMs, Time.MAX_TIME));
         lane = new Lane(LANE.with(members), SCRIPT.streams());
-        harness.tell(new Message.Catalog(id, 0, SCRIPT.streams(), List.of(lane.spec())));
+        harness.offer(lane.spec());
+      }
+      if (deletes && beat % 100 == 50) {
+        lane = new Lane(retired(lane.spec(), harness.nowMs), SCRIPT.streams());
+        harness.offer(lane.spec());
       }
       if (random.nextInt(20) == 0) {
         harness.site.onLeadership(true);
@@ -233,6 +248,10 @@ class SiteTest {
       }
     }
     assertThat(allowances.size()).isGreaterThanOrEqualTo(lane.members().size() - 1);
+  }
+
+  private static LaneSpec retired(LaneSpec lane, long untilMs) {
+    return lane.with(lane.members().stream().map(member -> member.endingBy(untilMs)).toList());
   }
 
   private static void checkWindows(LaneRule rule, List<Event> unsent, Steps ceiling) {
@@ -350,5 +369,27 @@ class SiteTest {
         .anyMatch(
             statement ->
                 statement instanceof Statement.Claim claim && claim.key().equals("seen once"));
+  }
+
+  @Test
+  void aLaneOfDeletedRulesIndexesNoNewEvent() {
+    Harness withLane = new Harness();
+    withLane.offer(retired(LANE, 1));
+    Harness without = new Harness();
+    without.tell(new Message.Catalog(2, 0, SCRIPT.streams(), List.of()));
+
+    for (Harness harness : List.of(withLane, without)) {
+      harness.pass(500);
+      harness.append(
+          harness.entry(
+              null,
+              IntStream.range(0, 10_000)
+                  .mapToObj(i -> call(harness.nowMs, "k" + i, 0.01))
+                  .toArray(Event[]::new)));
+      harness.pass(1_000);
+    }
+
+    assertThat(withLane.site.heldEvents()).isEqualTo(10_000);
+    assertThat(withLane.site.heldBytes()).isEqualTo(without.site.heldBytes());
   }
 }

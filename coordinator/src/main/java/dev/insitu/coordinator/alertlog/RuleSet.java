@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 public record RuleSet(
     Message.Catalog catalog,
     List<RuleVersion> current,
+    HeldRules held,
     Map<String, Map<Integer, Rule>> versions,
     Map<Long, Long> catalogVersions,
     FoundingVotes votes,

@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.alertlog;
 
 import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
@@ -76,6 +76,7 @@ final class Rulebook {
     return new RuleSet(
         catalog,
         List.copyOf(current.values()),
+        held(),
         histories,
         Map.copyOf(readableSince),
         votes,
@@ -117,7 +118,8 @@ final class Rulebook {
       return;
     }
     RuleVersion old = current.get(rule.name());
-    if (old == null || !old.rule().text().equals(rule.text())) {
+    boolean isNew = old == null || !old.rule().text().equals(rule.text());
+    if (isNew && held().refusal(rule, put.fromMs()).isEmpty()) {
       long fromMs = inTurn(rule.name(), put.fromMs());
       retire(rule.name(), fromMs);
       join(rule, enter(rule, fromMs), 0, fromMs);
@@ -138,7 +140,8 @@ final class Rulebook {
     for (LaneSpec.Member old : lane == null ? List.<LaneSpec.Member>of() : lane.members()) {
       if (old.id() == change.rule()
           && old.untilMs() == Time.MAX_TIME
-          && old.fromMs() < change.fromMs()) {
+          && old.fromMs() < change.fromMs()
+          && held().refusal(ruleOf(old), Time.MIN_TIME).isEmpty()) {
         changeMembers(each -> each.equals(old) ? old.endingBy(change.fromMs()) : each);
         add(change.lane(), old.text(), old.version(), change.filter(), change.fromMs());
         publish(catalog.changedMs());
@@ -158,7 +161,10 @@ final class Rulebook {
                   lane.members().stream().filter(member -> member.untilMs() >= floorMs).toList()));
       lanes.values().removeIf(lane -> lane.members().isEmpty());
       nextMembers.keySet().retainAll(lanes.keySet());
-      parsed.clear();
+      parsed
+          .keySet()
+          .retainAll(
+              held().all().stream().map(held -> held.rule().text()).collect(Collectors.toSet()));
       publish(catalog.changedMs());
     }
   }
@@ -172,6 +178,7 @@ final class Rulebook {
     if (!isFounded() || readableSince.containsKey(lost.version())) {
       return;
     }
+    parsed.clear();
     boolean newest = lost.changedMs() > recoveredThroughMs;
     if (newest && catalog.changedMs() == foundedMs) {
       // All that the log has came from rules files, and those never overrule the cluster.
@@ -285,26 +292,20 @@ final class Rulebook {
 
   /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
   private void join(Rule rule, int version, int filter, long fromMs) {
-    int id =
-        lanes.values().stream()
-            .filter(lane -> canJoin(rule, fromMs, lane))
-            .map(LaneSpec::id)
-            .findFirst()
-            .orElseGet(() -> nextLane++);
+    int id = held().laneFor(rule, fromMs).orElseGet(() -> nextLane++);
+    parsed.put(rule.text(), rule);
     lanes.putIfAbsent(id, new LaneSpec(id, plan, List.of()));
     add(id, rule.text(), version, filter, fromMs);
   }
 
-  /**
-   * A lane forgets its claims an hour after its longest window. A rule that looks back further than
-   * that when it starts can't rely on them.
-   */
-  private boolean canJoin(Rule rule, long fromMs, LaneSpec lane) {
-    List<Rule> rules = lane.members().stream().map(this::ruleOf).toList();
-    return Lane.canShare(rule, rules.get(0))
-        && (fromMs == Time.MIN_TIME
-            || rules.stream()
-                .anyMatch(other -> rule.withinMs() <= other.withinMs() + Time.LATEST_MS));
+  private HeldRules held() {
+    List<HeldRules.Held> all = new ArrayList<>();
+    for (LaneSpec lane : lanes.values()) {
+      for (LaneSpec.Member member : lane.members()) {
+        all.add(new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs()));
+      }
+    }
+    return new HeldRules(all);
   }
 
   private Rule ruleOf(LaneSpec.Member member) {

@@ -160,7 +160,7 @@ public final class ShardDispatcher {
                 new Lane(spec, catalog.streams()), environment.sites(), topology.roster()));
       } else if (!known.lane.spec().equals(spec)
           || !catalog.streams().contains(known.lane.stream())) {
-        known.lane = new Lane(spec, catalog.streams());
+        known.lane = new Lane(spec, catalog.streams(), known.lane);
       }
     }
     onChanged();

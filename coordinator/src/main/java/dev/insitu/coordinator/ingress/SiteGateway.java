@@ -44,6 +44,7 @@ public final class SiteGateway {
   private final AlertLogStateMachine alertLog;
   private final CatalogBootstrap bootstrap;
   private final Owner owner;
+  private final RecentCatalogs catalogs = new RecentCatalogs();
   private final PauseMonitor clock = new PauseMonitor();
   private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
   private final Set<SiteSubscription> urgent = new LinkedHashSet<>();
@@ -244,10 +245,12 @@ public final class SiteGateway {
   }
 
   private void checkCatalog(SiteSubscription subscription, long version) {
+    Message.Catalog latest = alertLog.catalog();
+    catalogs.remember(latest);
     if (alertLog.ruleSet().readableSince(version) == Long.MAX_VALUE) {
       subscription.sendAboutCatalog(new Message.CatalogRequest(), clock.awakeMs());
-    } else if (version != alertLog.catalog().version()) {
-      subscription.sendAboutCatalog(alertLog.catalog(), clock.awakeMs());
+    } else if (version != latest.version()) {
+      subscription.sendAboutCatalog(catalogs.update(version, latest), clock.awakeMs());
     }
   }
 

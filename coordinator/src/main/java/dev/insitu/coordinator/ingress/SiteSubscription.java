@@ -221,9 +221,10 @@ final class SiteSubscription {
     members.forEach(member -> send(path, member, message));
   }
 
-  /** Sends a message about the catalog, unless the last one may still be answered. */
+  /** Sends a message about the catalog, unless the last one may still be queued or answered. */
   void sendAboutCatalog(Message message, long nowMs) {
-    if (nowMs - catalogSentMs >= Timeouts.ALERT_DEADLINE_MS / 2) {
+    boolean queued = !leader.isEmpty() && network.isCongested(path.equals(node) ? leader : path);
+    if (!queued && nowMs - catalogSentMs >= Timeouts.ALERT_DEADLINE_MS / 2) {
       catalogSentMs = nowMs;
       send(message, true, nowMs);
     }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.insitu.node.clock.ClockCheckpointer;
 import dev.insitu.node.clock.ClockFile;
 import dev.insitu.node.clock.MachineClocks;
+import dev.insitu.node.config.FoundingScript;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.ConnectorRunner;
 import dev.insitu.node.health.CertificateCheck;
@@ -24,7 +25,6 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
@@ -67,7 +67,7 @@ public final class Chassis implements AutoCloseable {
 
   public Chassis(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
-    this.script = Script.parse(Files.readString(config.rules()));
+    this.script = FoundingScript.read(config.rules());
     this.rulesFileCheck = new RulesFileCheck(config.rules(), script, metrics);
     this.machine = new MachineClocks(wall);
     this.membership =

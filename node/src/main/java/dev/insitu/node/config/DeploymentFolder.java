@@ -8,7 +8,6 @@ import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,7 +92,7 @@ public record DeploymentFolder(Path root) {
   /** A rule for a misspelt site would be listed as live, and would never see that site's events. */
   private static void checkSites(Path rules, Topology topology) throws IOException {
     List<String> sites = topology.sites().stream().map(Topology.Group::name).toList();
-    for (Rule rule : Script.parse(Files.readString(rules)).rules()) {
+    for (Rule rule : FoundingScript.read(rules).rules()) {
       List<String> unknown = rule.sites().stream().filter(site -> !sites.contains(site)).toList();
       if (!unknown.isEmpty()) {
         throw new IllegalArgumentException(

@@ -3,18 +3,17 @@ package dev.insitu.node.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +29,6 @@ final class RuleChanges {
 
   /** Every catalog carries all streams to every site, and a stream can never be dropped. */
   private static final int MAX_STREAMS_CHARACTERS = 64 << 10;
-
-  private static final int MAX_RULES = 1_000;
-  private static final int MAX_LANES_PER_STREAM = 32;
 
   private static final String UNCONFIRMED =
       "the coordinators did not confirm the change in time; it is safe to send it again";
@@ -70,12 +66,56 @@ final class RuleChanges {
     checkSites(rule);
     return readLatest(
             before -> {
-              requireRoomFor(rule, before.rules().stream().map(RuleVersion::rule).toList());
-              return new Command.PutRule(rule.text(), chassis.nowMs() + NOTICE_MS);
+              Command.PutRule put = new Command.PutRule(rule.text(), chassis.nowMs() + NOTICE_MS);
+              if (effectOf(put, before.ruleSet()).isEmpty()) {
+                requireRoom(before.ruleSet(), rule, put.fromMs());
+              }
+              return put;
             })
-        .thenCompose(this::append)
-        .thenCompose(appended -> readLatest(after -> find(after, rule.name())))
-        .thenApply(known -> new RuleChange(known.version(), Math.max(0, known.fromMs())));
+        .thenCompose(
+            put ->
+                append(put)
+                    .thenCompose(
+                        appended -> readLatest(after -> outcome(rule, put, after.ruleSet()))));
+  }
+
+  /** The log checks a change again in its turn, and ignores it if others have taken its room. */
+  static RuleChange outcome(Rule rule, Command.PutRule put, RuleSet after) {
+    Optional<RuleChange> effect = effectOf(put, after);
+    if (effect.isEmpty()) {
+      requireRoom(after, rule, put.fromMs());
+    }
+    return effect.orElseThrow(
+        () ->
+            Problem.conflict(
+                "another change reached the log first, and this one was not made; send it again"));
+  }
+
+  /** The version with this text that is in force, or was until a later change replaced it. */
+  private static Optional<RuleChange> effectOf(Command.PutRule put, RuleSet rules) {
+    return rules.current().stream()
+        .filter(known -> known.rule().text().equals(put.text()))
+        .map(known -> new RuleChange(known.version(), Math.max(0, known.fromMs())))
+        .findFirst()
+        .or(
+            () ->
+                rules.catalog().lanes().stream()
+                    .flatMap(lane -> lane.members().stream())
+                    .filter(
+                        member ->
+                            member.text().equals(put.text()) && member.fromMs() >= put.fromMs())
+                    .map(member -> new RuleChange(member.version(), member.fromMs()))
+                    .findFirst());
+  }
+
+  private static void requireRoom(RuleSet rules, Rule rule, long fromMs) {
+    rules
+        .held()
+        .refusal(rule, fromMs)
+        .ifPresent(
+            reason -> {
+              throw new Problem(422, reason);
+            });
   }
 
   /**
@@ -106,30 +146,6 @@ final class RuleChanges {
                     }))
         .thenApplyAsync(
             Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
-  }
-
-  /** Every rule tests each event of its stream, and every lane indexes it, at every site. */
-  static void requireRoomFor(Rule rule, List<Rule> current) {
-    List<Rule> others =
-        current.stream().filter(other -> !other.name().equals(rule.name())).toList();
-    if (others.size() >= MAX_RULES) {
-      throw new Problem(422, "a cluster has at most " + MAX_RULES + " rules: delete one first");
-    }
-    List<Rule> lanes = new ArrayList<>(List.of(rule));
-    for (Rule other : others) {
-      if (other.stream().name().equals(rule.stream().name())
-          && lanes.stream().noneMatch(lane -> Lane.canShare(lane, other))) {
-        lanes.add(other);
-      }
-    }
-    if (lanes.size() > MAX_LANES_PER_STREAM
-        && others.stream().noneMatch(other -> Lane.canShare(rule, other))) {
-      throw new Problem(
-          422,
-          "sites keep an index for each PARTITION BY and AT SITES that a stream's rules use, and at most "
-              + MAX_LANES_PER_STREAM
-              + ": use those of another rule");
-    }
   }
 
   private static void requireRoom(List<Schema> streams, Schema wanted) {

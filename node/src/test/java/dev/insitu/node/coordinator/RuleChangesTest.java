@@ -3,38 +3,69 @@ package dev.insitu.node.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.http.Problem;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** A client is told what became of its own change, whatever other changes crossed it. */
 class RuleChangesTest {
-  @Test
-  void aRuleTooManyIsRefusedButOneMayBeReplaced() {
-    List<Rule> rules = IntStream.range(0, 1_000).mapToObj(number -> rule(number, 0)).toList();
-    assertRefused(rule(1_000, 0), rules);
-    RuleChanges.requireRoomFor(rule(7, 0), rules);
+  private static final List<Schema> STREAMS =
+      List.of(Script.parseStream("CREATE STREAM s (k TEXT)"));
+
+  private final AlertLogStateMachine log =
+      new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
+
+  RuleChangesTest() {
+    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, STREAMS, List.of(), 0));
   }
 
   @Test
-  void anIndexTooManyIsRefusedButOneMayBeShared() {
-    List<Rule> rules = IntStream.range(0, 32).mapToObj(number -> rule(number, number)).toList();
-    assertRefused(rule(32, 32), rules);
-    RuleChanges.requireRoomFor(rule(32, 5), rules);
-  }
+  void aChangeThatTheLogHadNoRoomForIsRefused() {
+    for (int site = 1; site <= 17; site++) {
+      apply(put(site));
+    }
 
-  private static void assertRefused(Rule rule, List<Rule> current) {
     assertThatExceptionOfType(Problem.class)
-        .isThrownBy(() -> RuleChanges.requireRoomFor(rule, current))
+        .isThrownBy(() -> outcome(17))
+        .withMessageContaining("at most 16 indexes")
         .satisfies(problem -> assertThat(problem.status()).isEqualTo(422));
   }
 
-  private static Rule rule(int number, int site) {
-    String text =
-        "CREATE STREAM s (k TEXT); CREATE RULE r%d ON s AT SITES (s%d) PARTITION BY k"
-            + " WITHIN 1 MINUTES HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.5;";
-    return Script.parse(text.formatted(number, site)).rules().get(0);
+  @Test
+  void aChangeThatWasReplacedAtOnceGetsItsOwnVersion() {
+    apply(put(1));
+    apply(put(2));
+
+    assertThat(outcome(1)).isEqualTo(new RuleChange(1, 1));
+    assertThat(outcome(2)).isEqualTo(new RuleChange(2, 2));
+  }
+
+  private RuleChange outcome(int site) {
+    return RuleChanges.outcome(rule(site), put(site), log.ruleSet());
+  }
+
+  private void apply(Command command) {
+    log.apply(log.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+  }
+
+  private static Command.PutRule put(int site) {
+    return new Command.PutRule(rule(site).text(), site);
+  }
+
+  private static Rule rule(int site) {
+    return Script.parseRule(
+        "CREATE RULE r ON s AT SITES (s%d) PARTITION BY k WITHIN 1 MINUTE HAVING COUNT(*) >= 3"
+            .formatted(site),
+        STREAMS);
   }
 }

@@ -1,0 +1,121 @@
+package dev.insitu.coordinator.alertlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.wire.Plain;
+import dev.insitu.rules.Script;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The log itself keeps the limits, so changes that were checked side by side can't pass them. */
+class HeldRulesTest {
+  private static final Topology TOPOLOGY = new Topology(List.of(), List.of(), 500);
+  private static final String LONG = "x".repeat(60_000);
+
+  private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+  private long nowMs;
+
+  @Test
+  void aRuleTooManyIsRefusedButOneMayBeReplaced() {
+    found(IntStream.range(0, 1_000).mapToObj(i -> rule("r" + i, 0, "")).toList());
+
+    assertThat(put("r1000", 0, "")).isFalse();
+    assertThat(put("r7", 0, "other")).isTrue();
+  }
+
+  @Test
+  void anIndexTooManyIsRefusedButOneMayBeShared() {
+    found(IntStream.range(0, 32).mapToObj(i -> rule("r" + i, i, "")).toList());
+
+    assertThat(put("r32", 32, "")).isFalse();
+    assertThat(put("r32", 5, "")).isTrue();
+  }
+
+  @Test
+  void theIndexesOfDeletedRulesCountUntilTheyExpire() {
+    found(List.of());
+    for (int i = 0; i < 32; i++) {
+      assertThat(put("r" + i, i, "")).isTrue();
+      apply(new Command.DeleteRule("r" + i, ++nowMs));
+    }
+
+    assertThat(put("next", 32, "")).isFalse();
+    assertThat(put("again", 5, "")).isTrue();
+
+    nowMs += Time.KEPT_MS + 1_000;
+    apply(new Command.Settled(TOPOLOGY.beatOf(nowMs), Map.of()));
+    assertThat(put("next", 32, "")).isTrue();
+  }
+
+  @Test
+  void oneRuleThatIsRekeyedLeavesIndexesForOthers() {
+    found(List.of());
+
+    assertThat(IntStream.range(0, 40).filter(i -> put("tuned", i, "")).count()).isEqualTo(16);
+    assertThat(put("other", 50, "")).isTrue();
+  }
+
+  @Test
+  void oneRuleThatIsEditedLeavesRoomForOthers() {
+    found(List.of());
+
+    assertThat(IntStream.range(0, 30).filter(i -> put("list", 0, LONG + i)).count()).isEqualTo(13);
+    assertThat(put("other", 0, LONG)).isTrue();
+  }
+
+  @Test
+  void retiredTextsNeverMakeTheCatalogOutgrowALogEntry() {
+    found(List.of());
+    for (int i = 0; i < 75; i++) {
+      put("list" + i, 0, LONG);
+      apply(new Command.DeleteRule("list" + i, ++nowMs));
+    }
+
+    ByteWriter encoded = new ByteWriter();
+    Plain.writeCatalog(encoded, log.catalog());
+    assertThat(encoded.toByteArray().length).isLessThan(2 << 20);
+  }
+
+  @Test
+  void retiredVersionsAreCountedHoweverShort() {
+    found(List.of());
+
+    assertThat(IntStream.range(0, 1_300).filter(i -> put("r" + i % 3, 0, "v" + i)).count())
+        .isEqualTo(1_250);
+  }
+
+  private void found(List<String> rules) {
+    apply(
+        new Command.Found(
+            "c0",
+            1,
+            Plan.ADAPTIVE,
+            List.of(Script.parseStream("CREATE STREAM s (k TEXT)")),
+            rules,
+            0));
+  }
+
+  /** Returns whether the rule came into force. */
+  private boolean put(String name, int site, String value) {
+    long before = log.catalog().version();
+    apply(new Command.PutRule(rule(name, site, value), ++nowMs));
+    return log.catalog().version() != before;
+  }
+
+  private void apply(Command command) {
+    log.apply(log.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+  }
+
+  private static String rule(String name, int site, String value) {
+    return "CREATE RULE %s ON s AT SITES (s%d) PARTITION BY k WITHIN 1 MINUTE WHERE k <> '%s' HAVING COUNT(*) >= 3"
+        .formatted(name, site, value);
+  }
+}

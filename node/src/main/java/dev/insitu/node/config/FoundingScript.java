@@ -1,0 +1,35 @@
+package dev.insitu.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.coordinator.alertlog.HeldRules;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** Reads the rules file that a cluster starts with. */
+public final class FoundingScript {
+  private FoundingScript() {}
+
+  /** Refuses a file that is too large for the logs, which could then never found the cluster. */
+  public static Script read(Path file) throws IOException {
+    Script script = Script.parse(Files.readString(file));
+    long bytes =
+        HeldRules.textBytes(script.rules().stream())
+            + script.streams().stream()
+                .mapToLong(stream -> stream.text().getBytes(UTF_8).length)
+                .sum();
+    if (bytes > HeldRules.MAX_TEXT_BYTES) {
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT,
+              "%s: its statements have %,d bytes, and a cluster may hold at most %,d",
+              file,
+              bytes,
+              HeldRules.MAX_TEXT_BYTES));
+    }
+    return script;
+  }
+}
