@@ -185,15 +185,61 @@ class NodeTest {
       startAll(coordinators);
       save("a", emptied + ",3000,1");
 
-      assertThat(
-              call("y", "GET", "/v1/alerts?from=1&wait=60000&key=" + emptied, "")
-                  .at("/records/0/version")
-                  .asInt())
-          .isEqualTo(2);
-      assertThat(call("y", "GET", "/v1/alerts", "").at("/records/0/type").asText())
+      assertThat(awaitAlert(Boolean.toString(emptied)).get("version").asInt()).isEqualTo(2);
+      assertThat(call("z", "GET", "/v1/alerts?from=5", "").at("/records/0/type").asText())
+          .isEqualTo("gap");
+      assertThat(call("z", "GET", "/v1/alerts", "").at("/records/0/type").asText())
           .isEqualTo("gap");
       assertThat(call("y", "GET", "/v1/streams", "").get("streams")).hasSize(2);
       awaitMetric("y", "insitu_alert_log_loss_timestamp_seconds 1");
+    }
+  }
+
+  @Test
+  void aReaderWhoReturnsLateAfterARestoreGetsAGapAndEveryAlertSince(@TempDir Path attic)
+      throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    save("a", "kept,3000,1");
+    call("x", "GET", "/v1/alerts?wait=60000", "");
+    coordinators.forEach(name -> nodes.remove(name).close());
+    for (String name : coordinators) {
+      copy(folder.data(name), attic.resolve(name));
+    }
+    startAll(coordinators);
+    save("a", "lost,3000,1");
+    JsonNode page = call("x", "GET", "/v1/alerts?from=1&wait=60000", "");
+    assertThat(page.findValuesAsText("type"))
+        .as("a restart is no restore")
+        .containsExactly("alert");
+    assertThat(call("y", "GET", "/v1/alerts?from=3", "").get("status").asInt()).isEqualTo(416);
+
+    coordinators.forEach(name -> nodes.remove(name).close());
+    for (String name : coordinators) {
+      Files.move(folder.data(name), attic.resolve(name + " latest"));
+      Files.move(attic.resolve(name), folder.data(name));
+    }
+    save("a", "later,3000,1");
+    startAll(coordinators);
+    for (String key : List.of("lost", "later")) {
+      awaitAlert(key);
+    }
+
+    JsonNode resumed = call("z", "GET", "/v1/alerts?from=" + page.get("next"), "");
+    assertThat(resumed.findValuesAsText("type")).containsExactly("gap", "alert", "alert");
+    assertThat(resumed.findValuesAsText("id")).containsAll(page.findValuesAsText("id"));
+    awaitMetric("z", "insitu_alert_log_loss_timestamp_seconds 1");
+  }
+
+  /** A gap passes every filter, so it may end the first wait. */
+  private JsonNode awaitAlert(String key) throws Exception {
+    for (long from = 0; ; ) {
+      JsonNode page = call("z", "GET", "/v1/alerts?wait=60000&key=" + key + "&from=" + from, "");
+      for (JsonNode record : page.get("records")) {
+        if (record.has("key")) {
+          return record;
+        }
+      }
+      from = page.get("next").asLong();
     }
   }
 

@@ -56,7 +56,7 @@ public sealed interface Command {
 
   /** Matches that end in this span and involve this site may have been missed. */
   record Gap(String site, long fromMs, long untilMs, long raisedAtMs) implements Published {
-    /** In place of a site: the log itself was restored or emptied, and has lost its records. */
+    /** In place of a site: the log itself was restored or emptied, and may have lost records. */
     public static final String ALL_SITES = "*";
   }
 
@@ -77,6 +77,12 @@ public sealed interface Command {
    * @param lostFromMs the earliest end of an alert that the log may then have lost
    */
   record Recover(Message.Catalog catalog, long lostFromMs, long atMs) implements Command {}
+
+  /**
+   * Most voters have started on disks that may be copies, so the log may have lost the entries
+   * after this index. Several voters may say so of one restore.
+   */
+  record Restored(long lastIndex, long atMs) implements Command {}
 
   /** Creates or replaces a rule, for the windows that end from {@code fromMs} on. */
   record PutRule(String text, long fromMs) implements Command {}

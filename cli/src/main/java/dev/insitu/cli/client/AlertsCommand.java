@@ -108,7 +108,7 @@ public final class AlertsCommand implements Callable<Integer> {
     if (type.equals("gap")) {
       output.line(
           (record.get("site").asText().equals(Gap.ALL_SITES)
-                  ? "%-7s %-20s %-9s the log was restored or emptied, and lost its latest records"
+                  ? "%1$-7s %2$-20s %3$-9s the log was restored or emptied; records since %5$s may be lost"
                   : "%-7s %-20s %-9s matches at %s since %s may be missing")
               .formatted(
                   record.get("offset"),

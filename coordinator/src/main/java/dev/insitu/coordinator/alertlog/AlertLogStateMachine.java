@@ -9,11 +9,14 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -39,6 +42,12 @@ public final class AlertLogStateMachine {
   /** The rows swept with each {@code Settled}, so that an idle log shrinks too. */
   private static final int IDLE_SWEEP_ROWS = 8192;
 
+  /**
+   * After a loss, offsets go on from the time in microseconds. No log gains a record in each
+   * microsecond, so no lost history can have come that far.
+   */
+  private static final long OFFSETS_PER_MS = 1000;
+
   private final Topology topology;
 
   private final KeyValueStore store;
@@ -52,6 +61,7 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
+  private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
   private final KnownEvents knownEvents = new KnownEvents(map("known", Command.Known.class));
 
   private Rulebook rulebook;
@@ -118,14 +128,31 @@ public final class AlertLogStateMachine {
     return ruleSet.versions().containsKey(name);
   }
 
-  /** The version that raised an alert, even if it has since been replaced or deleted. */
-  public Rule ruleOf(Command.Alert alert) {
-    return Objects.requireNonNull(ruleSet.versionsOf(alert.rule()).get(alert.version()));
+  /**
+   * The version that raised an alert, even if it has since been replaced or deleted. It is unknown
+   * if the alert was raised under a history that the log has lost.
+   */
+  public Optional<Rule> ruleOf(Command.Alert alert) {
+    return Optional.ofNullable(ruleSet.versionsOf(alert.rule()).get(alert.version()));
   }
 
   /** The ends of the key's alerts. It costs one point lookup in the store. */
   public AlertedEnds alertedEnds(String rule, String key) {
     return alerted.of(rule, key);
+  }
+
+  /** Whether the alert's rule is known, and no other alert stands for its match. */
+  public boolean isDue(Command.Alert alert) {
+    return isDue(alert, alertedEnds(alert.rule(), alert.key()));
+  }
+
+  private boolean isDue(Command.Alert alert, AlertedEnds ends) {
+    Rule rule = ruleOf(alert).orElse(null);
+    if (rule == null) {
+      return false;
+    }
+    Long near = ends.higher(alert.endMs() - rule.quietMs());
+    return near == null || near - alert.endMs() >= rule.quietMs();
   }
 
   public KnownEvents knownEvents() {
@@ -151,6 +178,12 @@ public final class AlertLogStateMachine {
   public boolean hasGap(String site, long fromMs, long untilMs) {
     Command.Gap last = lastGaps.get(site);
     return last != null && last.fromMs() <= fromMs && last.untilMs() >= untilMs;
+  }
+
+  /** When the log was last found to have been restored or emptied. */
+  public OptionalLong lossFoundMs() {
+    Command.Gap last = lastGaps.get(Command.Gap.ALL_SITES);
+    return last == null ? OptionalLong.empty() : OptionalLong.of(last.raisedAtMs());
   }
 
   /** The log's own idea of the time, which is a minute or two behind. */
@@ -179,15 +212,42 @@ public final class AlertLogStateMachine {
     appliedIndex = position == null ? -1 : Rows.number(position, 2);
   }
 
-  /** Takes the next committed entry, and skips whatever of it a snapshot has already brought. */
-  public void apply(long index, byte[] entry) {
+  /**
+   * Takes the next committed entry, and skips whatever of it a snapshot has already brought.
+   *
+   * <p>A command that fails here would fail on every replica, and again at every replay. So it is
+   * left without effect, and its failure is returned. This throws only for what concerns one
+   * replica alone: a failed store, a lack of memory, or an entry from a later release.
+   */
+  public List<RuntimeException> apply(long index, byte[] entry) {
     if (index <= appliedIndex) {
-      return;
+      return List.of();
     }
-    List<Command> commands = CommandCodec.decode(entry);
+    List<RuntimeException> failures = new ArrayList<>();
+    List<Command> commands = List.of();
+    try {
+      commands = CommandCodec.decode(entry);
+    } catch (RuntimeException malformed) {
+      if (CommandCodec.isOfAnotherVersion(entry)) {
+        throw malformed;
+      }
+      failures.add(malformed);
+      Batch skip = new Batch();
+      skip.put(STATE, POSITION_ROW, Rows.of(index, 0));
+      store.write(skip);
+    }
     for (int done = (int) appliedCommands + 1; done <= commands.size(); done++) {
       Batch batch = new Batch();
-      execute(batch, commands.get(done - 1));
+      try {
+        execute(batch, commands.get(done - 1));
+      } catch (UncheckedIOException storeFailure) {
+        throw storeFailure;
+      } catch (RuntimeException failure) {
+        failures.add(failure);
+        // The store has nothing of this command, but the heap may have a part.
+        batch = new Batch();
+        load();
+      }
       batch.put(
           STATE,
           POSITION_ROW,
@@ -198,6 +258,7 @@ public final class AlertLogStateMachine {
     unrevised.publish();
     appliedCommands = 0;
     appliedIndex = index;
+    return failures;
   }
 
   private void execute(Batch batch, Command command) {
@@ -219,6 +280,8 @@ public final class AlertLogStateMachine {
       }
     } else if (command instanceof Command.Trim trim) {
       records.trimBefore(batch, trim.firstOffset());
+    } else if (command instanceof Command.Restored restore) {
+      noteRestore(batch, restore);
     } else if (command instanceof Command.Settled later) {
       settle(batch, later);
     } else {
@@ -226,15 +289,33 @@ public final class AlertLogStateMachine {
     }
   }
 
+  /** A log that was not yet founded has lost nothing, or else the sites will show that it has. */
+  private void noteRestore(Batch batch, Command.Restored restore) {
+    Command.Restored last = restored.get(LATEST);
+    if (isFounded() && (last == null || restore.lastIndex() > last.lastIndex())) {
+      restored.put(batch, LATEST, restore);
+      long beat =
+          lastSettled().laggards().values().stream().reduce(lastSettled().beat(), Math::min);
+      publishLoss(batch, Math.max(0, topology.timeOf(beat) - Time.EVALUATED_MS), restore.atMs());
+    }
+  }
+
+  /**
+   * Writes a gap past every offset that may have been lost, so that it lies ahead of all readers.
+   */
+  private void publishLoss(Batch batch, long fromMs, long atMs) {
+    Command.Gap gap = new Command.Gap(Command.Gap.ALL_SITES, fromMs, atMs, atMs);
+    records.skipTo(batch, atMs * OFFSETS_PER_MS);
+    records.append(batch, gap);
+    lastGaps.put(batch, gap.site(), gap);
+  }
+
   /** The rulebook is rebuilt from the commands that changed it, so it has no stored form. */
   private void changeRules(Batch batch, Command command) {
     changeRulebook(command);
     if (command instanceof Command.Recover recover
         && !rulebook.lossFoundMs().equals(ruleSet.lossFoundMs())) {
-      publish(
-          batch,
-          new Command.Gap(
-              Command.Gap.ALL_SITES, recover.lostFromMs(), recover.atMs(), recover.atMs()));
+      publishLoss(batch, recover.lostFromMs(), recover.atMs());
     }
     if (rulebook.catalog().version() != catalog().version()
         || (command instanceof Command.Found && !isFounded())) {
@@ -287,11 +368,8 @@ public final class AlertLogStateMachine {
   }
 
   private boolean addIfNew(Batch batch, Command.Alert alert) {
-    long quietMs = ruleOf(alert).quietMs();
     AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
-    Long near = ends.higher(alert.endMs() - quietMs);
-    if (alert.endMs() < alerted.completeFromMs()
-        || (near != null && near - alert.endMs() < quietMs)) {
+    if (alert.endMs() < alerted.completeFromMs() || !isDue(alert, ends)) {
       return false;
     }
     if (records.written() % ALERTS_PER_SWEEP == 0) {

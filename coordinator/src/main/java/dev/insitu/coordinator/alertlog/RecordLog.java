@@ -18,6 +18,8 @@ import java.util.List;
  * <p>Every table is ordered by offset first, so writes go to its end and retention is one range
  * deletion. The term index is cut into segments of offsets for that purpose, and a search seeks
  * once in each. The time index has only the range of window ends in each block of records.
+ *
+ * <p>Offsets are consecutive, except for a jump wherever the log may have lost records.
  */
 public final class RecordLog {
   private static final int READ_BYTES = 1 << 20;
@@ -37,10 +39,14 @@ public final class RecordLog {
    * The extent of the log. It counts the bytes of all records since offset 0, and has the range of
    * window ends in the last block, which the time index lacks until that block is full.
    */
-  private record Bounds(long first, long next, long bytes, long leastMs, long mostMs) {}
+  private record Bounds(
+      long first, long next, long bytes, long leastMs, long mostMs, SkippedOffsets skipped) {
+    static final Bounds EMPTY =
+        new Bounds(0, 0, 0, Time.MAX_TIME, Time.MIN_TIME, SkippedOffsets.NONE);
+  }
 
   private final KeyValueStore store;
-  private Bounds written = new Bounds(0, 0, 0, Time.MAX_TIME, Time.MIN_TIME);
+  private Bounds written = Bounds.EMPTY;
   private volatile Bounds visible = written;
 
   RecordLog(KeyValueStore store) {
@@ -57,6 +63,12 @@ public final class RecordLog {
     return visible.next;
   }
 
+  /** How many records the log has had, with those that retention has removed. */
+  public long count() {
+    Bounds bounds = visible;
+    return bounds.next - bounds.skipped.count();
+  }
+
   /**
    * Reads from an offset on, with bounded effort. The page can therefore be empty before the end of
    * the log, but its {@code next} always advances. Records that retention has removed are passed
@@ -69,8 +81,9 @@ public final class RecordLog {
   /** A read that ends with the row that takes the bytes it has read past a given number. */
   public AlertPage read(AlertFilter filter, long offset, int limit, int mostBytes) {
     Bounds bounds = visible;
+    long from = bounds.skipped.firstUsedFrom(Math.max(offset, bounds.first));
     return new RecordSearch(store, filter, limit, mostBytes)
-        .run(Math.max(offset, bounds.first), bounds.next);
+        .run(from, Math.min(bounds.next, bounds.skipped.firstSkippedAfter(from)));
   }
 
   /** The first offset to keep, if records are kept from this instant on and up to this size. */
@@ -88,7 +101,7 @@ public final class RecordLog {
   }
 
   boolean isExpired(long offset, long raisedFromMs, long mostBytes) {
-    byte[] row = store.get(RECORDS, Rows.of(offset));
+    byte[] row = store.get(RECORDS, Rows.of(visible.skipped.firstUsedFrom(offset)));
     return row != null
         && (visible.bytes - Rows.number(row, 1) > mostBytes
             || decode(row).raisedAtMs() < raisedFromMs);
@@ -97,7 +110,7 @@ public final class RecordLog {
   /** The size that retention counts: the encoded records that are left, and their indexes. */
   public long bytes() {
     Bounds bounds = visible;
-    byte[] row = store.get(RECORDS, Rows.of(bounds.first));
+    byte[] row = store.get(RECORDS, Rows.of(bounds.skipped.firstUsedFrom(bounds.first)));
     return row == null ? 0 : Math.max(0, bounds.bytes - Rows.number(row, 1));
   }
 
@@ -105,13 +118,14 @@ public final class RecordLog {
     byte[] row = store.get(STATE, BOUNDS_ROW);
     written =
         row == null
-            ? new Bounds(0, 0, 0, Time.MAX_TIME, Time.MIN_TIME)
+            ? Bounds.EMPTY
             : new Bounds(
                 Rows.number(row, 5),
                 Rows.number(row, 4),
                 Rows.number(row, 3),
                 Rows.number(row, 2),
-                Rows.number(row, 1));
+                Rows.number(row, 1),
+                SkippedOffsets.load(store));
     publish();
   }
 
@@ -138,14 +152,23 @@ public final class RecordLog {
       mostMs = Time.MIN_TIME;
     }
     long bytes = written.bytes + encoded.length + INDEX_BYTES;
-    write(batch, new Bounds(written.first, offset + 1, bytes, leastMs, mostMs));
+    write(batch, new Bounds(written.first, offset + 1, bytes, leastMs, mostMs, written.skipped));
+  }
+
+  /** Gives the next record this offset, unless the log is already further on. */
+  void skipTo(Batch batch, long offset) {
+    Bounds old = written;
+    if (offset > old.next) {
+      SkippedOffsets skipped = old.skipped.with(batch, old.next, offset);
+      write(batch, new Bounds(old.first, offset, old.bytes, old.leastMs, old.mostMs, skipped));
+    }
   }
 
   void trimBefore(Batch batch, long offset) {
     Bounds old = written;
     long first = Math.min(offset, old.next);
     if (first > old.first) {
-      write(batch, new Bounds(first, old.next, old.bytes, old.leastMs, old.mostMs));
+      write(batch, new Bounds(first, old.next, old.bytes, old.leastMs, old.mostMs, old.skipped));
       // Readers must learn of the new start before the rows go. Earlier batches are in the store.
       publish();
       deleteRange(batch, RECORDS, old.first, first);
@@ -154,7 +177,7 @@ public final class RecordLog {
     }
   }
 
-  /** How many records have been appended, including those that readers can't see yet. */
+  /** The next offset, counting the records that readers can't see yet. */
   long written() {
     return written.next;
   }

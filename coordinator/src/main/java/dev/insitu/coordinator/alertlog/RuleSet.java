@@ -4,7 +4,6 @@ import dev.insitu.protocol.Message;
 import dev.insitu.rules.Rule;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 
 /**
@@ -32,7 +31,7 @@ public record RuleSet(
   }
 
   Map<Integer, Rule> versionsOf(String name) {
-    return Objects.requireNonNull(versions.get(name), name);
+    return versions.getOrDefault(name, Map.of());
   }
 
   /**

@@ -180,11 +180,20 @@ final class Rulebook {
     }
     parsed.clear();
     boolean newest = lost.changedMs() > recoveredThroughMs;
-    if (newest && catalog.changedMs() == foundedMs) {
-      // All that the log has came from rules files, and those never overrule the cluster.
+    // Rules files never overrule the cluster, so all that came from them alone gives way.
+    boolean onlyFiles = newest && catalog.changedMs() == foundedMs;
+    if (onlyFiles) {
       streams.clear();
     }
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
+    if (onlyFiles) {
+      lost.lanes().stream()
+          .flatMap(lane -> lane.members().stream())
+          .forEach(
+              member ->
+                  parse(member.text())
+                      .ifPresent(rule -> versionsOf(rule.name()).put(member.version(), rule)));
+    }
     int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
     nextLane = Math.max(nextLane, firstFree);
     if (newest) {

@@ -49,7 +49,7 @@ final class ProposedAlerts {
       Command.Alert alert = done.alert();
       if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
           && alert.unheard().equals(state.context().unheardNames())
-          && !isStoodFor(alert)
+          && environment.alertLog().isDue(alert)
           && state.openKey(alert.key()) == done.key()) {
         propose(done.key(), alert);
       } else {
@@ -57,15 +57,5 @@ final class ProposedAlerts {
       }
     }
     return queue.isEmpty();
-  }
-
-  private boolean isStoodFor(Command.Alert alert) {
-    long quietMs = environment.alertLog().ruleOf(alert).quietMs();
-    Long near =
-        environment
-            .alertLog()
-            .alertedEnds(alert.rule(), alert.key())
-            .higher(alert.endMs() - quietMs);
-    return near != null && near - alert.endMs() < quietMs;
   }
 }

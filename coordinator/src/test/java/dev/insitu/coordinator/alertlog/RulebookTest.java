@@ -23,7 +23,8 @@ class RulebookTest {
         new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
 
     Log then(Command command) {
-      state.apply(state.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+      assertThat(state.apply(state.appliedIndex() + 1, CommandCodec.encode(List.of(command))))
+          .isEmpty();
       Message.Catalog live = state.catalog();
       state.load();
       assertThat(state.catalog()).isEqualTo(live);
@@ -67,7 +68,7 @@ class RulebookTest {
     }
 
     long gaps() {
-      return state.records().nextOffset();
+      return state.records().count();
     }
   }
 
@@ -153,5 +154,13 @@ class RulebookTest {
         new Log().vote("c0", "b TEXT, a INT", 30).vote("c1", "b TEXT, a INT", 30).recover(lost, 40);
     assertThat(log.state.catalog().streams()).containsExactly(stream(COLUMNS));
     assertThat(log.rules()).isEmpty();
+  }
+
+  @Test
+  void aRuleKeepsItsVersionAndSoItsAlertsIdsThoughTheFilesHaveItsLatestText() {
+    Message.Catalog lost = founded().put("first", "b = 'y'", 20).state.catalog();
+    List<String> edited = List.of(rule("first", "b = 'y'"));
+    Log log = new Log().then(new Command.Found("c0", 1, Plan.ADAPTIVE, lost.streams(), edited, 30));
+    assertThat(log.recover(lost, 40).rules()).containsExactly("first/2");
   }
 }

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.alertlog;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
@@ -43,7 +45,7 @@ final class TestLog {
   boolean apply(Command... commands) {
     long before = state.records().nextOffset();
     entries.add(CommandCodec.encode(List.of(commands)));
-    state.apply(entries.size() - 1, entries.get(entries.size() - 1));
+    assertThat(state.apply(entries.size() - 1, entries.get(entries.size() - 1))).isEmpty();
     return state.records().nextOffset() > before;
   }
 

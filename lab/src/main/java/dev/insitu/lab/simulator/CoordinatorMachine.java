@@ -12,6 +12,7 @@ import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.WorkBudget;
+import java.util.List;
 
 /**
  * A simulated coordinator. Its shards take their first turn at once, and further work takes time.
@@ -63,7 +64,11 @@ final class CoordinatorMachine extends Machine implements Workers {
   byte[] apply(long index, byte[] entry) {
     RecordLog records = coordinator.alertLog().records();
     long offset = records.nextOffset();
-    coordinator.alertLog().apply(index, entry);
+    List<RuntimeException> failures = coordinator.alertLog().apply(index, entry);
+    if (!failures.isEmpty()) {
+      // A node would skip the command, but here a bug must show.
+      throw failures.get(0);
+    }
     proposer.onApplied(entry);
     while (offset < records.nextOffset()) {
       AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);

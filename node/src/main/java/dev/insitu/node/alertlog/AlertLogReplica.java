@@ -3,14 +3,23 @@ package dev.insitu.node.alertlog;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.node.replication.mirror.EntryTail;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.wire.CommandCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies the replicated log to the state machine and its store, and decides on snapshots. */
 final class AlertLogReplica implements ReplicatedLog.Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertLogReplica.class);
+
   /** A start replays at most about this much, which takes a few seconds. */
   private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
 
@@ -33,14 +42,17 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   private final AlertLogStateMachine state;
   private final EntryTail tail;
   private final Listener listener;
+  private final LongSupplier nowMs;
   private final ExecutorService snapshotThread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("alert-snapshot", true));
   private long bytesSinceSnapshot;
 
-  AlertLogReplica(RocksDbStore store, AlertLogStateMachine state, Listener listener) {
+  AlertLogReplica(
+      RocksDbStore store, AlertLogStateMachine state, Listener listener, LongSupplier nowMs) {
     this.store = store;
     this.state = state;
     this.listener = listener;
+    this.nowMs = nowMs;
     tail = new EntryTail(store, TAIL_BYTES);
     tail.load(state.appliedIndex());
   }
@@ -52,7 +64,10 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   @Override
   public byte[] apply(long index, byte[] entry) {
     tail.append(index, entry);
-    state.apply(index, entry);
+    for (RuntimeException failure : state.apply(index, entry)) {
+      LOG.error(
+          "A command in entry {} can't be applied, so all coordinators skip it", index, failure);
+    }
     listener.onApplied(entry);
     bytesSinceSnapshot += ENTRY_BYTES + entry.length;
     if (bytesSinceSnapshot >= SNAPSHOT_EVERY_BYTES) {
@@ -82,6 +97,12 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   @Override
   public void reset() {
     throw new IllegalStateException("the coordinators' log was trimmed without a snapshot");
+  }
+
+  @Override
+  public Optional<byte[]> restoreEntry(long lastIndex) {
+    return Optional.of(
+        CommandCodec.encode(List.of(new Command.Restored(lastIndex, nowMs.getAsLong()))));
   }
 
   /** Which team evaluates has nothing to do with who leads the log. */

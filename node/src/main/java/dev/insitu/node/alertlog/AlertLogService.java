@@ -55,18 +55,17 @@ public final class AlertLogService implements Webhook.Progress {
     folder = config.data().resolve("alerts");
     RocksDbStore store = openStore();
     state = new AlertLogStateMachine(config.topology(), store);
-    replica = new AlertLogReplica(store, state, new Changes());
+    replica = new AlertLogReplica(store, state, new Changes(), chassis::nowMs);
     proposer =
         new AlertProposer(entry -> chassis.log().append(entry), config.group().members().size());
-    reader = new AlertReader(state.records());
+    reader = new AlertReader(state.records(), () -> chassis.askUpToDate(() -> true));
     retention =
         new Retention(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     applyThread = chassis.newThread("alert-log");
     NodeMetrics metrics = chassis.metrics();
     RecordLog records = state.records();
-    metrics.coreCounter(
-        "insitu_alert_records_total", "Records ever in the log", records::nextOffset);
+    metrics.coreCounter("insitu_alert_records_total", "Records ever in the log", records::count);
     metrics.gauge(
         "insitu_alert_first_offset", "The oldest record that is kept", records::firstOffset);
     metrics.gauge("insitu_alert_log_bytes", "The size that retention limits", records::bytes);
@@ -107,17 +106,21 @@ public final class AlertLogService implements Webhook.Progress {
     ReplicatedLog log =
         votes ? chassis.joinGroup(replica, applyThread) : new MirrorLog(voter, context);
     Mirroring end =
-        log instanceof MirrorLog mirror ? mirror : new MirrorFeed(context, log, applyThread);
+        log instanceof MirrorLog mirror
+            ? mirror
+            : new MirrorFeed(context, log, applyThread, this::isCoordinator);
     mirroring = Optional.of(end);
     applyThread.repeat(Chassis.POLL_MS, end::poll);
     return log;
   }
 
-  /** Takes a message between a voter and a mirror, on any thread. Sites may send none. */
+  /** Takes a message between a voter and a mirror, on any thread. */
   public void receive(String from, Message.OfLog message) {
-    if (Topology.indexOf(chassis.topology().teams(), from) >= 0) {
-      mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
-    }
+    mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
+  }
+
+  private boolean isCoordinator(String node) {
+    return Topology.indexOf(chassis.topology().teams(), node) >= 0;
   }
 
   /** See {@link AlertReader#read}. It needs only the log, and works while no team evaluates. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Supplier;
 
 /**
  * Serves reads and long polls of the alert log on threads of its own. Each read is first tried with
@@ -25,11 +26,14 @@ public final class AlertReader implements AutoCloseable {
   private static final int QUICK_BYTES = 16 << 10;
 
   private final RecordLog records;
+  private final Supplier<CompletableFuture<?>> barrier;
   private final Set<Read> waiting = ConcurrentHashMap.newKeySet();
   private final ScheduledThreadPoolExecutor quick = threads(1, "alert-reader");
   private final ScheduledThreadPoolExecutor bulk = threads(2, "alert-bulk-reader");
 
-  public AlertReader(RecordLog records) {
+  /** The barrier completes once the records hold all that is committed, or fails in time. */
+  public AlertReader(RecordLog records, Supplier<CompletableFuture<?>> barrier) {
+    this.barrier = barrier;
     this.records = records;
     quick.setRemoveOnCancelPolicy(true);
   }
@@ -41,9 +45,33 @@ public final class AlertReader implements AutoCloseable {
 
   /**
    * The first matching records from an offset on. If there are none, it waits up to so long for
-   * one. It fails with a 410 if retention has removed the offset.
+   * one. It fails with a 410 if retention has removed the offset, and with a 416 if the offset lies
+   * past the next to be written. A coordinator that can't tell the latter from being behind finds
+   * no records.
    */
   public CompletableFuture<AlertPage> read(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    if (offset <= records.nextOffset()) {
+      return start(filter, offset, limit, waitMs);
+    }
+    return barrier
+        .get()
+        .handle((passed, failure) -> failure == null)
+        .thenCompose(
+            upToDate -> {
+              long next = records.nextOffset();
+              if (upToDate && offset > next) {
+                throw new Problem(
+                        416,
+                        "offset %d is past the end of the log, whose next offset is %d"
+                            .formatted(offset, next))
+                    .with("next", next);
+              }
+              return start(filter, offset, limit, waitMs);
+            });
+  }
+
+  private CompletableFuture<AlertPage> start(
       AlertFilter filter, long offset, int limit, long waitMs) {
     Read read = new Read(filter, offset, limit);
     if (waitMs > 0) {

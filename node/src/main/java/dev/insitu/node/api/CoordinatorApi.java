@@ -22,17 +22,21 @@ public interface CoordinatorApi extends NodeApi {
   /** The version that was created or deleted, and the first window end that the change affects. */
   record RuleChange(int version, long fromMs) {}
 
-  /** How many records the alert log has, and how the sites are doing. */
+  /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}
 
   /**
    * The first matching records of the alert log from an offset on. If there are none, it waits up
-   * to so long for one. It fails with a 410 if retention has removed the offset.
+   * to so long for one. It fails with a 410 if retention has removed the offset, and with a 416 if
+   * it lies past the next to be written.
    */
   CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
 
   /** The oldest offset that retention has left. */
   long firstOffset();
+
+  /** The offset that the next record will get, as far as this coordinator knows. */
+  long nextOffset();
 
   CompletableFuture<List<RuleState>> rules();
 

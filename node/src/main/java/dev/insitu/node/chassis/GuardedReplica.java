@@ -2,6 +2,7 @@ package dev.insitu.node.chassis;
 
 import dev.insitu.node.replication.ReplicatedLog;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -16,6 +17,11 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   @Override
   public void reset() {
     run(replica::reset);
+  }
+
+  @Override
+  public Optional<byte[]> restoreEntry(long lastIndex) {
+    return call(() -> replica.restoreEntry(lastIndex));
   }
 
   @Override

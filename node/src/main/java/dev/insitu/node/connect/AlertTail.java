@@ -16,14 +16,14 @@ public final class AlertTail {
 
   /**
    * Where a connector that keeps its own position must go on. That is the position itself, unless
-   * the log has gone back in time and given those offsets to other records. Such records were
-   * raised after all that the connector has delivered. The coordinator must have applied the whole
-   * log.
+   * the log has gone back in time. Its new records may then begin at lower offsets, if it did not
+   * notice that at once. They were raised after all that the connector has delivered. The
+   * coordinator must have applied the whole log.
    */
   public static long resumeAt(CoordinatorApi coordinator, long position, long newestDeliveredMs)
       throws ExecutionException, InterruptedException {
     long low = Math.min(position, coordinator.firstOffset());
-    long high = position;
+    long high = Math.min(position, coordinator.nextOffset());
     for (long probe = high - 1; low < high; probe = (low + high) >>> 1) {
       List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, probe, 1, 0).get().items();
       if (found.isEmpty() || found.get(0).record().raisedAtMs() > newestDeliveredMs) {

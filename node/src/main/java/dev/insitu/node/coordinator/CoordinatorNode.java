@@ -227,12 +227,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   private void noteRules(RuleSet rules) {
     chassis.rulesFileCheck().compareWith(rules.catalog());
-    if (!lossFoundMs.equals(rules.lossFoundMs())) {
-      lossFoundMs = rules.lossFoundMs();
+    OptionalLong latestLossMs = logService.state().lossFoundMs();
+    if (!lossFoundMs.equals(latestLossMs)) {
+      lossFoundMs = latestLossMs;
       lossFoundMs.ifPresent(
           foundMs ->
               LOG.error(
-                  "At {} the alert log was found to have gone back in time: it was restored from a copy, or emptied. Streams and rules were taken back from the sites, a gap record marks the loss, and readers of the log must start again from before that record",
+                  "At {} the alert log was found to be restored from a copy, emptied, or on disks that may be copies. Offsets have jumped ahead, and a gap record tells readers what may be lost",
                   Instant.ofEpochMilli(foundMs)));
     }
     boolean split = !logService.state().isFounded() && rules.votes().isSplit();
@@ -305,6 +306,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public long nextOffset() {
+    return logService.state().records().nextOffset();
+  }
+
+  @Override
   public CompletableFuture<List<RuleState>> rules() {
     return askAndWait(() -> completedFuture(ruleStates()));
   }
@@ -365,8 +371,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         () ->
             overviews
                 .ask(sinceMs, false, chassis.nowMs())
-                .thenApply(
-                    view -> new Standing(coordinator.alertLog().records().nextOffset(), view)));
+                .thenApply(view -> new Standing(nextOffset(), view)));
   }
 
   @Override
@@ -380,7 +385,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
-    return completedFuture(logService.state().ruleOf(alert));
+    return completedFuture(
+        logService
+            .state()
+            .ruleOf(alert)
+            .orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -127,6 +128,10 @@ public final class ApplyQueue {
     }
     waiters.values().removeIf(CompletableFuture::isDone);
     return waiters.computeIfAbsent(index, key -> new CompletableFuture<>());
+  }
+
+  Optional<byte[]> restoreEntry(long lastIndex) {
+    return replica.restoreEntry(lastIndex);
   }
 
   /** The last entry applied, if others are waiting for the replica. */

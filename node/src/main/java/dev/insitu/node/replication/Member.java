@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,6 +49,7 @@ final class Member {
   private volatile Optional<RaftNode> raft = Optional.empty();
   private CompletableFuture<Void> catchUp = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> scrub = CompletableFuture.completedFuture(null);
+  private OptionalLong restoredAt = OptionalLong.empty();
   private long ticks;
 
   Member(LogSettings settings, LogFolder folder, ApplyQueue queue, VoteGate gate)
@@ -107,7 +109,7 @@ final class Member {
     }
     appends.tick();
     if (raft.isPresent() && !gate.isOpen() && catchUp.isDone()) {
-      catchUp = barriers.await().thenRun(gate::open);
+      catchUp = announceRestore().thenCompose(announced -> barriers.await()).thenRun(gate::open);
     }
     if (gate.trustsDisk()) {
       store.markAsCurrent();
@@ -117,7 +119,18 @@ final class Member {
     }
   }
 
+  /** Until this is done the member neither serves nor marks its files, so no crash can skip it. */
+  private CompletableFuture<?> announceRestore() {
+    return restoredAt.stream()
+        .mapToObj(queue::restoreEntry)
+        .flatMap(Optional::stream)
+        .map(appends::append)
+        .findAny()
+        .orElseGet(() -> CompletableFuture.completedFuture(new byte[0]));
+  }
+
   private void startRaft(long termFloor) throws IOException {
+    restoredAt = monitor.restores.restoredAt();
     // A vote for itself stands in for any that this member may have cast in that term.
     if (termFloor == 0 || termFloor < store.term() || store.saveTerm(termFloor, settings.self())) {
       raft = Optional.of(new RaftNode(settings, store, peers, monitor, queue, workers, this::fail));

@@ -86,6 +86,15 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Entries were missed for good: forget everything, as replay begins anew further on. */
     void reset();
 
+    /**
+     * The entry by which to tell all replicas that the log may have lost what followed this index,
+     * because most members have started on copied or empty disks. Each of those appends it before
+     * it serves, perhaps more than once. Unlike the other calls, this one comes on any thread.
+     */
+    default Optional<byte[]> restoreEntry(long lastIndex) {
+      return Optional.empty();
+    }
+
     /** Told true only once every entry of earlier leaders has been applied. */
     void onLeadership(boolean leading);
 

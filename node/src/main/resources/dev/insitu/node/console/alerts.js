@@ -28,7 +28,7 @@ export function followAlerts(records) {
       list.prepend(html("li", {}, record.type === "gap" ? gapRow(record) : alertRow(record, open)));
     }
     while (list.children.length > MOST_SHOWN) list.lastChild.remove();
-    show(byId("alert-count"), next > MOST_SHOWN ? `last ${MOST_SHOWN} of ${next.toLocaleString()}` : next);
+    show(byId("alert-count"), next > MOST_SHOWN ? `last ${list.children.length}, to offset ${next - 1}` : next);
     // What a person is reading stays put, so only the first alert opens by itself.
     if (!byId("evidence").hasChildNodes()) list.querySelector("button")?.click();
   });

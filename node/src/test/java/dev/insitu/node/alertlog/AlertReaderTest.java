@@ -24,7 +24,8 @@ class AlertReaderTest {
 
   private final AlertLogStateMachine state =
       new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
-  private final AlertReader reader = new AlertReader(state.records());
+  private final CompletableFuture<Void> barrier = new CompletableFuture<>();
+  private final AlertReader reader = new AlertReader(state.records(), () -> barrier);
 
   @AfterEach
   void stop() {
@@ -62,5 +63,28 @@ class AlertReaderTest {
         .hasMessageContaining("offset 3")
         .isInstanceOfSatisfying(Problem.class, gone -> assertThat(gone.status()).isEqualTo(410));
     assertThat(reader.read(AlertFilter.ALL, 3, 10, 0).get().items()).hasSize(2);
+  }
+
+  @Test
+  void anOffsetPastTheEndIsRefusedOnlyOnceTheCoordinatorIsUpToDate() throws Exception {
+    publish(0);
+    assertThat(reader.read(AlertFilter.ALL, 1, 10, 0).get()).isEqualTo(new AlertPage(List.of(), 1));
+    CompletableFuture<AlertPage> behind = reader.read(AlertFilter.ALL, 2, 10, 0);
+    CompletableFuture<AlertPage> beyond = reader.read(AlertFilter.ALL, 4, 10, 600_000);
+    publish(1);
+    publish(2);
+    barrier.complete(null);
+
+    assertThat(behind.get().items()).extracting(AlertPage.Item::offset).containsExactly(2L);
+    assertThatThrownBy(beyond::get)
+        .cause()
+        .hasMessageContaining("next offset is 3")
+        .isInstanceOfSatisfying(Problem.class, past -> assertThat(past.status()).isEqualTo(416));
+  }
+
+  @Test
+  void aCoordinatorThatMayBeBehindAnswersWithTheSameOffset() throws Exception {
+    barrier.completeExceptionally(Problem.unavailable("no majority"));
+    assertThat(reader.read(AlertFilter.ALL, 7, 10, 1).get()).isEqualTo(new AlertPage(List.of(), 7));
   }
 }

@@ -68,6 +68,11 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public long nextOffset() {
+    return log.size();
+  }
+
+  @Override
   public CompletableFuture<List<RuleState>> rules() {
     return completedFuture(
         List.of(new RuleState("a", 1, "A", List.of()), new RuleState("b", 2, "B", List.of("s3"))));

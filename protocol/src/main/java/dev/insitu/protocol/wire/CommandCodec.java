@@ -18,6 +18,9 @@ import java.util.TreeMap;
  * spelled once, an exhibit leaves out its alert's key, and each time is relative to the last.
  */
 public final class CommandCodec {
+  /**
+   * Raise it with any change after a release, since a malformed entry of this version is skipped.
+   */
   public static final int VERSION = 1;
 
   private static final int ALERT = 0;
@@ -34,6 +37,7 @@ public final class CommandCodec {
   private static final int TRIM = 20;
   private static final int PUT_STREAM = 30;
   private static final int RECOVER = 31;
+  private static final int RESTORED = 40;
 
   private CommandCodec() {}
 
@@ -42,6 +46,11 @@ public final class CommandCodec {
     writer.out.writeByte(VERSION);
     writer.out.writeList(commands, writer::command);
     return writer.out.toByteArray();
+  }
+
+  /** Whether another release may be able to read the entry, although this one can't. */
+  public static boolean isOfAnotherVersion(byte[] entry) {
+    return entry.length > 0 && entry[0] != VERSION;
   }
 
   public static List<Command> decode(byte[] entry) {
@@ -84,6 +93,10 @@ public final class CommandCodec {
         Plain.writeCatalog(out, recover.catalog());
         time(recover.lostFromMs());
         time(recover.atMs());
+      } else if (command instanceof Command.Restored restored) {
+        out.writeByte(RESTORED);
+        out.writeVarLong(restored.lastIndex());
+        time(restored.atMs());
       } else if (command instanceof Command.PutRule put) {
         out.writeByte(PUT_RULE);
         out.writeString(put.text());
@@ -197,6 +210,7 @@ public final class CommandCodec {
                 time());
         case PUT_STREAM -> new Command.PutStream(Plain.parseStream(in.readString()), time());
         case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
+        case RESTORED -> new Command.Restored(in.readVarLong(), time());
         case PUT_RULE -> new Command.PutRule(in.readString(), time());
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
         case REFILTER ->

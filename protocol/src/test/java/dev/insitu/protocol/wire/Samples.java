@@ -264,7 +264,8 @@ final class Samples {
   }
 
   Command command() {
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(13)) {
+      case 12 -> new Command.Restored(random.nextInt(1 << 30), time());
       case 10 -> new Command.PutStream(stream(), time());
       case 11 -> new Command.Recover(catalog(), time(), time());
       case 0 -> new Command.Gap(text(), time(), time(), time());

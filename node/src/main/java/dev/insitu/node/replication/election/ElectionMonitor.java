@@ -37,6 +37,7 @@ public final class ElectionMonitor {
 
   private record Contact(String leader, long term, long atMs) {}
 
+  public final RestoreDetector restores;
   private final LogSettings settings;
   private final LogStore store;
   private final Peers peers;
@@ -67,6 +68,7 @@ public final class ElectionMonitor {
     this.gate = gate;
     this.replicaProgress = replicaProgress;
     this.disk = new StallDetector(settings.profile().stallLimitMs);
+    this.restores = new RestoreDetector(settings.majority(), store.previousRun != 0, store.last());
     this.poll = new StatusPoll(settings.others(), clock);
     this.succession =
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
@@ -131,14 +133,19 @@ public final class ElectionMonitor {
         .thenApply(
             bytes -> {
               MemberStatus answer = MemberStatus.decode(bytes);
-              gate.witness(name, answer);
+              witness(name, answer);
               return answer;
             });
   }
 
   /** Answers {@link Call#STATUS}. */
   public byte[] exchangeStatus(String caller, byte[] callersStatus) {
-    return status(gate.witness(caller, MemberStatus.decode(callersStatus))).encode();
+    return status(witness(caller, MemberStatus.decode(callersStatus))).encode();
+  }
+
+  private boolean witness(String member, MemberStatus status) {
+    restores.meet(member, status);
+    return gate.witness(member, status);
   }
 
   private MemberStatus status(boolean vouches) {

@@ -90,7 +90,7 @@ final class MirrorCalls {
   }
 
   void failAll() {
-    calls.values().forEach(call -> fail(call, "the voter is no longer followed"));
+    calls.values().forEach(call -> fail(call, "the voter is silent, or no longer followed"));
   }
 
   private static void fail(Call call, String reason) {

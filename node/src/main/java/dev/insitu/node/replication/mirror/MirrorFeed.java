@@ -2,16 +2,21 @@ package dev.insitu.node.replication.mirror;
 
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Time;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter's side of mirroring. It pushes each applied entry to every {@link MirrorLog} that follows
@@ -23,6 +28,11 @@ public final class MirrorFeed implements Mirroring {
   static final int BATCH_BYTES = 64 << 10;
 
   static final int MOST_UNACKNOWLEDGED = 16;
+
+  /** The disk gets this long a rest after a snapshot has failed. */
+  static final long SNAPSHOT_RETRY_MS = 5000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MirrorFeed.class);
 
   private static final class Follower {
     /** Whether the mirror's last entry is known to be in the tail, so that it can be fed. */
@@ -36,6 +46,7 @@ public final class MirrorFeed implements Mirroring {
 
     final NavigableSet<Long> openCalls = new TreeSet<>();
     @Nullable SnapshotUpload upload;
+    long noUploadBeforeMs = Time.MIN_TIME;
 
     /** A barrier that shows whether entries that only the mirror has were ever committed. */
     @Nullable CompletableFuture<Void> barrier;
@@ -54,10 +65,13 @@ public final class MirrorFeed implements Mirroring {
   private final EntryTail tail;
   private final ReplicatedLog log;
   private final Executor executor;
+  private final Predicate<String> mayMirror;
   private final Map<String, Follower> followers = new HashMap<>();
 
-  /** The executor is the replica's. */
-  public MirrorFeed(MirrorContext context, ReplicatedLog log, Executor executor) {
+  /** The executor is the replica's. Nodes that may not be mirrors are ignored. */
+  public MirrorFeed(
+      MirrorContext context, ReplicatedLog log, Executor executor, Predicate<String> mayMirror) {
+    this.mayMirror = mayMirror;
     this.context = context;
     this.tail = context.tail();
     this.log = log;
@@ -66,6 +80,9 @@ public final class MirrorFeed implements Mirroring {
 
   @Override
   public void receive(String from, Message.OfLog message) {
+    if (!mayMirror.test(from)) {
+      return;
+    }
     Follower follower = followers.computeIfAbsent(from, unused -> new Follower());
     follower.heardMs = context.nowMs();
     if (message instanceof Message.Follow follow) {
@@ -75,7 +92,7 @@ public final class MirrorFeed implements Mirroring {
     } else if (message instanceof Message.FetchSnapshot fetch
         && follower.upload != null
         && follower.upload.idIfReady() == fetch.id()) {
-      context.network().send(from, follower.upload.read(fetch.part()));
+      follower.upload.read(fetch.part()).ifPresent(part -> context.network().send(from, part));
     }
   }
 
@@ -111,6 +128,7 @@ public final class MirrorFeed implements Mirroring {
     if (follower.matched) {
       follower.discardUpload();
     } else if (follower.upload == null
+        && context.nowMs() >= follower.noUploadBeforeMs
         && log.isCaughtUp()
         && (!ahead || wasNeverCommitted(follower, follow.applied()))) {
       follower.upload = new SnapshotUpload(context.folder(), context.replica());
@@ -157,6 +175,7 @@ public final class MirrorFeed implements Mirroring {
 
   @Override
   public void poll() {
+    followers.forEach(this::discardFailedUpload);
     for (var all = followers.values().iterator(); all.hasNext(); ) {
       Follower follower = all.next();
       if (context.nowMs() - follower.heardMs >= MirrorLog.STALE_MS) {
@@ -164,6 +183,20 @@ public final class MirrorFeed implements Mirroring {
         all.remove();
       }
     }
+  }
+
+  private void discardFailedUpload(String mirror, Follower follower) {
+    Optional.ofNullable(follower.upload)
+        .flatMap(SnapshotUpload::failure)
+        .ifPresent(
+            failure -> {
+              LOG.warn(
+                  "The snapshot for {} has failed, and will be made again: {}",
+                  mirror,
+                  failure.toString());
+              follower.discardUpload();
+              follower.noUploadBeforeMs = context.nowMs() + SNAPSHOT_RETRY_MS;
+            });
   }
 
   private void feed(String mirror, Follower follower) {

@@ -19,6 +19,9 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   /** How often a mirror tells its voter where it stands. The answer shows any lost message. */
   static final long HEARTBEAT_MS = 200;
 
+  /** Calls to a voter that has been silent for this long fail, so that callers can try again. */
+  static final long SILENCE_MS = 4 * HEARTBEAT_MS;
+
   /** A mirror that has not been level with its voter for this long stops serving. */
   static final long STALE_MS = 3000;
 
@@ -68,7 +71,7 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   }
 
   private CompletableFuture<byte[]> call(byte[] entry) {
-    return closed || isStale(heardMs)
+    return closed || isVoterSilent()
         ? CompletableFuture.failedFuture(new IOException(voter + " does not answer"))
         : calls.start(entry);
   }
@@ -143,7 +146,7 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
     } else if (context.nowMs() - followedMs >= HEARTBEAT_MS) {
       follow();
     }
-    if (isStale(heardMs)) {
+    if (isVoterSilent()) {
       calls.failAll();
     }
   }
@@ -156,6 +159,10 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
 
   private void send(Message message) {
     context.network().send(voter, message);
+  }
+
+  private boolean isVoterSilent() {
+    return context.nowMs() - heardMs >= SILENCE_MS;
   }
 
   private boolean isStale(long sinceMs) {

@@ -12,9 +12,14 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** A snapshot that a voter has made for one mirror, cut into parts that the mirror asks for. */
+/**
+ * A snapshot that a voter has made for one mirror, cut into parts that the mirror asks for. The
+ * voter does not need it, so nothing here throws: a snapshot that can't be saved or read is {@link
+ * #failure failed}.
+ */
 final class SnapshotUpload {
   static final int PART_BYTES = 256 << 10;
 
@@ -22,14 +27,14 @@ final class SnapshotUpload {
 
   private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final Path folder;
-  private final CompletableFuture<List<Part>> parts;
+  private CompletableFuture<List<Part>> parts;
 
   SnapshotUpload(Path parent, ReplicatedLog.Replica replica) {
     folder = parent.resolve(Long.toHexString(id));
     try {
       parts = replica.saveSnapshot(Files.createDirectories(folder)).thenApply(saved -> cut());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    } catch (IOException | UncheckedIOException failure) {
+      parts = CompletableFuture.failedFuture(failure);
     }
   }
 
@@ -48,23 +53,36 @@ final class SnapshotUpload {
     return all;
   }
 
-  /** Its id once it is saved, and 0 before. This throws if saving it has failed. */
+  /** Its id while it can be read, and otherwise 0. */
   long idIfReady() {
-    return parts.isDone() && !parts.join().isEmpty() ? id : 0;
+    return savedParts().isEmpty() ? 0 : id;
   }
 
-  Message.SnapshotPart read(int number) {
-    List<Part> all = parts.join();
+  Optional<Throwable> failure() {
+    return parts.handle((saved, failure) -> Optional.ofNullable(failure)).getNow(Optional.empty());
+  }
+
+  private List<Part> savedParts() {
+    return parts.isDone() && !parts.isCompletedExceptionally() ? parts.join() : List.of();
+  }
+
+  Optional<Message.SnapshotPart> read(int number) {
+    List<Part> all = savedParts();
+    if (number < 0 || number >= all.size()) {
+      return Optional.empty();
+    }
     Part part = all.get(number);
     byte[] bytes = new byte[part.length];
     try (RandomAccessFile file = new RandomAccessFile(part.file.toFile(), "r")) {
       file.seek(part.position);
       file.readFully(bytes);
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      parts = CompletableFuture.failedFuture(failure);
+      return Optional.empty();
     }
-    return new Message.SnapshotPart(
-        id, number, all.size(), part.file.getFileName().toString(), ByteBuffer.wrap(bytes));
+    return Optional.of(
+        new Message.SnapshotPart(
+            id, number, all.size(), part.file.getFileName().toString(), ByteBuffer.wrap(bytes)));
   }
 
   /** What this fails to delete goes with the voter's next start. */

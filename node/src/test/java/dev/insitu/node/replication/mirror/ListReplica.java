@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A replica whose state is its entries as texts. Their indexes have gaps, as in a real log. */
 final class ListReplica implements ReplicatedLog.Replica {
@@ -23,6 +24,11 @@ final class ListReplica implements ReplicatedLog.Replica {
   final EntryTail tail = new EntryTail(store, TAIL_BYTES);
   Runnable afterApply = () -> {};
   int snapshotsLoaded;
+  int snapshotsBegun;
+
+  /** Stands between the saving of a snapshot in this folder and its outcome. */
+  Function<Path, CompletableFuture<Void>> afterSave =
+      folder -> CompletableFuture.completedFuture(null);
 
   ListReplica() {
     tail.load(EntryTail.START);
@@ -45,7 +51,8 @@ final class ListReplica implements ReplicatedLog.Replica {
     try {
       Files.write(folder.resolve("entries"), entries);
       Files.createFile(folder.resolve("empty"));
-      return CompletableFuture.completedFuture(null);
+      snapshotsBegun++;
+      return afterSave.apply(folder);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,10 @@ final class MirrorGroup {
   double lossShare;
   int jitterMs;
   boolean hasMajority = true;
+
+  /** A congested link carries one batch of entries for each heartbeat. Short messages overtake. */
+  boolean congested;
+
   long entriesSentToMirror;
   String followed = "a";
   ListReplica mirrored = new ListReplica();
@@ -40,6 +45,7 @@ final class MirrorGroup {
   private final Map<String, Voter> voters = new TreeMap<>();
   private final Queue<Flight> flights =
       new PriorityQueue<>(Comparator.comparingLong(Flight::dueMs).thenComparingLong(Flight::order));
+  private final Queue<Flight> batches = new ArrayDeque<>();
   private long nowMs;
   private long sent;
 
@@ -59,6 +65,14 @@ final class MirrorGroup {
 
   void restartVoter(String name) {
     voters.put(name, new Voter(name));
+  }
+
+  MirrorFeed feedOf(String voter) {
+    return voters.get(voter).feed;
+  }
+
+  ListReplica replicaOf(String voter) {
+    return voters.get(voter).replica;
   }
 
   private MirrorLog newMirror() {
@@ -81,7 +95,7 @@ final class MirrorGroup {
 
           @Override
           public boolean isCongested(String to) {
-            return false;
+            return congested && to.equals(MIRROR);
           }
         };
     return new MirrorContext(replica, replica.tail, folder.resolve(node), network, () -> nowMs);
@@ -91,8 +105,17 @@ final class MirrorGroup {
     for (long untilMs = nowMs + spanMs; nowMs < untilMs; nowMs += TICK_MS) {
       while (!flights.isEmpty() && flights.element().dueMs() <= nowMs) {
         Flight flight = flights.remove();
-        Mirroring end = flight.to().equals(MIRROR) ? mirror : voters.get(flight.to()).feed;
-        end.receive(flight.from(), flight.message());
+        if (flight.message() instanceof Message.Entries && (congested || !batches.isEmpty())) {
+          batches.add(flight);
+        } else {
+          deliver(flight);
+        }
+      }
+      if (congested && !batches.isEmpty() && nowMs % MirrorLog.HEARTBEAT_MS == 0) {
+        deliver(batches.remove());
+      }
+      while (!congested && !batches.isEmpty()) {
+        deliver(batches.remove());
       }
       for (Voter voter : voters.values()) {
         voter.applyNext(REPLAYED_PER_TICK);
@@ -102,13 +125,18 @@ final class MirrorGroup {
     }
   }
 
+  private void deliver(Flight flight) {
+    Mirroring end = flight.to().equals(MIRROR) ? mirror : feedOf(flight.to());
+    end.receive(flight.from(), flight.message());
+  }
+
   private final class Voter implements ReplicatedLog {
     final ListReplica replica = new ListReplica();
     final MirrorFeed feed;
     private boolean replayed;
 
     Voter(String name) {
-      feed = new MirrorFeed(context(name, replica), this, Runnable::run);
+      feed = new MirrorFeed(context(name, replica), this, Runnable::run, MIRROR::equals);
       replica.afterApply = feed::onApplied;
     }
 

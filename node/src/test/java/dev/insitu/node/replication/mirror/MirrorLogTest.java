@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.node.Folders;
 import dev.insitu.protocol.Message;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,19 +62,22 @@ class MirrorLogTest {
                     .mirror
                     .barrier()
                     .thenRun(() -> barriersHeld.add(lossy.mirrored.entries.size() >= committed)));
-        default -> {}
+        default -> lossy.congested = random.nextInt(4) == 0;
       }
       String voter = random.nextBoolean() ? "a" : "b";
       switch (random.nextInt(400)) {
-        case 0 -> lossy.restartMirror(random.nextBoolean());
-        case 1 -> lossy.restartVoter(voter);
+        case 0 -> lossy.restartMirror(false);
+        case 1 -> lossy.restartVoter(lossy.followed);
         case 2 -> lossy.followed = voter;
+        case 3 -> lossy.restartMirror(true);
+        case 4 -> lossy.restartVoter(voter);
         default -> lossy.pass(10);
       }
       List<String> mirrored = lossy.mirrored.entries;
       assertThat(mirrored.equals(lossy.committed.subList(0, mirrored.size()))).isTrue();
     }
     lossy.lossShare = 0;
+    lossy.congested = false;
     lossy.pass(5000);
 
     assertThat(lossy.mirrored.entries)
@@ -90,6 +96,56 @@ class MirrorLogTest {
     group.pass(20);
 
     assertThat(group.mirrored.entries).containsExactly("alert");
+  }
+
+  @Test
+  void aMirrorBehindACongestedLinkWaitsToServe() {
+    commit(5, 70_000);
+    group.restartMirror(false);
+    group.congested = true;
+    group.pass(2 * MirrorLog.HEARTBEAT_MS);
+    assertThat(group.mirrored.entries).hasSize(2);
+    assertThat(group.mirror.isCaughtUp()).isFalse();
+
+    group.congested = false;
+    group.pass(20);
+    assertThat(group.mirror.isCaughtUp()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"making its folder", "starting", "saving", "reading"})
+  void aFailedSnapshotIsMadeAgainAfterAPauseWhileTheVoterGoesOn(String step) throws IOException {
+    commit(30, ListReplica.TAIL_BYTES / 20);
+    ListReplica voter = group.replicaOf("a");
+    Function<Path, CompletableFuture<Void>> healthy = voter.afterSave;
+    UncheckedIOException full = new UncheckedIOException(new IOException("the disk is full"));
+    switch (step) {
+      case "making its folder" -> Files.createFile(folder.resolve("a"));
+      case "starting" ->
+          voter.afterSave =
+              saved -> {
+                throw full;
+              };
+      case "saving" -> voter.afterSave = saved -> CompletableFuture.failedFuture(full);
+      default ->
+          voter.afterSave =
+              saved -> {
+                assertThat(saved.resolve("a folder can't be read").toFile().mkdir()).isTrue();
+                return healthy.apply(saved);
+              };
+    }
+    group.restartMirror(false);
+    commit(100, 1);
+    assertThat(voter.entries).isEqualTo(group.committed);
+    assertThat(voter.snapshotsBegun).isLessThanOrEqualTo(1);
+    assertThat(group.mirror.isCaughtUp()).isFalse();
+
+    voter.afterSave = healthy;
+    // This works only if the failed snapshot has left nothing behind.
+    Files.delete(folder.resolve("a"));
+    group.pass(MirrorFeed.SNAPSHOT_RETRY_MS);
+    assertThat(group.mirror.isCaughtUp()).isTrue();
+    assertThat(group.mirrored.entries).isEqualTo(group.committed);
   }
 
   @Test
@@ -167,15 +223,18 @@ class MirrorLogTest {
   }
 
   @Test
-  void aSilentVoterFailsTheMirrorAndItsCalls() {
+  void aSilentVoterFailsCallsAndThenTheMirror() {
     group.lossShare = 1;
     CompletableFuture<byte[]> append = group.mirror.append(new byte[] {1});
-    group.pass(MirrorLog.STALE_MS / 2);
+    group.pass(MirrorLog.SILENCE_MS);
+    assertThat(append).isCompletedExceptionally();
+    assertThat(group.mirror.barrier()).isCompletedExceptionally();
+    assertThat(group.mirror.isCaughtUp()).isTrue();
+
+    group.pass(MirrorLog.STALE_MS / 2 - MirrorLog.SILENCE_MS);
     assertThat(group.mirror.isCaughtUp()).isTrue();
 
     group.pass(MirrorLog.STALE_MS / 2);
-    assertThat(append).isCompletedExceptionally();
-    assertThat(group.mirror.barrier()).isCompletedExceptionally();
     assertThat(group.mirror.isCaughtUp()).isFalse();
     assertThat(group.mirror.failure()).isPresent();
   }
@@ -192,11 +251,14 @@ class MirrorLogTest {
   }
 
   @Test
-  void onlyTheFollowedVoterIsHeard() {
+  void strangersAndOtherVotersAreIgnored() {
     Message.Entries.Entry entry = new Message.Entries.Entry(0, ByteBuffer.wrap(new byte[] {1}));
     group.mirror.receive("b", new Message.Entries(EntryTail.START, List.of(entry)));
+    group.mirror.receive("stranger", new Message.Entries(EntryTail.START, List.of(entry)));
+    group.feedOf("a").receive("stranger", new Message.Append(1, entry.bytes()));
 
     assertThat(group.mirrored.entries).isEmpty();
+    assertThat(group.committed).isEmpty();
   }
 
   private void awaitService() {
