@@ -8,7 +8,9 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.insitu.protocol.Lane;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.WorkBudget;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -35,6 +37,21 @@ class ArchitectureTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callMethod(System.class, "nanoTime")
+        .check(ALL);
+  }
+
+  /** Any other budget is at most {@link WorkBudget#MOST_UNCANCELLABLE}. */
+  @Test
+  void onlyBackgroundWorkMayEvaluateForLong() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.insitu.lab..")
+        .and()
+        .doNotBelongToAnyOf(WorkBudget.class)
+        .and()
+        .haveNameNotMatching(".*[.]shard[.]BackgroundWork.*")
+        .should()
+        .callConstructor(WorkBudget.class, long.class, BooleanSupplier.class)
         .check(ALL);
   }
 

@@ -5,10 +5,12 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Cost;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link LaneSpec.Member}, compiled. It gives the scale on which all sites weigh events for this
@@ -35,6 +37,9 @@ public final class LaneRule {
   private final double[] shares;
   private final Projection columns;
   private final boolean certain;
+
+  /** Compiled at its first use. Threads that race for it compile equal ones. */
+  private volatile @Nullable Cost cost;
 
   public LaneRule(LaneSpec.Member spec, Rule rule) {
     this.spec = spec;
@@ -88,6 +93,16 @@ public final class LaneRule {
 
   public List<Filter> filters() {
     return filters;
+  }
+
+  /** The most that testing and weighing this event takes of a {@link WorkBudget}. */
+  public long units(Event event) {
+    Cost known = cost;
+    if (known == null) {
+      known = Cost.of(rule);
+      cost = known;
+    }
+    return known.units(event);
   }
 
   /** What a pushed event must carry to be known to this rule. */

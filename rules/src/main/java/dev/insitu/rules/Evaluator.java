@@ -35,16 +35,6 @@ public interface Evaluator {
    */
   double probability(List<Event> events, WorkBudget work);
 
-  /** The same, however long it takes. */
-  default double probability(List<Event> events) {
-    return probability(events, WorkBudget.unlimited());
-  }
-
   /** Whether {@link #probability} reaches the threshold; often decided by cheaper bounds. */
   boolean isHit(List<Event> events, WorkBudget work);
-
-  /** The same, however long it takes. */
-  default boolean isHit(List<Event> events) {
-    return isHit(events, WorkBudget.unlimited());
-  }
 }

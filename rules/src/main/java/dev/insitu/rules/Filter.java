@@ -83,11 +83,6 @@ public interface Filter {
    */
   boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work);
 
-  /** The same, however long it takes. */
-  default boolean mayHit(List<Event> known, Map<String, Double> unseen) {
-    return mayHit(known, unseen, WorkBudget.unlimited());
-  }
-
   /** The condition in words and numbers, for people. */
   String describe();
 }

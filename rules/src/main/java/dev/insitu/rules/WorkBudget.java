@@ -9,10 +9,15 @@ import java.util.function.BooleanSupplier;
  * <p>Loops call {@link #charge} before they allocate memory or take a large step. An overrun
  * unwinds the evaluation with {@link Exceeded}, and leaves evaluators and filters usable. A budget
  * belongs to one thread at a time.
+ *
+ * <p>No window can be evaluated without a budget, and every budget is either small or cancellable.
  */
 public final class WorkBudget {
   /** About this many units take a millisecond on one core, within a factor of three. */
   public static final long UNITS_PER_MILLISECOND = 1_000_000;
+
+  /** The most work that may be started with no way to stop it: about a second. */
+  public static final long MOST_UNCANCELLABLE = 1_000 * UNITS_PER_MILLISECOND;
 
   private final long limit;
   private final BooleanSupplier isCancelled;
@@ -45,13 +50,12 @@ public final class WorkBudget {
     this.nextCheck = Math.min(limit, UNITS_PER_MILLISECOND);
   }
 
+  /** A budget that can't be cancelled, and therefore must be small. */
   public static WorkBudget of(long limit) {
+    if (limit > MOST_UNCANCELLABLE) {
+      throw new IllegalArgumentException("work of " + limit + " units must be cancellable");
+    }
     return new WorkBudget(limit, () -> false);
-  }
-
-  /** A budget that only counts. */
-  public static WorkBudget unlimited() {
-    return of(Long.MAX_VALUE);
   }
 
   /** Pays for work that is about to be done, or throws {@link Exceeded}. */

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.within;
@@ -79,7 +80,7 @@ class EntangledPredicateTest {
   }
 
   private static double probability(Evaluator evaluator, List<Value> values) {
-    return evaluator.probability(List.of(new Event(0, "s0", values)));
+    return evaluator.probability(List.of(new Event(0, "s0", values)), ample());
   }
 
   /** Settles the columns from this one on, and evaluates only events without any uncertainty. */

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.Budgets.ample;
 import static dev.insitu.rules.Calls.call;
 import static dev.insitu.rules.Calls.premium;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,9 +46,11 @@ class EvaluatorTest {
     Evaluator evaluator = Evaluator.of(Calls.ROAMING);
     Event first = premium("s0", 1200, 1);
     Event second = premium("s1", 1200, 1);
-    assertThat(evaluator.isHit(List.of(first, second, premium("s2", 1, 0.8 - 0.9e-12)))).isTrue();
-    assertThat(evaluator.isHit(List.of(first, second, premium("s2", 1, 0.8 - 1.1e-12)))).isFalse();
-    assertThat(evaluator.isHit(List.of(first, second, premium("s2", 0, 1)))).isFalse();
+    assertThat(evaluator.isHit(List.of(first, second, premium("s2", 1, 0.8 - 0.9e-12)), ample()))
+        .isTrue();
+    assertThat(evaluator.isHit(List.of(first, second, premium("s2", 1, 0.8 - 1.1e-12)), ample()))
+        .isFalse();
+    assertThat(evaluator.isHit(List.of(first, second, premium("s2", 0, 1)), ample())).isFalse();
   }
 
   @Test
@@ -55,8 +58,8 @@ class EvaluatorTest {
     List<Event> window =
         IntStream.range(0, 99_999).mapToObj(i -> call(i, "s0", "+" + i, 1, 0.5, 0)).toList();
     Rule rule = Calls.rule("WHERE premium HAVING COUNT(DISTINCT caller) >= 50000", 0.5);
-    assertThat(Evaluator.of(rule).probability(window)).isCloseTo(0.5, within(1e-14));
-    assertThat(Evaluator.of(rule).isHit(window)).isTrue();
+    assertThat(Evaluator.of(rule).probability(window, ample())).isCloseTo(0.5, within(1e-14));
+    assertThat(Evaluator.of(rule).isHit(window, ample())).isTrue();
   }
 
   @Test
@@ -73,7 +76,7 @@ class EvaluatorTest {
     Value.Outcome one = new Value.Outcome(new Value.Int(1), 0.5 + 4e-10);
     Value.Outcome two = new Value.Outcome(new Value.Int(2), 0.5 + 4e-10);
     Event event = new Event(0, "s0", List.of(Value.ABSENT, new Value.Choice(List.of(one, two))));
-    assertThat(Evaluator.of(rule).probability(Collections.nCopies(1001, event)))
+    assertThat(Evaluator.of(rule).probability(Collections.nCopies(1001, event), ample()))
         .isCloseTo(0.5, within(1e-13));
   }
 
@@ -90,12 +93,13 @@ class EvaluatorTest {
             .formatted(sites, seconds);
     double expected = plainTable(window, sites, seconds);
     assertThat(expected).isBetween(0.001, 0.9999);
-    assertThat(Evaluator.of(Calls.rule(body, 1)).probability(window))
+    assertThat(Evaluator.of(Calls.rule(body, 1)).probability(window, ample()))
         .isCloseTo(expected, within(1e-13));
     for (double offset : new double[] {-0.2, -0.03, -1e-3, -1e-11, 1e-11, 1e-3, 0.03, 0.2}) {
       double threshold = expected + offset;
       if (threshold > 0 && threshold <= 1) {
-        assertThat(Evaluator.of(Calls.rule(body, threshold)).isHit(window)).isEqualTo(offset < 0);
+        assertThat(Evaluator.of(Calls.rule(body, threshold)).isHit(window, ample()))
+            .isEqualTo(offset < 0);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.within;
@@ -50,9 +51,9 @@ class EventSeriesTest {
       List<Event> window = series.subList(from, until);
       WorkBudget little = WorkBudget.of(random.nextInt(100_000));
       catchThrowableOfType(WorkBudget.Exceeded.class, () -> evaluator.probability(window, little));
-      double expected = evaluator.probability(plain.subList(from, until));
-      assertThat(evaluator.isHit(window)).isEqualTo(expected >= 0.5);
-      assertThat(evaluator.probability(window)).isCloseTo(expected, within(1e-13));
+      double expected = evaluator.probability(plain.subList(from, until), ample());
+      assertThat(evaluator.isHit(window, ample())).isEqualTo(expected >= 0.5);
+      assertThat(evaluator.probability(window, ample())).isCloseTo(expected, within(1e-13));
       inDoubt += expected > 0.001 && expected < 0.999 ? 1 : 0;
     }
     assertThat(inDoubt).isGreaterThan(50);
@@ -62,7 +63,7 @@ class EventSeriesTest {
   void aWindowOnTheEdgeOfItsThresholdSlidesForAFractionOfItsCost() {
     List<Event> calls =
         IntStream.range(0, 9_000).mapToObj(i -> Calls.premium("s" + i % 3, 1, 0.4)).toList();
-    WorkBudget once = WorkBudget.unlimited();
+    WorkBudget once = ample();
     double probability = Evaluator.of(Calls.ROAMING).probability(calls.subList(0, 6_000), once);
     Evaluator evaluator =
         Evaluator.of(
@@ -92,14 +93,14 @@ class EventSeriesTest {
     Filter filter = Filter.of(Calls.HOT_NUMBER).get(0);
     List<Event> calls = calls(11_000, Integer.MAX_VALUE);
     int enough = 9_500;
-    while (!evaluator.isHit(calls.subList(0, enough))) {
+    while (!evaluator.isHit(calls.subList(0, enough), ample())) {
       enough++;
     }
     for (int seen = 1_000; seen < enough; seen += 97) {
       List<Event> known = calls.subList(0, seen);
       double unseen = calls.subList(seen, enough).stream().mapToDouble(filter::weight).sum();
-      assertThat(filter.mayHit(known, Map.of("s0", unseen))).isTrue();
-      assertThat(filter.mayHit(known, Map.of("s0", unseen / 4))).isFalse();
+      assertThat(filter.mayHit(known, Map.of("s0", unseen), ample())).isTrue();
+      assertThat(filter.mayHit(known, Map.of("s0", unseen / 4), ample())).isFalse();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -126,11 +127,11 @@ class ExpressionTest {
     List<Event> known = List.of(payment(100), payment(100));
     Filter travel = Filter.of(rule("", "PATTERN (a b) DEFINE b AS b.site <> a.site")).get(0);
     assertThat(travel.weight(known)).isCloseTo(0.5, within(1e-6));
-    assertThat(travel.mayHit(known, Map.of("s0", 9.0))).isFalse();
-    assertThat(travel.mayHit(known, Map.of("s1", 9.0))).isTrue();
+    assertThat(travel.mayHit(known, Map.of("s0", 9.0), ample())).isFalse();
+    assertThat(travel.mayHit(known, Map.of("s1", 9.0), ample())).isTrue();
     Filter either = Filter.of(rule("", "HAVING SUM(amount) > 9000000 OR COUNT(*) >= 4")).get(0);
-    assertThat(either.mayHit(known, Map.of("s1", 0.3))).isFalse();
-    assertThat(either.mayHit(known, Map.of("s1", 0.6))).isTrue();
+    assertThat(either.mayHit(known, Map.of("s1", 0.3), ample())).isFalse();
+    assertThat(either.mayHit(known, Map.of("s1", 0.6), ample())).isTrue();
   }
 
   private static boolean isHit(String body, int... cents) {
@@ -139,7 +140,7 @@ class ExpressionTest {
     for (int amount : cents) {
       window.add(payment(amount));
     }
-    return evaluator.isHit(window.stream().filter(evaluator::isRelevant).toList());
+    return evaluator.isHit(window.stream().filter(evaluator::isRelevant).toList(), ample());
   }
 
   private static Rule rule(String key, String body) {

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.Budgets.ample;
 import static dev.insitu.rules.Calls.call;
 import static dev.insitu.rules.Calls.premium;
 import static java.lang.Double.POSITIVE_INFINITY;
@@ -46,8 +47,8 @@ class FilterTest {
       known.add(i < 4 ? premium("s" + i, 700, 0.93) : premium("s0", 5 * i, 0.001));
     }
     assertThat(known.stream().mapToDouble(byDuration::weight).sum()).isGreaterThan(1);
-    assertThat(byDuration.mayHit(known, Map.of("s0", 30 / BUDGET_SECONDS))).isFalse();
-    assertThat(byDuration.mayHit(known, Map.of("s0", 80 / BUDGET_SECONDS))).isTrue();
+    assertThat(byDuration.mayHit(known, Map.of("s0", 30 / BUDGET_SECONDS), ample())).isFalse();
+    assertThat(byDuration.mayHit(known, Map.of("s0", 80 / BUDGET_SECONDS), ample())).isTrue();
   }
 
   @Test
@@ -60,26 +61,29 @@ class FilterTest {
     double justThree = 4 * Math.pow(0.93, 3) * 0.07;
     Event cheapest = premium("s9", 301, (0.8 - allFour) / justThree);
     double weight = byDuration.weight(cheapest);
-    assertThat(byDuration.mayHit(known, Map.of("s9", weight))).isTrue();
-    assertThat(byDuration.mayHit(known, Map.of("s9", weight * 0.9999))).isFalse();
+    assertThat(byDuration.mayHit(known, Map.of("s9", weight), ample())).isTrue();
+    assertThat(byDuration.mayHit(known, Map.of("s9", weight * 0.9999), ample())).isFalse();
   }
 
   @Test
   void twoSitesNeverMakeThree() {
     List<Event> known = List.of(premium("s0", 2000, 1), premium("s1", 2000, 1));
     for (Filter filter : List.of(byDuration, bySites)) {
-      assertThat(filter.mayHit(known, Map.of("s0", POSITIVE_INFINITY, "s1", POSITIVE_INFINITY)))
+      assertThat(
+              filter.mayHit(
+                  known, Map.of("s0", POSITIVE_INFINITY, "s1", POSITIVE_INFINITY), ample()))
           .isFalse();
-      assertThat(filter.mayHit(known, Map.of("s2", POSITIVE_INFINITY))).isTrue();
+      assertThat(filter.mayHit(known, Map.of("s2", POSITIVE_INFINITY), ample())).isTrue();
     }
   }
 
   @Test
   void aWeightlessCallCanSupplyASiteOnlyIfDurationIsWeighed() {
     List<Event> known = List.of(premium("s0", 2000, 1), premium("s1", 2000, 1));
-    assertThat(byDuration.mayHit(known, Map.of("s2", 0.0))).isTrue();
-    assertThat(bySites.mayHit(known, Map.of("s2", 0.79 / 2.4))).isFalse();
-    assertThat(bySites.mayHit(known, Map.of("s2", bySites.weight(premium("s2", 0, 0.8))))).isTrue();
+    assertThat(byDuration.mayHit(known, Map.of("s2", 0.0), ample())).isTrue();
+    assertThat(bySites.mayHit(known, Map.of("s2", 0.79 / 2.4), ample())).isFalse();
+    assertThat(bySites.mayHit(known, Map.of("s2", bySites.weight(premium("s2", 0, 0.8))), ample()))
+        .isTrue();
   }
 
   @Test
@@ -88,8 +92,8 @@ class FilterTest {
     for (int site = 0; site < 399; site++) {
       unseen.put("s" + site, 1.0 / 400);
     }
-    assertThat(byDuration.mayHit(List.of(), unseen)).isFalse();
-    assertThat(byDuration.mayHit(List.of(premium("s0", 10, 1)), unseen)).isTrue();
+    assertThat(byDuration.mayHit(List.of(), unseen, ample())).isFalse();
+    assertThat(byDuration.mayHit(List.of(premium("s0", 10, 1)), unseen, ample())).isTrue();
   }
 
   @Test
@@ -99,16 +103,17 @@ class FilterTest {
       known.add(call(i, "s0", "+" + i % 4000, 60, 1, 0));
     }
     Filter filter = Filter.of(Calls.HOT_NUMBER).get(0);
-    assertThat(filter.mayHit(known, Map.of("s1", 0.19))).isFalse();
-    assertThat(filter.mayHit(known, Map.of("s1", 0.21))).isTrue();
+    assertThat(filter.mayHit(known, Map.of("s1", 0.19), ample())).isFalse();
+    assertThat(filter.mayHit(known, Map.of("s1", 0.21), ample())).isTrue();
   }
 
   @Test
   void stepsAtOneInstantCountOnce() {
     Filter pumps = Filter.of(Calls.PROBE_THEN_PUMP).get(0);
     Event pump = call(5, "s0", "+1", 700, 1, 0);
-    assertThat(pumps.mayHit(List.of(pump, pump), Map.of("s1", 0.1))).isFalse();
-    assertThat(pumps.mayHit(List.of(pump, call(6, "s0", "+1", 700, 1, 0)), Map.of("s1", 0.0)))
+    assertThat(pumps.mayHit(List.of(pump, pump), Map.of("s1", 0.1), ample())).isFalse();
+    assertThat(
+            pumps.mayHit(List.of(pump, call(6, "s0", "+1", 700, 1, 0)), Map.of("s1", 0.0), ample()))
         .isTrue();
   }
 
@@ -116,7 +121,7 @@ class FilterTest {
   void demandsThatCannotFailMakeEveryEventAHit() {
     Filter filter = Filter.of(Calls.rule("WHERE premium HAVING COUNT(*) >= 0", 0.9)).get(0);
     assertThat(filter.weight(premium("s0", 1, 1e-9))).isEqualTo(1);
-    assertThat(filter.mayHit(List.of(), Map.of("s0", 0.9))).isFalse();
-    assertThat(filter.mayHit(List.of(), Map.of("s0", 1.0))).isTrue();
+    assertThat(filter.mayHit(List.of(), Map.of("s0", 0.9), ample())).isFalse();
+    assertThat(filter.mayHit(List.of(), Map.of("s0", 1.0), ample())).isTrue();
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.Budgets.ample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +25,7 @@ class ScriptFuzzTest {
       assertThat(Script.parseRule(rule.text(), script.streams())).isEqualTo(rule);
       List<Value> values = rule.stream().columns().stream().map(ScriptFuzzTest::sample).toList();
       Event event = new Event(0, "s0", values);
-      assertThat(Evaluator.of(rule).probability(List.of(event))).isBetween(0.0, 1.0);
+      assertThat(Evaluator.of(rule).probability(List.of(event), ample())).isBetween(0.0, 1.0);
       for (Filter filter : Filter.of(rule)) {
         assertThat(filter.weight(event)).isBetween(0.0, filter.heaviest());
         assertThat(filter.describe()).isNotBlank();

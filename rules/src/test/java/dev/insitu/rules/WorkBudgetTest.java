@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -18,7 +19,7 @@ class WorkBudgetTest {
 
   @Test
   void anOverrunStopsWithinTheLimitAndLeavesTheEvaluatorUsable() {
-    WorkBudget counted = WorkBudget.unlimited();
+    WorkBudget counted = ample();
     double probability = evaluator.probability(calls, counted);
     for (long limit = 1; limit < counted.spent(); limit *= 3) {
       WorkBudget work = WorkBudget.of(limit);
@@ -28,6 +29,12 @@ class WorkBudgetTest {
       assertThat(work.spent()).isLessThanOrEqualTo(limit);
     }
     assertThat(evaluator.probability(calls, WorkBudget.of(counted.spent()))).isEqualTo(probability);
+  }
+
+  @Test
+  void longWorkMustBeCancellable() {
+    assertThatExceptionOfType(IllegalArgumentException.class)
+        .isThrownBy(() -> WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE + 1));
   }
 
   @Test
@@ -47,6 +54,6 @@ class WorkBudgetTest {
   }
 
   private double withoutTheFirst(int count) {
-    return evaluator.probability(calls.subList(count, calls.size()));
+    return evaluator.probability(calls.subList(count, calls.size()), ample());
   }
 }

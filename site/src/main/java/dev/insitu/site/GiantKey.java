@@ -33,7 +33,7 @@ final class GiantKey {
     }
     SavedEvent sample = cache.read(seqs.getLong(seqs.size() / 2));
     return sample != null
-        && seqs.size() * (WorkSlice.READ_UNITS + rule.cost().units(sample.event())) > MOST_UNITS;
+        && seqs.size() * (WorkSlice.READ_UNITS + rule.rule.units(sample.event())) > MOST_UNITS;
   }
 
   /**

@@ -70,7 +70,7 @@ final class LoadEstimator {
     long units = 0;
     for (RuleState state : cache.rules()) {
       if (event.time() < state.rule.untilMs()) {
-        long part = state.cost().units(event);
+        long part = state.rule.units(event);
         part *= part > COSTLY_UNITS ? TESTS_PER_EVENT : 1;
         unitsByRule.merge(state.rule.rule().name(), part, Long::sum);
         units += part;

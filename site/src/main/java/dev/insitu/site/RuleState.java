@@ -2,7 +2,6 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Steps;
-import dev.insitu.rules.probability.Cost;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,6 @@ final class RuleState {
   final long withinMs;
 
   private @Nullable Steps allowance;
-  private @Nullable Cost cost;
 
   RuleState(LaneRule rule) {
     this.rule = rule;
@@ -37,13 +35,6 @@ final class RuleState {
   /** The slot after its last. */
   int endSlot() {
     return firstSlot + mostWeight.length;
-  }
-
-  Cost cost() {
-    if (cost == null) {
-      cost = Cost.of(rule.rule());
-    }
-    return cost;
   }
 
   int id() {

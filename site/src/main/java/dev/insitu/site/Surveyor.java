@@ -45,6 +45,7 @@ final class Surveyor {
     if (sample.isEmpty()) {
       return Optional.empty();
     }
+    sample.subList(affordable(sample, rule), sample.size()).clear();
     List<Integer> levels = new ArrayList<>();
     List<Event> relevant = sample.stream().filter(rule.evaluator()::isRelevant).toList();
     for (Filter filter : rule.filters()) {
@@ -52,5 +53,14 @@ final class Surveyor {
       levels.add(Math.min(Level.atLeast(Statement.Survey.EVENTS * weight), Level.UNLIMITED - 1));
     }
     return Optional.of(new Statement.Survey(lane.id(), rule.id(), levels));
+  }
+
+  /** How many of the events can be weighed without holding up the site's thread. */
+  private static int affordable(List<Event> sample, LaneRule rule) {
+    int count = 0;
+    for (long units = 0; count < sample.size() && units < WorkSlice.UNITS; count++) {
+      units += rule.units(sample.get(count));
+    }
+    return count;
   }
 }

@@ -8,7 +8,7 @@ import dev.insitu.rules.WorkBudget;
  * events for a new rule. It ends after some tens of milliseconds, however costly the rules are.
  */
 final class WorkSlice {
-  private static final long UNITS = 24 * WorkBudget.UNITS_PER_MILLISECOND;
+  static final long UNITS = 24 * WorkBudget.UNITS_PER_MILLISECOND;
 
   /** What reading an event costs, besides the rules' tests. */
   static final int READ_UNITS = 1_000;
@@ -29,7 +29,7 @@ final class WorkSlice {
     // An odd shift each round keeps the sample from falling in step with the traffic.
     if ((events + events / SAMPLED) % SAMPLED == 0) {
       for (RuleState rule : rules) {
-        spent += event.time() < rule.rule.untilMs() ? SAMPLED * rule.cost().units(event) : 0;
+        spent += event.time() < rule.rule.untilMs() ? SAMPLED * rule.rule.units(event) : 0;
       }
     }
     events++;

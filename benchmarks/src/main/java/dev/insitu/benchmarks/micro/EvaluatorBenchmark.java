@@ -1,5 +1,6 @@
 package dev.insitu.benchmarks.micro;
 
+import static dev.insitu.benchmarks.Budgets.ample;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
@@ -76,11 +77,11 @@ public class EvaluatorBenchmark {
 
   @Benchmark
   public double probability() {
-    return evaluator.probability(window);
+    return evaluator.probability(window, ample());
   }
 
   @Benchmark
   public boolean isHit() {
-    return evaluator.isHit(window);
+    return evaluator.isHit(window, ample());
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.benchmarks.peer;
 
+import static dev.insitu.benchmarks.Budgets.ample;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
@@ -41,10 +42,10 @@ final class KeyWindow {
       return OptionalDouble.empty();
     }
     List<Event> window = List.copyOf(events);
-    if (!judge.evaluator().isHit(window)) {
+    if (!judge.evaluator().isHit(window, ample())) {
       return OptionalDouble.empty();
     }
     alertedMs = endMs;
-    return OptionalDouble.of(judge.evaluator().probability(window));
+    return OptionalDouble.of(judge.evaluator().probability(window, ample()));
   }
 }

@@ -10,6 +10,7 @@ import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,12 +143,13 @@ public record EvaluationContext(
       String key,
       long endMs,
       double probability,
-      List<PushedEvent> counted) {
+      List<PushedEvent> counted,
+      WorkBudget work) {
     List<Command.Exhibit> evidence =
         Evidence.select(
             counted.stream()
                 .filter(event -> event.seq() >= 0)
-                .sorted(Comparator.comparingDouble(event -> -member.weight(event.event())))
+                .sorted(Comparator.comparingDouble(event -> -event.weight(member, work)))
                 .map(event -> new Command.Exhibit(event.seq(), event.event())));
     Rule rule = member.rule();
     return new Command.Alert(

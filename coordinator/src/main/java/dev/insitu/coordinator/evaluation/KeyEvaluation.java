@@ -137,7 +137,7 @@ public final class KeyEvaluation {
       boolean lacksEvidence =
           known
               && planner.mayPullEvidence()
-              && PushedEvent.lackExhibits(heard.window(endMs), member);
+              && PushedEvent.lackExhibits(heard.window(endMs), member, work);
       if (known && !lacksEvidence && raise(endMs, complete)) {
         continue;
       }
@@ -265,7 +265,7 @@ public final class KeyEvaluation {
     if (!complete && probability < CERTAIN) {
       return false;
     }
-    alerts.add(context.alert(false, member, input.key().key(), endMs, probability, counted));
+    alerts.add(context.alert(false, member, input.key().key(), endMs, probability, counted, work));
     raised.add(endMs);
     return true;
   }

@@ -66,7 +66,7 @@ final class Windows {
     List<PushedEvent> inSpan = PushedEvent.between(key.events(), span.firstMs(), span.lastMs());
     work.charge(UNITS_PER_EVENT * (inSpan.size() + key.ceilings().size()));
     List<PushedEvent> known = new ArrayList<>(inSpan);
-    known.removeIf(pushed -> !pushed.countsFor(member));
+    known.removeIf(pushed -> !pushed.countsFor(member, work));
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>(key.ceilings());
     ceilings
         .values()
@@ -120,7 +120,7 @@ final class Windows {
 
   /** The most that the events of the window that ends at this instant weigh, seen or not. */
   double weight(long endMs) {
-    return window(endMs).stream().mapToDouble(pushed -> member.weight(pushed.event())).sum()
+    return window(endMs).stream().mapToDouble(pushed -> pushed.weight(member, work)).sum()
         + ceilings.values().stream()
             .mapToDouble(ceiling -> Level.weight(ceiling.highest(endMs - withinMs + 1, endMs)))
             .sum();

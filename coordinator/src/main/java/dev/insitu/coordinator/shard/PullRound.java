@@ -11,7 +11,9 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.WorkBudget;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,13 +89,8 @@ final class PullRound {
             });
     if (plan.level() == Level.NONE && plan.urgent()) {
       // An alert may follow, and wants the heavy events as exhibits.
-      List<PushedEvent> known =
-          PushedEvent.between(state.events(), events.firstMs(), events.lastMs());
-      for (PushedEvent pushed :
-          known.subList(Math.max(0, known.size() - MOST_LOOKED_AT), known.size())) {
-        if (context.hears(pushed.site()) && pushed.isWantedAsExhibit(rule)) {
-          weights.putIfAbsent(pushed.site(), 0.0);
-        }
+      for (SiteId site : holdersOfExhibits(state, rule, context)) {
+        weights.putIfAbsent(site, 0.0);
       }
     }
     double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -136,5 +133,24 @@ final class PullRound {
                   quota));
         });
     return pulls;
+  }
+
+  /** The heard sites with heavy events that lack columns, as far as a small budget finds them. */
+  private Set<SiteId> holdersOfExhibits(KeyState state, LaneRule rule, EvaluationContext context) {
+    List<PushedEvent> known =
+        PushedEvent.between(state.events(), plan.events().firstMs(), plan.events().lastMs());
+    WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
+    Set<SiteId> holders = new LinkedHashSet<>();
+    for (PushedEvent pushed :
+        known.subList(Math.max(0, known.size() - MOST_LOOKED_AT), known.size())) {
+      try {
+        if (context.hears(pushed.site()) && pushed.isWantedAsExhibit(rule, work)) {
+          holders.add(pushed.site());
+        }
+      } catch (WorkBudget.Exceeded overrun) {
+        break;
+      }
+    }
+    return holders;
   }
 }

@@ -233,20 +233,7 @@ final class Revisions {
       return;
     }
     if (finding.counted().stream().anyMatch(event -> back.contains(event.site()))) {
-      Command.Alert alert = task.alert;
-      task.ticket =
-          environment
-              .proposer()
-              .propose(
-                  finding
-                      .context()
-                      .alert(
-                          true,
-                          task.window.member,
-                          alert.key(),
-                          alert.endMs(),
-                          finding.probability(),
-                          finding.counted()));
+      task.ticket = environment.proposer().propose(finding.revision());
     } else if (!finding.awaitsBeat()) {
       task.unheard.removeAll(back);
     }

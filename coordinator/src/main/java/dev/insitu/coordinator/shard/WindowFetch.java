@@ -7,6 +7,7 @@ import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
@@ -24,13 +25,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers one window in full from the heard sites, for a revision or for a client that asked. */
 final class WindowFetch {
-  /** The events that count under some context, and their probability. */
+  /**
+   * The events that count under some context, and their probability.
+   *
+   * @param revision the record that would publish it
+   */
   record Finding(
       EvaluationContext context,
       List<PushedEvent> counted,
-      double probability,
+      Command.Alert revision,
       boolean missesKnownEvent,
-      boolean awaitsBeat) {}
+      boolean awaitsBeat) {
+    double probability() {
+      return revision.probability();
+    }
+  }
 
   final LaneState lane;
   final LaneRule member;
@@ -89,8 +98,14 @@ final class WindowFetch {
 
   /** Whether this site holds, or may hold, an event of the window. */
   boolean involves(SiteId site) {
-    return ceilings().containsKey(site)
-        || window().stream().anyMatch(event -> event.site().equals(site));
+    WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
+    try {
+      return ceilings().containsKey(site)
+          || pushed().stream()
+              .anyMatch(event -> event.site().equals(site) && event.countsFor(member, work));
+    } catch (WorkBudget.Exceeded overrun) {
+      return true;
+    }
   }
 
   /** Whether the site has sent every event of the window that it had saved by its last report. */
@@ -147,7 +162,7 @@ final class WindowFetch {
     } else if (!complete && pull != null && pull.requests.isUnderWay(lane.context())) {
       return null;
     } else if (complete || pull != null) {
-      finding = evaluate(window(), context, complete);
+      finding = evaluate(pushed(), context, complete);
     }
     if (finding != null
         && (complete
@@ -173,14 +188,17 @@ final class WindowFetch {
   }
 
   private @Nullable Finding evaluate(
-      List<PushedEvent> window, EvaluationContext context, boolean complete) {
+      List<PushedEvent> pushed, EvaluationContext context, boolean complete) {
     Function<WorkBudget, Finding> work =
         budget -> {
+          List<PushedEvent> window =
+              pushed.stream().filter(event -> event.countsFor(member, budget)).toList();
           List<PushedEvent> counted = context.counted(window);
+          double probability = member.evaluator().probability(PushedEvent.events(counted), budget);
           return new Finding(
               context,
               counted,
-              member.evaluator().probability(PushedEvent.events(counted), budget),
+              context.alert(true, member, key, span.lastMs(), probability, counted, budget),
               window.stream().anyMatch(event -> !context.hears(event.site())),
               window.stream().anyMatch(event -> event.savedBeat() > context.asOfBeat()));
         };
@@ -206,11 +224,10 @@ final class WindowFetch {
     return KeySnapshot.ceilings(lane.peek(key), member, span, lane.context());
   }
 
-  private List<PushedEvent> window() {
+  /** The pushed events in the span of the window, whichever rules they count for. */
+  private List<PushedEvent> pushed() {
     KeySnapshot snapshot =
         lane.snapshot(lane.peek(key), member, new Span(span.lastMs(), span.lastMs()));
-    return PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs()).stream()
-        .filter(event -> event.countsFor(member))
-        .toList();
+    return PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs());
   }
 }

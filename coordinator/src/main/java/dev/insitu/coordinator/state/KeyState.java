@@ -7,6 +7,7 @@ import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,6 +21,9 @@ public final class KeyState {
 
   /** More events than this are weighed only by an evaluation, which has a budget. */
   private static final int MOST_WEIGHED = 1024;
+
+  /** Nor may weighing them take longer than this. */
+  private static final long WEIGHING_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
 
   /** What one site has said of the key. */
   public static final class Party {
@@ -195,8 +199,13 @@ public final class KeyState {
     }
     List<PushedEvent> pushed = PushedEvent.between(events(), span.firstMs(), span.lastMs());
     part += pushed.size() > MOST_WEIGHED ? 1 : 0;
-    for (int i = 0; i < pushed.size() && part < 1; i++) {
-      part += pushed.get(i).countsFor(rule) ? rule.partOfHit(pushed.get(i).event()) : 0;
+    WorkBudget work = WorkBudget.of(WEIGHING_UNITS);
+    try {
+      for (int i = 0; i < pushed.size() && part < 1; i++) {
+        part += pushed.get(i).countsFor(rule, work) ? rule.partOfHit(pushed.get(i).event()) : 0;
+      }
+    } catch (WorkBudget.Exceeded overrun) {
+      return part + 1;
     }
     return part;
   }

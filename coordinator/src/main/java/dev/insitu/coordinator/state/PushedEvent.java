@@ -3,6 +3,7 @@ package dev.insitu.coordinator.state;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,20 +21,30 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
   private static final int ENOUGH_EXHIBITS = 4;
 
   /** Whether it carries the columns that the rule reads, and is relevant to it. */
-  public boolean countsFor(LaneRule rule) {
-    return columns.covers(rule.columns()) && rule.isRelevant(event);
+  public boolean countsFor(LaneRule rule, WorkBudget work) {
+    if (!columns.covers(rule.columns())) {
+      return false;
+    }
+    work.charge(rule.units(event));
+    return rule.isRelevant(event);
+  }
+
+  /** Its weight by itself. Only for an event that counts for the rule. */
+  public double weight(LaneRule rule, WorkBudget work) {
+    work.charge(rule.units(event));
+    return rule.weight(event);
   }
 
   /** Whether it is a large part of a hit, and came without what an alert shows of it. */
-  public boolean isWantedAsExhibit(LaneRule rule) {
-    return seq < 0 && countsFor(rule) && rule.isHeavy(event);
+  public boolean isWantedAsExhibit(LaneRule rule, WorkBudget work) {
+    return seq < 0 && countsFor(rule, work) && rule.isHeavy(event);
   }
 
   /** Whether an alert on these events would have too little evidence, and their sites have more. */
-  public static boolean lackExhibits(List<PushedEvent> window, LaneRule rule) {
+  public static boolean lackExhibits(List<PushedEvent> window, LaneRule rule, WorkBudget work) {
     return window.stream().filter(pushed -> pushed.seq >= 0).limit(ENOUGH_EXHIBITS).count()
             < ENOUGH_EXHIBITS
-        && window.stream().anyMatch(pushed -> pushed.isWantedAsExhibit(rule));
+        && window.stream().anyMatch(pushed -> pushed.isWantedAsExhibit(rule, work));
   }
 
   public long timeMs() {

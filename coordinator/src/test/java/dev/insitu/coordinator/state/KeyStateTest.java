@@ -9,7 +9,9 @@ import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,30 @@ class KeyStateTest {
     assertThat(counts()).containsExactly(2L, 2L, 2L);
   }
 
+  @Test
+  void eventsThatAreCostlyToWeighAreLeftToAnEvaluation() {
+    Script script =
+        Script.parse(
+            """
+            CREATE STREAM s (k TEXT, x UNCERTAIN INT, y UNCERTAIN INT);
+            CREATE RULE r ON s PARTITION BY k WITHIN 1 MINUTE
+            HAVING SUM(x * y) > 10000000 WITH PROBABILITY >= 0.9;""");
+    Lane lane = new Lane(LaneSpec.of(0, Plan.ADAPTIVE, script.rules()), script.streams());
+    Value cell =
+        new Value.Choice(
+            IntStream.range(0, 32)
+                .mapToObj(i -> new Value.Outcome(new Value.Int(i), 1.0 / 32))
+                .toList());
+    List<Value> row = lane.allColumns().apply(List.of(new Value.Text("k"), cell, cell));
+    Statement.Push push =
+        new Statement.Push(0, "k", 5, 1, Statement.Push.NO_SEQ, row, lane.allColumns(), null);
+
+    state.apply(lane, new SiteId(0, "s0"), push);
+    assertThat(state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0)).isTrue();
+    IntStream.range(0, 500).forEach(i -> state.apply(lane, new SiteId(0, "s0"), push));
+    assertThat(state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0)).isFalse();
+  }
+
   private void push(Projection columns, @Nullable Projection replaces) {
     state.apply(
         LANE,
@@ -58,7 +84,11 @@ class KeyStateTest {
 
   private List<Long> counts() {
     return LANE.members().stream()
-        .map(rule -> state.events().stream().filter(event -> event.countsFor(rule)).count())
+        .map(
+            rule ->
+                state.events().stream()
+                    .filter(event -> event.countsFor(rule, WorkBudget.of(1_000)))
+                    .count())
         .toList();
   }
 }

@@ -25,7 +25,7 @@ class CostlyVerdictTest {
   private static final String ON_THE_EDGE = "COUNT(*) >= 290 WITH PROBABILITY >= ";
 
   /** Its table has a cell for every sum, and {@link #longCalls} make a narrow hit. */
-  private static final String LARGE_SUM = "SUM(seconds) > 2000000 WITH PROBABILITY >= 0.5";
+  private static final String LARGE_SUM = "SUM(seconds) > 8000000 WITH PROBABILITY >= 0.527";
 
   @Test
   void aLateBatchAcrossAReplacementIsEvaluatedUnderBothVersions() {
@@ -47,11 +47,29 @@ class CostlyVerdictTest {
   void editingOneRuleDoesNotRestartTheVerdictOfAnother() {
     Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
     save(stage, longCalls(stage));
-    for (int edit = 0; edit < 50 && stage.alerts().isEmpty(); edit++) {
+    for (int edit = 0; edit < 100 && stage.alerts().isEmpty(); edit++) {
       put(stage, RULE.formatted("other", "COUNT(*) > " + (1_000 + edit)));
-      stage.pass(200);
+      stage.pass(100);
     }
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
+  }
+
+  /** A pending verdict shows that the work has left the shard's turn. */
+  @Test
+  void aSmallWindowThatIsCostlyToRuleOutIsEvaluatedInTheBackground() {
+    Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM.replace("527", "528")));
+    save(stage, longCalls(stage));
+    List<PendingWindow> seen = new ArrayList<>();
+    for (int look = 0; look < 30; look++) {
+      CoordinatorMachine machine = stage.active();
+      machine
+          .coordinator()
+          .pending("", PendingWindow.Cursor.START, 10, machine.nowMs())
+          .thenAccept(seen::addAll);
+      stage.pass(100);
+    }
+    assertThat(seen).anyMatch(PendingWindow::evaluating);
+    assertThat(stage.alerts()).isEmpty();
   }
 
   @Test
@@ -59,8 +77,8 @@ class CostlyVerdictTest {
     Stage stage =
         new Stage(
             STREAM
-                + RULE.formatted("one", "SUM(seconds) > 2000000 WITH PROBABILITY >= 0.528")
-                + RULE.formatted("two", "SUM(seconds) > 2000001 WITH PROBABILITY >= 0.528"));
+                + RULE.formatted("one", "SUM(seconds) > 8000000 WITH PROBABILITY >= 0.528")
+                + RULE.formatted("two", "SUM(seconds) > 8000001 WITH PROBABILITY >= 0.528"));
     save(stage, longCalls(stage));
     stage.pass(1_000);
     save(stage, List.of(call(stage.active().nowMs(), 1)));
@@ -87,10 +105,10 @@ class CostlyVerdictTest {
     return seen;
   }
 
-  /** Their mean is a little over 2,000,000 seconds. */
+  /** Their mean is a little over 8,000,000 seconds. */
   private static List<Event> longCalls(Stage stage) {
     long nowMs = stage.active().nowMs();
-    return IntStream.range(0, 200).mapToObj(i -> call(nowMs, 19_910 + i)).toList();
+    return IntStream.range(0, 200).mapToObj(i -> call(nowMs, 79_910 + i)).toList();
   }
 
   private static Event call(long timeMs, int seconds) {

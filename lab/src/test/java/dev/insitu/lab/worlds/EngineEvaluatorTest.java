@@ -1,5 +1,6 @@
 package dev.insitu.lab.worlds;
 
+import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Evaluator;
@@ -24,19 +25,19 @@ class EngineEvaluatorTest extends EvaluatorProperties {
   @Override
   double probability(Rule rule, List<Event> window) {
     Evaluator evaluator = Evaluator.of(rule);
-    evaluator.probability(window.subList(1, window.size()));
+    evaluator.probability(window.subList(1, window.size()), ample());
     return evaluator.probability(
-        window.stream().map(event -> keepOnly(evaluator.columns(), event)).toList());
+        window.stream().map(event -> keepOnly(evaluator.columns(), event)).toList(), ample());
   }
 
   @Property(tries = 3000, shrinking = ShrinkingMode.OFF)
   void isHitAgreesWithProbabilityOnBothSidesOfTheThreshold(@ForAll long seed) {
     Trial trial = Trial.of(seed, 30);
     List<Event> window = trial.relevant();
-    double probability = Evaluator.of(trial.rule()).probability(window);
+    double probability = Evaluator.of(trial.rule()).probability(window, ample());
     for (double offset : new double[] {-0.3, -0.01, 0, 0.9e-12, 1.1e-12, 1e-6, 0.01, 0.3}) {
       Rule rule = trial.withThreshold(probability + offset);
-      assertThat(Evaluator.of(rule).isHit(window))
+      assertThat(Evaluator.of(rule).isHit(window, ample()))
           .as("%s at %s on %s", rule.text(), rule.threshold(), window)
           .isEqualTo(probability >= rule.threshold() - Rule.TOLERANCE);
     }

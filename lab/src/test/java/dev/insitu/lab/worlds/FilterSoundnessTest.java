@@ -1,5 +1,6 @@
 package dev.insitu.lab.worlds;
 
+import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.LaneRule;
@@ -10,7 +11,6 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +57,7 @@ class FilterSoundnessTest {
           }
         }
         Map<String, Double> unseen = weightsBySite(filter, hidden);
-        assertThat(filter.mayHit(known, unseen))
+        assertThat(filter.mayHit(known, unseen, ample()))
             .as("%s: %s on %s and %s", trial.rule().text(), filter.describe(), known, unseen)
             .isTrue();
       }
@@ -69,8 +69,8 @@ class FilterSoundnessTest {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
     for (Filter filter : Filter.of(trial.rule())) {
-      assertThat(filter.mayHit(window, Map.of()))
-          .isEqualTo(Evaluator.of(trial.rule()).isHit(window));
+      assertThat(filter.mayHit(window, Map.of(), ample()))
+          .isEqualTo(Evaluator.of(trial.rule()).isHit(window, ample()));
     }
   }
 
@@ -104,7 +104,7 @@ class FilterSoundnessTest {
     Map<String, Double> unseen = new HashMap<>();
     levels.forEach((site, level) -> unseen.put(site, Level.weight(level)));
 
-    assertThat(rule.mayHit(known, unseen, WorkBudget.unlimited()))
+    assertThat(rule.mayHit(known, unseen, ample()))
         .as("%s on %s and %s", hit.text(), known, levels)
         .isTrue();
     assertThat(
@@ -122,9 +122,9 @@ class FilterSoundnessTest {
   }
 
   private static Rule barelyHit(Trial trial, List<Event> window) {
-    double probability = Evaluator.of(trial.rule()).probability(window);
+    double probability = Evaluator.of(trial.rule()).probability(window, ample());
     Rule rule = trial.withThreshold(probability + 0.99 * Rule.TOLERANCE);
-    Assume.that(Evaluator.of(rule).isHit(window));
+    Assume.that(Evaluator.of(rule).isHit(window, ample()));
     return rule;
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.lab.worlds;
 
+import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -31,9 +32,9 @@ class ReferenceEvaluatorTest extends EvaluatorProperties {
     Assume.that(!window.isEmpty());
     Reference reference = new Reference(trial.rule());
     Evaluator engine = Evaluator.of(trial.rule());
-    assertThat(engine.probability(window))
+    assertThat(engine.probability(window, ample()))
         .as("%s on %s", trial.rule().text(), window)
         .isCloseTo(reference.probability(window), within(1e-12));
-    assertThat(engine.isHit(window)).isEqualTo(reference.isHit(window));
+    assertThat(engine.isHit(window, ample())).isEqualTo(reference.isHit(window));
   }
 }

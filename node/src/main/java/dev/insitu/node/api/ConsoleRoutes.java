@@ -31,7 +31,7 @@ final class ConsoleRoutes {
   private final CoordinatorApi coordinator;
   private final List<Asset> assets = Asset.all();
 
-  /** An exact probability can take seconds, which neither HTTP nor shards may wait for. */
+  /** An exact probability can take a second, which neither HTTP nor shards may wait for. */
   private final Executor calculator =
       new ThreadPoolExecutor(
           0,

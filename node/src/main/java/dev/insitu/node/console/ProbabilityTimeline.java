@@ -5,13 +5,15 @@ import dev.insitu.protocol.Command.Exhibit;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /**
  * How a match's probability rose, worked out anew from its alert's evidence alone. The evidence may
- * be only some of the window's events, so each step is a lower bound.
+ * be only some of the window's events, so each step is a lower bound. Steps that the budget does
+ * not reach repeat the last probability, which is a lower bound too.
  *
  * @param complete whether the evidence accounts for all of the alert's probability
  */
@@ -28,13 +30,23 @@ public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete)
     List<Event> seen = new ArrayList<>();
     List<Step> steps = new ArrayList<>();
     double probability = 0;
+    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     for (Exhibit exhibit : exhibits) {
       if (evaluator.isRelevant(exhibit.event())) {
         seen.add(exhibit.event());
-        probability = evaluator.probability(seen);
+        probability = probabilityOr(probability, evaluator, seen, work);
       }
       steps.add(new Step(exhibit, probability));
     }
     return new ProbabilityTimeline(rule, steps, alert.probability() - probability <= TOLERANCE);
+  }
+
+  private static double probabilityOr(
+      double lowerBound, Evaluator evaluator, List<Event> events, WorkBudget work) {
+    try {
+      return evaluator.probability(events, work);
+    } catch (WorkBudget.Exceeded overrun) {
+      return lowerBound;
+    }
   }
 }

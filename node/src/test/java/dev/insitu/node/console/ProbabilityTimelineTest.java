@@ -9,6 +9,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ProbabilityTimelineTest {
@@ -35,6 +36,35 @@ class ProbabilityTimelineTest {
   @Test
   void admitsThatSomeEventsAreMissing() {
     assertThat(riseOf(call(1), call(3)).complete()).isFalse();
+  }
+
+  @Test
+  void stopsWhereTheEvidenceIsTooCostly() {
+    Rule sums =
+        Script.parse(
+                """
+                CREATE STREAM pay (card TEXT, x UNCERTAIN INT, y UNCERTAIN INT);
+                CREATE RULE sums ON pay PARTITION BY card WITHIN 1 MINUTE
+                HAVING SUM(x) > 2000 AND SUM(y) > 2000 WITH PROBABILITY >= 0.1""")
+            .rules()
+            .get(0);
+    Value cell =
+        new Value.Choice(
+            IntStream.range(0, 64)
+                .mapToObj(i -> new Value.Outcome(new Value.Int(i * i / 4), 1.0 / 64))
+                .toList());
+    List<Exhibit> evidence =
+        IntStream.range(0, 8)
+            .mapToObj(
+                i -> new Exhibit(i, new Event(i, "s0", List.of(new Value.Text("a"), cell, cell))))
+            .toList();
+    ProbabilityTimeline rise =
+        ProbabilityTimeline.of(
+            sums,
+            new Command.Alert(false, "sums", 1, "pay", "a", 7, 0.5, 7, 7, List.of(), evidence));
+
+    assertThat(rise.steps()).hasSize(8);
+    assertThat(rise.complete()).isFalse();
   }
 
   private static ProbabilityTimeline riseOf(Exhibit... evidence) {
