@@ -1,5 +1,7 @@
 package dev.insitu.lab;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -87,6 +89,18 @@ class ArchitectureTest {
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Evaluator.class, Filter.class, Lane.class)
+        .check(ALL);
+  }
+
+  @Test
+  void noScheduledTaskOfANodeCanFailUnnoticed() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.insitu.node..")
+        .and()
+        .haveNameNotMatching(".*\\.(Timers|CoreThread)")
+        .should()
+        .callMethodWhere(target(nameMatching("scheduleWithFixedDelay|scheduleAtFixedRate")))
         .check(ALL);
   }
 }

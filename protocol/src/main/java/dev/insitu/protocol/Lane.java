@@ -22,7 +22,7 @@ public final class Lane {
   private static final double ALLOWANCES = 0.4;
 
   private final LaneSpec spec;
-  private final List<Schema> streams;
+
   private final List<LaneRule> members;
   private final Map<Integer, LaneRule> byId = new HashMap<>();
   private final long withinMs;
@@ -35,9 +35,9 @@ public final class Lane {
   /** Takes from an earlier form of the lane the members that have not changed, to spare parsing. */
   public Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier) {
     this.spec = spec;
-    this.streams = streams;
+
     Map<Integer, LaneRule> compiled =
-        earlier != null && earlier.streams.equals(streams) ? earlier.byId : Map.of();
+        earlier != null && streams.contains(earlier.stream()) ? earlier.byId : Map.of();
     List<LaneRule> all = new ArrayList<>();
     for (LaneSpec.Member member : spec.members()) {
       LaneRule rule = compiled.get(member.id());

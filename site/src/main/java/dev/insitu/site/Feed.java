@@ -80,18 +80,25 @@ final class Feed {
     long first = next;
     boolean greeting = !greeted;
     greeted = true;
-    List<Note> notes = new ArrayList<>();
+    List<Statement> statements = new ArrayList<>();
+    int bytes = 0;
     long closedBeat = state.reportedBeat();
     long oldestMs = Time.MAX_TIME;
     boolean answers = greeting;
-    for (; next < state.backlog().next() && next - first < MOST_MERGED; next++) {
+    for (;
+        next < state.backlog().next()
+            && next - first < MOST_MERGED
+            && bytes < Reporter.BYTES_PER_REPORT;
+        next++) {
       Backlog.Filed report = state.backlog().get(next);
       if (next > first
-          && notes.size() + report.notes().size()
+          && statements.size() + report.notes().size()
               > (greeting ? NOTES_PER_GREETING : NOTES_PER_MESSAGE)) {
         break;
       }
-      notes.addAll(report.notes());
+      List<Statement> more = Notes.toStatements(state, report.notes());
+      statements.addAll(more);
+      bytes += Notes.guessBytes(more);
       closedBeat = report.closedBeat();
       oldestMs = Math.min(oldestMs, report.oldestMs());
       answers |= report.answers();
@@ -105,6 +112,6 @@ final class Feed {
         Notes.lateMinutes(state, closedBeat, oldestMs),
         state.catalogVersion(),
         answers,
-        Notes.toStatements(state, notes));
+        statements);
   }
 }

@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.Plain;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -64,6 +65,18 @@ final class Notes {
       bytes += statement instanceof Statement.OfKey ofKey ? ofKey.key().length() / 2 : 0;
     }
     return bytes;
+  }
+
+  /** What a statement takes without compression. */
+  static int plainBytes(Statement statement) {
+    ByteWriter out = new ByteWriter();
+    if (statement instanceof Statement.Push push) {
+      out.writeKey(push.key());
+      push.values().forEach(out::writeValue);
+    } else {
+      Plain.writeStatement(out, statement);
+    }
+    return out.size();
   }
 
   static int lateMinutes(SiteState state, long closedBeat, long oldestMs) {

@@ -21,6 +21,12 @@ final class Reporter {
   /** A larger report is split, so that each part crosses a slow link in a fraction of a beat. */
   static final int NOTES_PER_REPORT = 1024;
 
+  /**
+   * Long keys and wide events fill a part sooner. One that no log entry or link frame could hold
+   * would be tried for ever, and the site would never report again.
+   */
+  static final int BYTES_PER_REPORT = 512 << 10;
+
   private static final long CHECKPOINT_EVERY_MS = 600_000;
 
   /** After a checkpoint, all terms are carried forward within about so many reports. */
@@ -39,6 +45,9 @@ final class Reporter {
   private long lastBeat = Long.MIN_VALUE;
   private boolean urgent;
   private boolean reportDue;
+
+  /** Of the report that is being planned. */
+  private int carriedBytes;
 
   Reporter(SiteState state, AdmissionControl admission) {
     this.admission = admission;
@@ -108,6 +117,7 @@ final class Reporter {
     }
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
+    carriedBytes = 0;
     WorkSlice rescans = new WorkSlice();
     if (!admission.admitsRescan()) {
       rescans.end();
@@ -141,11 +151,13 @@ final class Reporter {
     }
     List<KeyHistory> visited = new ArrayList<>();
     for (int count = 16 + cache.histories().size() / CARRY_REPORTS;
-        count > 0 && !left.isEmpty();
+        count > 0 && !left.isEmpty() && carriedBytes < BYTES_PER_REPORT;
         count--) {
       KeyHistory history = left.remove();
       if (!history.terms.equals(Terms.SILENT)) {
-        carried.add(new Statement.Restate(cache.lane().id(), history.key, history.terms));
+        Statement restated = new Statement.Restate(cache.lane().id(), history.key, history.terms);
+        carried.add(restated);
+        carriedBytes += Notes.plainBytes(restated);
         visited.add(history);
       }
     }
@@ -159,7 +171,13 @@ final class Reporter {
   private void split(List<Note> notes, List<Statement> carried) {
     int from = 0;
     do {
-      int until = Math.min(notes.size(), from + NOTES_PER_REPORT);
+      int until = from;
+      for (int bytes = 0;
+          until < Math.min(notes.size(), from + NOTES_PER_REPORT) && bytes < BYTES_PER_REPORT;
+          until++) {
+        Statement statement = Notes.toStatement(state, notes.get(until));
+        bytes += statement == null ? 0 : Notes.plainBytes(statement);
+      }
       while (until < notes.size() && onSameKey(notes.get(until - 1), notes.get(until))) {
         until++;
       }

@@ -19,8 +19,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,6 +165,15 @@ public final class Site {
             .filter(member -> member.untilMs() > nowMs)
             .map(LaneRule::rule)
             .toList();
+  }
+
+  /** The names of the rules in force, and of those that are still held for late events. */
+  public Set<String> heldRuleNames() {
+    return (state == null ? List.<LaneCache>of() : state.lanes())
+        .stream()
+            .flatMap(cache -> cache.lane().members().stream())
+            .map(member -> member.rule().name())
+            .collect(Collectors.toSet());
   }
 
   /** The rules whose held events this site has yet to go through, so that their alerts wait. */

@@ -63,6 +63,7 @@ class SiteTest {
   private static final class Harness implements Network {
     final List<byte[]> log = new ArrayList<>();
     final List<Statement> said = new ArrayList<>();
+    int largestReportBytes;
     final Site site =
         new Site(
             "s0a",
@@ -123,6 +124,10 @@ class SiteTest {
     public void send(String node, Message message) {
       if (message instanceof Message.Reports reports) {
         said.addAll(reports.statements());
+        largestReportBytes =
+            Math.max(
+                largestReportBytes,
+                reports.statements().stream().mapToInt(Notes::plainBytes).sum());
       } else if (message instanceof Message.Restatements restated) {
         said.addAll(restated.statements());
       }
@@ -391,5 +396,24 @@ class SiteTest {
 
     assertThat(withLane.site.heldEvents()).isEqualTo(10_000);
     assertThat(withLane.site.heldBytes()).isEqualTo(without.site.heldBytes());
+  }
+
+  /** A key of several text columns can be this long. A log entry holds 4 MiB. */
+  @Test
+  void longKeysMakeNoEntryOrMessageTooLarge() {
+    Harness harness = new Harness();
+    harness.pass(1_000);
+    for (int i = 0; i < 1_100; i++) {
+      harness.append(
+          harness.entry(null, call(harness.nowMs, i + "k".repeat(8_000), i % 2 == 0 ? 0.9 : 0.2)));
+    }
+    harness.pass(1_000);
+    harness.pass(700_000);
+    harness.pass(1_000);
+
+    assertThat(harness.said).hasSizeGreaterThanOrEqualTo(1_100);
+    assertThat(harness.log.stream().mapToInt(entry -> entry.length).max().orElseThrow())
+        .isLessThan(2 << 20);
+    assertThat(harness.largestReportBytes).isLessThan(2 << 20);
   }
 }

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +33,10 @@ public record HeldRules(List<Held> all) {
 
   /** A member of a lane. */
   public record Held(int lane, Rule rule, long untilMs) {}
+
+  public Set<String> names() {
+    return all.stream().map(held -> held.rule().name()).collect(Collectors.toSet());
+  }
 
   /** The lane that has the sites' indexes and claims ready for this rule, if there is one. */
   OptionalInt laneFor(Rule rule, long fromMs) {

@@ -67,6 +67,7 @@ final class LaneEvaluator {
   }
 
   Map<Integer, Long> pulls() {
+    pulls.keySet().removeIf(id -> state.lane().member(id) == null);
     return Map.copyOf(pulls);
   }
 

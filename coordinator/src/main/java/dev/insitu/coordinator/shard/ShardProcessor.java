@@ -254,6 +254,10 @@ final class ShardProcessor {
         }
       }
     }
+    if (workByRule.size()
+        > lanes.values().stream().mapToInt(lane -> lane.lane().members().size()).sum()) {
+      workByRule.keySet().retainAll(environment.alertLog().ruleSet().held().names());
+    }
     return new ShardStats(
         keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs);
   }

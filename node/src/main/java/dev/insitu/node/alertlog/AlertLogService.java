@@ -57,7 +57,9 @@ public final class AlertLogService implements Webhook.Progress {
     state = new AlertLogStateMachine(config.topology(), store);
     replica = new AlertLogReplica(store, state, new Changes(), chassis::nowMs);
     proposer =
-        new AlertProposer(entry -> chassis.log().append(entry), config.group().members().size());
+        new AlertProposer(
+            entry -> chassis.appends().watch(chassis.log().append(entry)),
+            config.group().members().size());
     reader = new AlertReader(state.records(), () -> chassis.askUpToDate(() -> true));
     retention =
         new Retention(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RecordLog;
+import dev.insitu.node.Timers;
 import dev.insitu.node.http.Problem;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Set;
@@ -75,7 +76,7 @@ public final class AlertReader implements AutoCloseable {
       AlertFilter filter, long offset, int limit, long waitMs) {
     Read read = new Read(filter, offset, limit);
     if (waitMs > 0) {
-      Future<?> timer = quick.schedule(read::expire, waitMs, MILLISECONDS);
+      Future<?> timer = Timers.schedule(quick, read::expire, waitMs, MILLISECONDS);
       read.result.whenComplete((page, failure) -> timer.cancel(false));
     } else {
       read.expired = true;

@@ -55,6 +55,7 @@ public final class Chassis implements AutoCloseable {
   private final ClockCheckpointer clockCheckpointer;
   private final NodeMetrics metrics = new NodeMetrics();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private final AppendMonitor appends = new AppendMonitor(this::monotonicMs, LOG::warn);
   private final NodeHealth health;
   private final HealthCollector healthCollector;
   private final RulesFileCheck rulesFileCheck;
@@ -89,10 +90,14 @@ public final class Chassis implements AutoCloseable {
             certificate,
             wall,
             () -> log.unavailability().or(role::hindrance),
-            () -> role.warning().or(rulesFileCheck::warning));
+            () -> appends.warning().or(role::warning).or(rulesFileCheck::warning));
     this.healthCollector =
         new HealthCollector(config.name(), membership::topology, links, health::status);
     metrics.describe(health, certificate);
+    metrics.coreCounter(
+        "insitu_log_failed_appends_total",
+        "Entries of this node's own that its log did not take",
+        appends::failures);
   }
 
   public void start(Role role) throws IOException {
@@ -274,6 +279,10 @@ public final class Chassis implements AutoCloseable {
 
   public ReplicatedLog log() {
     return log;
+  }
+
+  public AppendMonitor appends() {
+    return appends;
   }
 
   public NodeMetrics metrics() {

@@ -1,7 +1,6 @@
 package dev.insitu.node.chassis;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import dev.insitu.node.Timers;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -37,7 +36,7 @@ final class EventLoopWatchdog implements AutoCloseable {
   }
 
   void start() {
-    thread.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
+    Timers.repeat(thread, this::tick, TICK_MS, TICK_MS);
   }
 
   Optional<String> hindrance() {

@@ -87,10 +87,12 @@ public final class NodeMetrics {
         .callback(
             series -> {
               synchronized (totals) {
-                names.learn(catalog.get());
+                Message.Catalog latest = catalog.get();
+                names.learn(latest);
                 names
                     .apportion(sent.drain())
                     .forEach((rule, bytes) -> totals.merge(rule, bytes, Double::sum));
+                totals.keySet().retainAll(names.retain(latest));
                 totals.forEach((rule, bytes) -> series.call(bytes, rule));
               }
             })

@@ -2,6 +2,7 @@ package dev.insitu.node.clock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.node.Timers;
 import dev.insitu.protocol.ClockMemory;
 import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Time;
@@ -34,7 +35,7 @@ public final class ClockCheckpointer implements AutoCloseable {
 
   /** Reading the clocks this often also finds a suspension before it costs the tolerance. */
   public void start() {
-    thread.scheduleWithFixedDelay(this::tick, 0, Time.CLOCK_TOLERANCE_MS, MILLISECONDS);
+    Timers.repeat(thread, this::tick, 0, Time.CLOCK_TOLERANCE_MS);
   }
 
   private void tick() {

@@ -96,7 +96,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     chassis
         .metrics()
         .onCopy(
-            () -> costs.sample(coordinator.ownedShards(), coordinator.stats(), chassis.nowMs()));
+            () -> {
+              costs.retainRules(logService.state().ruleSet().held().names());
+              costs.sample(coordinator.ownedShards(), coordinator.stats(), chassis.nowMs());
+            });
     overviews =
         new OverviewCollector(
             chassis.config().name(),

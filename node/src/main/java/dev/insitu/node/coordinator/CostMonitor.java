@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -63,6 +64,11 @@ final class CostMonitor {
     return costs;
   }
 
+  /** Drops the figures of all other rules, which have been deleted and have expired. */
+  void retainRules(Set<String> held) {
+    unitsByRule.keySet().retainAll(held);
+  }
+
   /** Takes the statistics of the owned shards, in the order of their numbers. */
   void sample(long owned, List<ShardStats> stats, long nowMs) {
     samples++;
@@ -70,7 +76,12 @@ final class CostMonitor {
     Shards.forEach(owned, shard -> byShard.put(shard, stats.get(byShard.size())));
     Map<String, Long> recent = workSinceLast(byShard);
     last = byShard;
-    recent.forEach((rule, units) -> unitsByRule.merge(rule, units, Long::sum));
+    recent.forEach(
+        (rule, units) -> {
+          if (units > 0) {
+            unitsByRule.merge(rule, units, Long::sum);
+          }
+        });
 
     List<Overview.RuleCost> rules = new ArrayList<>();
     unitsByRule.forEach(

@@ -3,6 +3,7 @@ package dev.insitu.node.http;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.node.Timers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -228,7 +229,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               deadline.cancel(false);
               if (sent.isSuccess()) {
                 // Scheduled, so that all other sockets are served before this one's next step.
-                context.executor().schedule(then, 0, MILLISECONDS);
+                Timers.schedule(context.executor(), then, 0, MILLISECONDS);
               } else {
                 abort(context.channel());
               }

@@ -2,6 +2,7 @@ package dev.insitu.node.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.node.Timers;
 import dev.insitu.node.config.HttpsFiles;
 import dev.insitu.node.config.Tokens;
 import io.netty.bootstrap.ServerBootstrap;
@@ -53,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
             1, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
     state =
         new ServerState(router, settings.limits(), new HttpMetrics(metrics), monotonicMs, thread);
-    thread.scheduleWithFixedDelay(state.clock::tick, 0, ArrivalClock.TICK_MS, MILLISECONDS);
+    Timers.repeat(thread, state.clock::tick, 0, ArrivalClock.TICK_MS);
     address = listen(settings.address());
   }
 

@@ -2,6 +2,7 @@ package dev.insitu.node.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.node.Timers;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -62,7 +63,7 @@ final class ReadScheduler {
         () -> {
           limit.cancel(false);
           // Unlike a plain task, a scheduled one runs only after the sockets have been served.
-          thread.schedule(this::onTurnEnded, 0, MILLISECONDS);
+          Timers.schedule(thread, this::onTurnEnded, 0, MILLISECONDS);
         });
     read.start.get().whenComplete((result, failure) -> turn.complete(null));
   }

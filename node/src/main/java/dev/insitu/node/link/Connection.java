@@ -1,5 +1,6 @@
 package dev.insitu.node.link;
 
+import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.wire.link.LinkContext;
@@ -120,9 +121,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void retire() {
     identified().onGone(this);
     codec.afterSending(transport()::finish);
-    channel
-        .eventLoop()
-        .schedule(() -> channel.close(), LinkTimeouts.HANDSHAKE_MS, TimeUnit.MILLISECONDS);
+    Timers.schedule(
+        channel.eventLoop(),
+        () -> channel.close(),
+        LinkTimeouts.HANDSHAKE_MS,
+        TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -182,9 +185,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     transport = new OrderedTransport(channel, peer, datagrams, payload -> read(name, payload));
     transport.greet();
-    channel
-        .eventLoop()
-        .schedule(this::requireGreeting, LinkTimeouts.HANDSHAKE_MS, TimeUnit.MILLISECONDS);
+    Timers.schedule(
+        channel.eventLoop(),
+        this::requireGreeting,
+        LinkTimeouts.HANDSHAKE_MS,
+        TimeUnit.MILLISECONDS);
   }
 
   int version() {

@@ -1,5 +1,6 @@
 package dev.insitu.node.link;
 
+import dev.insitu.node.Timers;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import io.netty.channel.Channel;
@@ -73,9 +74,11 @@ final class Inbox {
       boolean paced = held.element().message() instanceof Message.Restatements;
       waiting = paced;
       if (paced && neighboursLag.getAsBoolean()) {
-        channel
-            .eventLoop()
-            .schedule(this::resume, Peer.LINGER_MICROS * LINGERS_PER_LOOK, TimeUnit.MICROSECONDS);
+        Timers.schedule(
+            channel.eventLoop(),
+            this::resume,
+            Peer.LINGER_MICROS * LINGERS_PER_LOOK,
+            TimeUnit.MICROSECONDS);
       } else {
         Delivery next = held.remove();
         executor.execute(() -> receive(next, paced));

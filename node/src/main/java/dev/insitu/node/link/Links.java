@@ -1,5 +1,6 @@
 package dev.insitu.node.link;
 
+import dev.insitu.node.Timers;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
@@ -143,7 +144,7 @@ public final class Links implements Network, AutoCloseable {
    * stalls.
    */
   public void repeat(long periodMs, Runnable task) {
-    loop.scheduleWithFixedDelay(task, 0, periodMs, TimeUnit.MILLISECONDS);
+    Timers.repeat(loop, task, 0, periodMs);
   }
 
   /** The totals for links within this node's site or location. */

@@ -1,5 +1,6 @@
 package dev.insitu.node.link;
 
+import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkCounters.Count;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -122,7 +123,7 @@ final class OrderedTransport implements RetransmitSender.Ways {
   }
 
   private void after(long delayMs, Runnable task) {
-    channel.eventLoop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
+    Timers.schedule(channel.eventLoop(), task, delayMs, TimeUnit.MILLISECONDS);
   }
 
   private ByteBuf buffer() {

@@ -99,6 +99,13 @@ final class Outbox {
     if (message instanceof Message.SnapshotPart part) {
       return MESSAGE_GUESS_BYTES + part.bytes().limit();
     }
+    if (message instanceof Message.Catalog catalog) {
+      return MESSAGE_GUESS_BYTES
+          + catalog.lanes().stream()
+              .flatMap(lane -> lane.members().stream())
+              .mapToInt(member -> member.text().length())
+              .sum();
+    }
     if (message instanceof Message.Append append) {
       return MESSAGE_GUESS_BYTES + append.entry().limit();
     }

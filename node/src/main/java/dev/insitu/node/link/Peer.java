@@ -1,5 +1,6 @@
 package dev.insitu.node.link;
 
+import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
 import io.netty.channel.EventLoop;
@@ -80,7 +81,7 @@ final class Peer {
 
   private void flushSoon() {
     if (flushDue.compareAndSet(false, true)) {
-      loop.schedule(this::flush, LINGER_MICROS, TimeUnit.MICROSECONDS);
+      Timers.schedule(loop, this::flush, LINGER_MICROS, TimeUnit.MICROSECONDS);
     }
   }
 
@@ -126,7 +127,8 @@ final class Peer {
     }
     live.addLast(newest);
     if (live.size() > 1) {
-      loop.schedule(
+      Timers.schedule(
+          loop,
           () -> retireBefore(newest),
           arbiter ? 0 : LinkTimeouts.HANDSHAKE_MS,
           TimeUnit.MILLISECONDS);
@@ -174,7 +176,7 @@ final class Peer {
               busy ? LinkTimeouts.REDIAL_MS : LinkTimeouts.PROBE_MS);
       long jitterMs = ThreadLocalRandom.current().nextLong(pauseMs / 4 + 1);
       long waitMs = dialedAtMs + pauseMs - jitterMs - nowMs();
-      nextDial = loop.schedule(this::dial, waitMs, TimeUnit.MILLISECONDS);
+      nextDial = Timers.schedule(loop, this::dial, waitMs, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -141,6 +141,8 @@ final class Member {
     try {
       raft.orElseThrow().trimBefore(trimBefore);
       scrubber.step();
+    } catch (RuntimeException e) {
+      LOG.error("{}: the log could not be trimmed or checked", settings.self(), e);
     } catch (IOException e) {
       fail(e);
     }

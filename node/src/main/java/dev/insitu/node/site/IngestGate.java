@@ -9,9 +9,11 @@ import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.AdmissionControl.Verdict;
 import dev.insitu.site.admission.LoadEstimate;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,8 @@ final class IngestGate {
   private final long budgetBytes;
   private final Counter refusals;
   private final Counter ruleSeconds;
+  private final Set<String> measuredRules = new HashSet<>();
+  private long catalogVersion;
   private long refused;
   private volatile boolean nearlyFull;
   private volatile List<String> waitingRules = List.of();
@@ -63,6 +67,12 @@ final class IngestGate {
   }
 
   void poll() {
+    if (catalogVersion != site.catalog().version()) {
+      catalogVersion = site.catalog().version();
+      Set<String> held = site.heldRuleNames();
+      measuredRules.stream().filter(name -> !held.contains(name)).forEach(ruleSeconds::remove);
+      measuredRules.retainAll(held);
+    }
     long heldBytes = site.heldBytes();
     nearlyFull = heldBytes > budgetBytes;
     full = heldBytes > budgetBytes * (1 + RESERVE);
@@ -116,6 +126,7 @@ final class IngestGate {
               ? "this source sends more than the site can filter in time, or keep in memory" + rule
               : "this source sends more suspicious events than the coordinators can take in time");
     }
+    measuredRules.addAll(estimate.unitsByRule().keySet());
     estimate
         .unitsByRule()
         .forEach((name, units) -> ruleSeconds.labelValues(name).inc(units / UNITS_PER_SECOND));

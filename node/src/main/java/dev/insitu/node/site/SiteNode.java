@@ -84,7 +84,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             config.topology(),
             pages,
             statsReporter,
-            entry -> chassis.log().appendAsLeader(entry));
+            entry -> chassis.appends().watch(chassis.log().appendAsLeader(entry)));
     saves = new SaveQueue(this::append, chassis::monotonicMs);
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);

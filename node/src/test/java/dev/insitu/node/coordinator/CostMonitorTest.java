@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CostMonitorTest {
@@ -48,5 +49,14 @@ class CostMonitorTest {
   private static ShardStats shard(long workMs, long delayMs, ShardStats.CostlyKey... keys) {
     Map<String, Long> work = Map.of("busy", workMs * WorkBudget.UNITS_PER_MILLISECOND);
     return new ShardStats(0, 0, new long[0], Map.of(), work, List.of(keys), delayMs);
+  }
+
+  @Test
+  void aRuleThatHasExpiredIsForgotten() {
+    monitor.sample(1, List.of(shard(10, 0)), 0);
+    monitor.retainRules(Set.of());
+    monitor.sample(1, List.of(shard(10, 0)), 0);
+
+    assertThat(monitor.costs().rules()).isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.node.replication.peers;
 
+import dev.insitu.node.Timers;
 import dev.insitu.node.config.Address;
 import dev.insitu.node.link.LinkSecurity;
 import dev.insitu.node.link.Sockets;
@@ -77,11 +78,11 @@ public final class Peers implements AutoCloseable {
       throw new IOException(bound.cause());
     }
     listener = Optional.of(bound.channel());
-    thread.scheduleWithFixedDelay(
+    Timers.repeat(
+        thread,
         () -> settings.others().forEach(this::keepConnected),
         0,
-        settings.profile().heartbeatMs,
-        TimeUnit.MILLISECONDS);
+        settings.profile().heartbeatMs);
   }
 
   private boolean accept(String name, PeerConnection connection) {
@@ -185,7 +186,7 @@ public final class Peers implements AutoCloseable {
   /** Runs a short task on the network's thread, unless that has stopped by then. */
   public void schedule(Runnable task, long delayMs) {
     if (!thread.isShuttingDown()) {
-      thread.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+      Timers.schedule(thread, task, delayMs, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -7,9 +7,13 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.link.RuleBytes.Account;
 import dev.insitu.rules.Script;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Turns the accounts of {@link RuleBytes} into the names of rules. Not thread-safe. */
 public final class RuleNames {
@@ -23,16 +27,31 @@ public final class RuleNames {
     }
     version = catalog.version();
     for (LaneSpec lane : catalog.lanes()) {
+      Set<String> all = new LinkedHashSet<>();
+      Set<String> live = new LinkedHashSet<>();
       for (LaneSpec.Member member : lane.members()) {
-        names.put(new Account(lane.id(), member.id()), List.of(nameOf(member, catalog)));
+        List<String> own =
+            names.computeIfAbsent(
+                new Account(lane.id(), member.id()), unknown -> List.of(nameOf(member, catalog)));
+        all.addAll(own);
+        if (member.untilMs() == Time.MAX_TIME) {
+          live.addAll(own);
+        }
       }
-      List<LaneSpec.Member> live =
-          lane.members().stream().filter(member -> member.untilMs() == Time.MAX_TIME).toList();
       names.put(
-          new Account(lane.id(), Statement.ALL_RULES),
-          (live.isEmpty() ? lane.members() : live)
-              .stream().map(member -> nameOf(member, catalog)).distinct().toList());
+          new Account(lane.id(), Statement.ALL_RULES), List.copyOf(live.isEmpty() ? all : live));
     }
+  }
+
+  /** Forgets what this catalog no longer has, and returns the names that are left. */
+  public Set<String> retain(Message.Catalog catalog) {
+    Set<Account> held = new HashSet<>();
+    for (LaneSpec lane : catalog.lanes()) {
+      held.add(new Account(lane.id(), Statement.ALL_RULES));
+      lane.members().forEach(member -> held.add(new Account(lane.id(), member.id())));
+    }
+    names.keySet().retainAll(held);
+    return names.values().stream().flatMap(List::stream).collect(Collectors.toSet());
   }
 
   /** What a lane's rules share is divided evenly among them. Unknown accounts are left out. */
