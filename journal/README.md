@@ -31,6 +31,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Alerts on time**
 - [Shards and budgets](shards-and-budgets.md): why a costly key delays only itself.
+- [What a deleted rule may cost](retired-rules.md), and the failures that nobody heard of.
 - [One source of truth on who is alive](liveness.md).
 
 **Finding bugs**

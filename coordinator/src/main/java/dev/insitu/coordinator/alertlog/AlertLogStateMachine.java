@@ -11,6 +11,7 @@ import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ public final class AlertLogStateMachine {
   private final UnrevisedAlerts unrevised;
 
   private final List<CommandMap<?>> maps = new ArrayList<>();
-  private final CommandMap<Command> ruleChanges = map("rules", Command.class);
+  private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
   private final CommandMap<Command.Gap> lastGaps = map("gaps", Command.Gap.class);
   private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
@@ -125,7 +126,7 @@ public final class AlertLogStateMachine {
 
   /** Whether a rule has this name, or once had it. */
   public boolean hasHadRule(String name) {
-    return ruleSet.versions().containsKey(name);
+    return ruleSet.history().of(name).lastVersion() > 0;
   }
 
   /**
@@ -133,7 +134,7 @@ public final class AlertLogStateMachine {
    * if the alert was raised under a history that the log has lost.
    */
   public Optional<Rule> ruleOf(Command.Alert alert) {
-    return Optional.ofNullable(ruleSet.versionsOf(alert.rule()).get(alert.version()));
+    return ruleSet.history().rule(alert.rule(), alert.version());
   }
 
   /** The ends of the key's alerts. It costs one point lookup in the store. */
@@ -204,8 +205,8 @@ public final class AlertLogStateMachine {
     records.load();
     alerted.load();
     unrevised.load();
-    rulebook = new Rulebook();
-    ruleChanges.values().forEach(this::changeRulebook);
+    rulebook = new Rulebook(store);
+    votes.values().forEach(rulebook::found);
     ruleSet = rulebook.ruleSet();
     byte[] position = store.get(STATE, POSITION_ROW);
     appliedCommands = position == null ? 0 : Rows.number(position, 1);
@@ -253,6 +254,10 @@ public final class AlertLogStateMachine {
           POSITION_ROW,
           done == commands.size() ? Rows.of(index, 0) : Rows.of(appliedIndex, done));
       store.write(batch);
+      // Its readers look into the store, so it is published only now.
+      if (rulebook.catalog().version() != catalog().version() || !isFounded()) {
+        ruleSet = rulebook.ruleSet();
+      }
     }
     records.publish();
     unrevised.publish();
@@ -310,17 +315,17 @@ public final class AlertLogStateMachine {
     lastGaps.put(batch, gap.site(), gap);
   }
 
-  /** The rulebook is rebuilt from the commands that changed it, so it has no stored form. */
   private void changeRules(Batch batch, Command command) {
     changeRulebook(command);
     if (command instanceof Command.Recover recover
         && !rulebook.lossFoundMs().equals(ruleSet.lossFoundMs())) {
       publishLoss(batch, recover.lostFromMs(), recover.atMs());
     }
-    if (rulebook.catalog().version() != catalog().version()
-        || (command instanceof Command.Found && !isFounded())) {
-      ruleChanges.append(batch, command);
-      ruleSet = rulebook.ruleSet();
+    if (rulebook.catalog().version() != catalog().version()) {
+      rulebook.save(batch);
+      votes.removeIf(batch, vote -> true);
+    } else if (command instanceof Command.Found vote && !isFounded()) {
+      votes.put(batch, vote.voter(), vote);
     }
   }
 
@@ -364,7 +369,12 @@ public final class AlertLogStateMachine {
   }
 
   private void sweep(Batch batch, int rows) {
-    alerted.sweep(batch, rows, horizonMs(), ruleSet::longestReachMs);
+    Map<String, Long> reachMs = new HashMap<>();
+    alerted.sweep(
+        batch,
+        rows,
+        horizonMs(),
+        rule -> reachMs.computeIfAbsent(rule, name -> ruleSet.history().of(name).reachMs()));
   }
 
   private boolean addIfNew(Batch batch, Command.Alert alert) {

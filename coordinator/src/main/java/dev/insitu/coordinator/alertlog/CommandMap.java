@@ -8,7 +8,6 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -59,11 +58,6 @@ final class CommandMap<C extends Command> {
   Collection<C> startingWith(String idPrefix) {
     return Collections.unmodifiableCollection(
         commands.subMap(idPrefix, idPrefix + Character.MAX_VALUE).values());
-  }
-
-  /** Adds a command after all others. Use it only on a map from which nothing is removed. */
-  void append(Batch batch, C command) {
-    put(batch, HexFormat.of().toHexDigits((long) commands.size()), command);
   }
 
   void put(Batch batch, String id, C command) {

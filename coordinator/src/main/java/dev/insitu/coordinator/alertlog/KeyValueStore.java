@@ -21,7 +21,7 @@ public interface KeyValueStore {
     ALERTED_ENDS,
     /** The alerts that may yet be revised, by shard and by id. */
     UNREVISED,
-    /** Everything that is also kept on the heap. */
+    /** The history of the rules, and everything that is also kept on the heap. */
     STATE,
     /** The latest entries of the replicated log, from which mirrors catch up. */
     ENTRIES

@@ -17,10 +17,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -34,10 +34,8 @@ final class Rulebook {
 
   private final Map<String, Schema> streams = new LinkedHashMap<>();
   private final Map<String, RuleVersion> current = new LinkedHashMap<>();
-  private final Map<String, NavigableMap<Integer, Rule>> versions = new HashMap<>();
-  private final Map<String, Long> changedMs = new HashMap<>();
+  private final RuleHistory history;
   private final Map<Integer, LaneSpec> lanes = new TreeMap<>();
-  private final Map<Long, Long> readableSince = new HashMap<>(Map.of(0L, 0L));
 
   /** For each lane, the id of the next member. */
   private final Map<Integer, Integer> nextMembers = new HashMap<>();
@@ -58,6 +56,51 @@ final class Rulebook {
 
   private OptionalLong lossFoundMs = OptionalLong.empty();
 
+  /** Starts from what the store holds. */
+  Rulebook(KeyValueStore store) {
+    history = new RuleHistory(store);
+    StoredRulebook.read(store).ifPresent(this::restore);
+  }
+
+  private void restore(StoredRulebook stored) {
+    catalog = stored.catalog();
+    catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
+    for (LaneSpec lane : catalog.lanes()) {
+      nextMembers.put(lane.id(), stored.nextMembers().get(lanes.size()));
+      lanes.put(lane.id(), lane);
+    }
+    for (StoredRulebook.InForce rule : stored.current()) {
+      current.put(
+          rule.name(),
+          new RuleVersion(
+              history.rule(rule.name(), rule.version()).orElseThrow(),
+              rule.version(),
+              rule.fromMs()));
+    }
+    nextLane = stored.nextLane();
+    plan = stored.plan();
+    foundedMs = stored.foundedMs();
+    recoveredThroughMs = stored.recoveredThroughMs();
+    lossFoundMs = stored.lossFoundMs();
+  }
+
+  /** Call it after each command that has changed the catalog. */
+  void save(KeyValueStore.Batch batch) {
+    history.flush(batch);
+    new StoredRulebook(
+            catalog,
+            current.values().stream()
+                .map(it -> new StoredRulebook.InForce(it.rule().name(), it.version(), it.fromMs()))
+                .toList(),
+            lanes.keySet().stream().map(nextMembers::get).toList(),
+            nextLane,
+            plan,
+            foundedMs,
+            recoveredThroughMs,
+            lossFoundMs)
+        .write(batch);
+  }
+
   OptionalLong lossFoundMs() {
     return lossFoundMs;
   }
@@ -71,16 +114,13 @@ final class Rulebook {
   }
 
   RuleSet ruleSet() {
-    Map<String, Map<Integer, Rule>> histories = new HashMap<>();
-    versions.forEach((name, history) -> histories.put(name, Map.copyOf(history)));
+    Set<RuleHistory.VersionId> ids =
+        lanes.values().stream()
+            .flatMap(lane -> lane.members().stream())
+            .map(member -> new RuleHistory.VersionId(ruleOf(member).name(), member.version()))
+            .collect(Collectors.toSet());
     return new RuleSet(
-        catalog,
-        List.copyOf(current.values()),
-        held(),
-        histories,
-        Map.copyOf(readableSince),
-        votes,
-        lossFoundMs);
+        catalog, List.copyOf(current.values()), held(), history.view(ids), votes, lossFoundMs);
   }
 
   void found(Command.Found found) {
@@ -104,6 +144,7 @@ final class Rulebook {
     Schema wanted = put.stream();
     Schema old = streams.get(wanted.name());
     if (isFounded()
+        && StreamLimit.hasRoom(catalog.streams(), wanted)
         && (old == null
             || (SchemaEvolution.refusal(old, wanted).isEmpty()
                 && wanted.version() > old.version()))) {
@@ -120,7 +161,7 @@ final class Rulebook {
     RuleVersion old = current.get(rule.name());
     boolean isNew = old == null || !old.rule().text().equals(rule.text());
     if (isNew && held().refusal(rule, put.fromMs()).isEmpty()) {
-      long fromMs = inTurn(rule.name(), put.fromMs());
+      long fromMs = history.changeInTurn(rule.name(), put.fromMs());
       retire(rule.name(), fromMs);
       join(rule, enter(rule, fromMs), 0, fromMs);
       publish(fromMs);
@@ -129,7 +170,7 @@ final class Rulebook {
 
   void delete(Command.DeleteRule delete) {
     if (current.containsKey(delete.name())) {
-      long fromMs = inTurn(delete.name(), delete.fromMs());
+      long fromMs = history.changeInTurn(delete.name(), delete.fromMs());
       retire(delete.name(), fromMs);
       publish(fromMs);
     }
@@ -175,7 +216,7 @@ final class Rulebook {
    */
   void recover(Command.Recover recover) {
     Message.Catalog lost = recover.catalog();
-    if (!isFounded() || readableSince.containsKey(lost.version())) {
+    if (!isFounded() || history.readableSince(lost.version()) != Long.MAX_VALUE) {
       return;
     }
     parsed.clear();
@@ -191,8 +232,7 @@ final class Rulebook {
           .flatMap(lane -> lane.members().stream())
           .forEach(
               member ->
-                  parse(member.text())
-                      .ifPresent(rule -> versionsOf(rule.name()).put(member.version(), rule)));
+                  parse(member.text()).ifPresent(rule -> history.put(rule, member.version())));
     }
     int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
     nextLane = Math.max(nextLane, firstFree);
@@ -206,7 +246,7 @@ final class Rulebook {
     publish(
         Math.max(catalog.version(), lost.version()),
         Math.max(recover.atMs(), lost.changedMs() + 1));
-    readableSince.put(lost.version(), catalog.version());
+    history.putReadableSince(lost.version(), catalog.version());
   }
 
   /** Takes the lost catalog's rules, and then repeats the changes that were made after it. */
@@ -218,16 +258,15 @@ final class Rulebook {
             .map(this::readopt)
             .filter(lane -> !lane.members().isEmpty())
             .toList());
-    new TreeMap<>(changedMs)
+    history
+        .changedAfter(lost.changedMs())
         .forEach(
             (name, fromMs) -> {
-              if (fromMs > lost.changedMs()) {
-                retire(name, fromMs);
-                RuleVersion later = own.get(name);
-                if (later != null) {
-                  current.put(name, later);
-                  join(later.rule(), later.version(), 0, fromMs);
-                }
+              retire(name, fromMs);
+              RuleVersion later = own.get(name);
+              if (later != null) {
+                current.put(name, later);
+                join(later.rule(), later.version(), 0, fromMs);
               }
             });
   }
@@ -239,10 +278,12 @@ final class Rulebook {
     List<LaneSpec.Member> members = new ArrayList<>();
     for (LaneSpec.Member member : lane.members()) {
       for (Rule rule : parse(member.text()).stream().toList()) {
-        NavigableMap<Integer, Rule> history = versionsOf(rule.name());
         int version = member.version();
-        while (!history.computeIfAbsent(version, free -> rule).text().equals(rule.text())) {
+        while (!history.rule(rule.name(), version).orElse(rule).text().equals(rule.text())) {
           version++;
+        }
+        if (history.rule(rule.name(), version).isEmpty()) {
+          history.put(rule, version);
         }
         members.add(
             new LaneSpec.Member(
@@ -281,20 +322,10 @@ final class Rulebook {
     }
   }
 
-  private NavigableMap<Integer, Rule> versionsOf(String name) {
-    return versions.computeIfAbsent(name, unseen -> new TreeMap<>());
-  }
-
-  /** Changes may cross on their way to the log. None takes effect before the one ahead of it. */
-  private long inTurn(String name, long fromMs) {
-    return changedMs.merge(name, fromMs, Math::max);
-  }
-
   /** Makes a rule the current one of its name, and returns its version. */
   private int enter(Rule rule, long fromMs) {
-    NavigableMap<Integer, Rule> history = versionsOf(rule.name());
-    int version = history.isEmpty() ? 1 : history.lastKey() + 1;
-    history.put(version, rule);
+    int version = history.of(rule.name()).lastVersion() + 1;
+    history.put(rule, version);
     current.put(rule.name(), new RuleVersion(rule, version, fromMs));
     return version;
   }
@@ -362,6 +393,6 @@ final class Rulebook {
     long count = (afterVersion >>> Integer.SIZE) + 1;
     catalog =
         new Message.Catalog(count << Integer.SIZE | checksum.getValue(), changed, schemas, specs);
-    readableSince.put(catalog.version(), catalog.version());
+    history.putReadableSince(catalog.version(), catalog.version());
   }
 }

@@ -12,7 +12,9 @@ import dev.insitu.protocol.wire.Plain;
 import dev.insitu.rules.Script;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The log itself keeps the limits, so changes that were checked side by side can't pass them. */
@@ -20,7 +22,8 @@ class HeldRulesTest {
   private static final Topology TOPOLOGY = new Topology(List.of(), List.of(), 500);
   private static final String LONG = "x".repeat(60_000);
 
-  private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+  private final KeyValueStore store = new InMemoryStore();
+  private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, store);
   private long nowMs;
 
   @Test
@@ -90,6 +93,63 @@ class HeldRulesTest {
 
     assertThat(IntStream.range(0, 1_300).filter(i -> put("r" + i % 3, 0, "v" + i)).count())
         .isEqualTo(1_250);
+  }
+
+  @Test
+  void streamsThatWereCheckedSideBySideCannotPassTheirLimit() {
+    found(List.of());
+    for (int i = 0; i < 100; i++) {
+      String stream = "CREATE STREAM t%d (k TEXT DEFAULT '%s')".formatted(i, "x".repeat(1_000));
+      apply(new Command.PutStream(Script.parseStream(stream), ++nowMs));
+    }
+
+    assertThat(log.catalog().streams()).hasSizeBetween(50, 66);
+  }
+
+  @Test
+  void aStartReadsNoExpiredVersionButOldAlertsStillFindTheirs() {
+    found(List.of());
+    for (int day = 0; day < 50; day++) {
+      assertThat(put("list", 0, LONG + day)).isTrue();
+      nowMs += 86_400_000;
+      apply(new Command.Settled(TOPOLOGY.beatOf(nowMs), Map.of()));
+    }
+
+    CountingStore counting = new CountingStore();
+    AlertLogStateMachine restarted = new AlertLogStateMachine(TOPOLOGY, counting);
+
+    assertThat(counting.bytesRead).isLessThan(5 * LONG.length());
+    Command.Alert first =
+        new Command.Alert(false, "list", 1, "s", "k", 0, 1, 0, 0, List.of(), List.of());
+    assertThat(restarted.ruleOf(first).orElseThrow().text()).contains(LONG + "0'");
+  }
+
+  private final class CountingStore implements KeyValueStore {
+    long bytesRead;
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      byte[] row = store.get(table, key);
+      bytesRead += row == null ? 0 : row.length;
+      return row;
+    }
+
+    @Override
+    public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+      store.scan(
+          table,
+          from,
+          until,
+          (key, row) -> {
+            bytesRead += row.length;
+            return visitor.test(key, row);
+          });
+    }
+
+    @Override
+    public void write(Batch batch) {
+      store.write(batch);
+    }
   }
 
   private void found(List<String> rules) {

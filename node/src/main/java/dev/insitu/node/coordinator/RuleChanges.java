@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
+import dev.insitu.coordinator.alertlog.StreamLimit;
 import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.http.Problem;
@@ -26,9 +27,6 @@ import java.util.function.Supplier;
 final class RuleChanges {
   /** Lets reachable sites hear of a change before it takes effect. */
   private static final long NOTICE_MS = 2000;
-
-  /** Every catalog carries all streams to every site, and a stream can never be dropped. */
-  private static final int MAX_STREAMS_CHARACTERS = 64 << 10;
 
   private static final String UNCONFIRMED =
       "the coordinators did not confirm the change in time; it is safe to send it again";
@@ -135,6 +133,7 @@ final class RuleChanges {
             appended ->
                 readLatest(
                     after -> {
+                      requireRoom(after.catalog().streams(), wanted);
                       Schema stream =
                           Schema.named(wanted.name(), after.catalog().streams()).orElseThrow();
                       // Another change may have reached the log first, and the log has then ignored
@@ -149,15 +148,10 @@ final class RuleChanges {
   }
 
   private static void requireRoom(List<Schema> streams, Schema wanted) {
-    int others =
-        streams.stream()
-            .filter(stream -> !stream.name().equals(wanted.name()))
-            .mapToInt(stream -> stream.text().length())
-            .sum();
-    if (others + wanted.text().length() > MAX_STREAMS_CHARACTERS) {
+    if (!StreamLimit.hasRoom(streams, wanted)) {
       throw Problem.tooLarge(
           "all CREATE STREAM statements together may have at most "
-              + MAX_STREAMS_CHARACTERS
+              + StreamLimit.MAX_CHARACTERS
               + " characters");
     }
   }

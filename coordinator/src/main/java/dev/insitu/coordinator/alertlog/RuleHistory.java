@@ -1,0 +1,148 @@
+package dev.insitu.coordinator.alertlog;
+
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.STATE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.Plain;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is remembered of every rule version, rule name and catalog version that there has ever been.
+ * It grows with each change, so it lies in the store, and only the versions that lanes still hold
+ * are on the heap. The log's thread has the one that writes. Any thread may read a {@link #view}.
+ */
+final class RuleHistory {
+  private static final String NAMES = "rule name/";
+
+  record VersionId(String name, int version) {}
+
+  /**
+   * @param lastVersion 0 if no rule has had this name
+   * @param changedMs when an operator's last change of the rule took effect
+   * @param reachMs how long after its end an alert still bears on windows. It stands for the hits
+   *     of every version within QUIET, and its evidence keeps windows pending for one WITHIN.
+   */
+  record OfName(int lastVersion, long changedMs, long reachMs) {}
+
+  private final KeyValueStore store;
+  private final Map<VersionId, Rule> held;
+  private final Map<String, byte[]> unwritten = new TreeMap<>();
+
+  RuleHistory(KeyValueStore store) {
+    this(store, new HashMap<>());
+  }
+
+  private RuleHistory(KeyValueStore store, Map<VersionId, Rule> held) {
+    this.store = store;
+    this.held = held;
+  }
+
+  /** Keeps just these versions on the heap, and returns a reader that does so too. */
+  RuleHistory view(Set<VersionId> ids) {
+    held.keySet().retainAll(ids);
+    ids.forEach(id -> rule(id.name(), id.version()).ifPresent(rule -> held.put(id, rule)));
+    return new RuleHistory(store, Map.copyOf(held));
+  }
+
+  /** A version, with the columns that its stream had when it was made. */
+  Optional<Rule> rule(String name, int version) {
+    return Optional.ofNullable(held.get(new VersionId(name, version)))
+        .or(() -> Optional.ofNullable(get(versionRow(name, version))).map(RuleHistory::decode));
+  }
+
+  void put(Rule rule, int version) {
+    ByteWriter row = new ByteWriter();
+    row.writeString(rule.stream().text());
+    row.writeString(rule.text());
+    unwritten.put(versionRow(rule.name(), version), row.toByteArray());
+    held.put(new VersionId(rule.name(), version), rule);
+    OfName old = of(rule.name());
+    long reachMs = Math.max(old.reachMs(), Math.max(rule.quietMs(), rule.withinMs()));
+    unwritten.put(
+        NAMES + rule.name(),
+        Rows.of(Math.max(old.lastVersion(), version), old.changedMs(), reachMs));
+  }
+
+  OfName of(String name) {
+    byte[] row = get(NAMES + name);
+    return row == null
+        ? new OfName(0, Time.MIN_TIME, 0)
+        : new OfName((int) Rows.number(row, 3), Rows.number(row, 2), Rows.number(row, 1));
+  }
+
+  /** Changes may cross on their way to the log. None takes effect before the one ahead of it. */
+  long changeInTurn(String name, long fromMs) {
+    OfName old = of(name);
+    long changedMs = Math.max(old.changedMs(), fromMs);
+    unwritten.put(NAMES + name, Rows.of(old.lastVersion(), changedMs, old.reachMs()));
+    return changedMs;
+  }
+
+  /** The rules that earlier commands have changed after this instant, and when they last did. */
+  SortedMap<String, Long> changedAfter(long timeMs) {
+    SortedMap<String, Long> changes = new TreeMap<>();
+    byte[] from = Rows.of(NAMES);
+    byte[] until = from.clone();
+    until[until.length - 1]++;
+    store.scan(
+        STATE,
+        from,
+        until,
+        (key, row) -> {
+          if (Rows.number(row, 2) > timeMs) {
+            changes.put(new String(key, UTF_8).substring(NAMES.length()), Rows.number(row, 2));
+          }
+          return true;
+        });
+    return changes;
+  }
+
+  /** See {@link RuleSet#readableSince}. */
+  long readableSince(long catalogVersion) {
+    byte[] row = get(catalogRow(catalogVersion));
+    return row != null ? Rows.number(row, 1) : catalogVersion == 0 ? 0 : Long.MAX_VALUE;
+  }
+
+  void putReadableSince(long catalogVersion, long since) {
+    unwritten.put(catalogRow(catalogVersion), Rows.of(since));
+  }
+
+  /** Moves the changes into a batch, which must be written before the next command. */
+  void flush(Batch batch) {
+    unwritten.forEach((key, row) -> batch.put(STATE, Rows.of(key), row));
+    unwritten.clear();
+  }
+
+  private byte @Nullable [] get(String key) {
+    byte[] row = unwritten.get(key);
+    return row != null ? row : store.get(STATE, Rows.of(key));
+  }
+
+  private static Rule decode(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    Schema stream = Plain.parseStream(in.readString());
+    return Script.parseRule(in.readString(), List.of(stream));
+  }
+
+  private static String versionRow(String name, int version) {
+    return "rule version/" + version + "/" + name;
+  }
+
+  private static String catalogRow(long version) {
+    return "catalog version/" + version;
+  }
+}
