@@ -54,7 +54,7 @@ groups:
         expr: time() - max(insitu_alert_log_loss_timestamp_seconds) < 3600
         labels: {severity: page}
         annotations:
-          summary: The alert log was restored or emptied. Detection goes on, but its readers must rewind.
+          summary: The alert log may have lost records. Detection goes on, and its readers get a gap record.
 
       - alert: InsituRulesFileDisagrees
         expr: insitu_rules_file_conflicts > 0

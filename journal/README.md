@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The alert log on disk](alert-store.md), and [how it shares itself in a flood](alert-floods.md).
 - [What goes into a site's log](the-sites-log.md).
 - [Streams in the log, and a log that goes back in time](streams-and-restored-logs.md).
+- [Offsets after a restore, and commands that fail](offsets-after-a-restore.md).
 - [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).
 - [What one event and one window may cost](sliding-windows.md), and [refusing work before it is acknowledged](backpressure.md).
 - [Cluster time through restarts](cluster-time.md).

@@ -55,7 +55,7 @@ A mirror used to start from the first entry each time. Now it keeps its store, a
 128 MB of entries. If the voter finds that entry among them, it goes on from there. Otherwise it sends a snapshot: the mirror is too far behind, or has entries of a log that the voters have lost.
 Indexes are the same at every voter, so a mirror can change voters at any moment.
 
-The mirror acknowledges entries, which bounds what waits for it. It has two time constants where it had five. A forwarded append needs no timeout, because
+The mirror acknowledges entries, which bounds what waits for it. It has three time constants where it had five. A forwarded append needs no timeout, because
 the voter's answer to each heartbeat says which calls it has finished with.
 
 ## Measured

@@ -71,6 +71,5 @@ processes included, and the sites held only a few events. Recovery with full sit
 
 ## What is left
 
-Sites know nothing of the alert log's length. A restore that loses alerts but no change of a rule is therefore
-not announced, and its offsets are used again. We did not add a message that tells sites the length, because
-it would cost bytes for as long as alerts flow.
+Sites know nothing of the alert log's length, so they can't show a restore that loses alerts but no change of a rule.
+We first let that pass, and let lost offsets be used again. [Both are now mended](offsets-after-a-restore.md).

@@ -105,7 +105,8 @@ paths:
       summary: Read or follow the alert log
       description: >
         Without `from`, reading starts at the oldest record. An offset that retention has removed
-        gets 410, and the problem's `first` is the oldest that is left. `next` passes over the
+        gets 410, and the problem's `first` is the oldest that is left. One greater than the next to
+        be written gets 416. Offsets jump ahead after a restore. `next` passes over the
         records that don't match. A gap may hide a match of any rule and key, so it is left out only
         if its span lies outside `since` and `until`.
       tags: [coordinator]

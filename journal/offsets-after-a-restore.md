@@ -1,0 +1,53 @@
+# Offsets after a restore, and commands that fail
+
+## The problem
+
+A restored log counted on from the end of the copy. In one trial a reader that resumed from its offset lost 241 alerts, read 241
+others twice, and saw no `gap`. A gap was written only if a change of a rule had been lost too, and then it lay behind the reader. An offset
+far past the end got 200.
+
+A reader has nothing but a number, and may return after the log has grown past it. So a number that was once served must never
+name another record. That takes two things: noticing the restore, and knowing how far to jump. The options were weighed by reasoning, and
+only the chosen ones were built.
+
+## Noticing it
+
+| option | what decided |
+| --- | --- |
+| A command for the operator | The one who forgets it is the one whom we must protect. |
+| Sites remember the log's length | It costs bytes at every site while alerts flow, and misses a copy that is newer than the last such message. |
+| An epoch that readers send with their offset | Readers that know only `from` and `Last-Event-ID` would stay unprotected. |
+| **The voters look at their own disks** | It costs nothing, needs no site, and is known before anything is served. |
+
+The [vote gate](vote-gate.md) already tells the very files that a member last wrote from a copy. A committed entry is on a majority of the disks, so
+nothing is lost while a majority are intact. Otherwise each doubtful member appends a `Restored` command before it counts as caught up. A crash in
+between leaves it doubtful, so the command can't be skipped. It names the index at which the log ended, and so the three of one restore make one gap.
+
+Empty disks look like a new cluster. There the sites still give it away, by a catalog that the log doesn't know.
+
+The price is a false alarm when most voters reboot at once, since that is also how a rolled-back volume looks. We prefer that to silence. A file system that is rolled back
+without a reboot is still missed unless a rule had changed. For that case the Kafka sink keeps its own check of when its newest record was raised.
+
+## How far to jump
+
+Nobody knows how far the lost log had come. A fixed stride fails when the same copy is restored twice. So offsets go on from the time in microseconds, which no
+log can outrun and which a double holds exactly until the year 2255. A wrong clock does little harm: a reader who is then beyond the end gets 416.
+
+We first thought that the gap had to be the first record after the restore, and looked for ways to hold back all alerts. It need not be. Any reader from a lost
+offset reaches it in the end, because it lies beyond them all.
+
+A jump of 10^15 has one cost. The indexes are searched segment by segment, so `SkippedOffsets` tells a search where to leap.
+
+## Ids
+
+An id holds its rule's version. Emptied coordinators whose files had a rule's latest text called that version 1, and the site's versions 1 and 2
+then became 2 and 3. The site's numbers now overrule those from files.
+
+## Commands that fail
+
+An alert of a version that the log didn't know threw on every replica, and again at every replay. A mirror that outlives a restore can propose one. It is now refused.
+The rulebook and the decoder can throw too, for instance on a rule that no longer fits a recovered stream, and a list of such cases would never be complete.
+
+So a command that throws is skipped, with an error in each coordinator's log. Its writes were only in a batch, and the heap is read anew from the store. All replicas skip the same commands, since
+applying depends on nothing but the log. That does not hold for a failed disk, a lack of memory, or an entry of a later format, which still stop the one replica. In the simulator any such failure
+ends the run, so that it hides no bug.
