@@ -16,12 +16,22 @@ final class ArrivalOrder implements Iterator<ArrivalOrder.Arrival> {
   private final PriorityQueue<Arrival> underway =
       new PriorityQueue<>(
           Comparator.comparingLong(Arrival::atMs).thenComparingLong(Arrival::number));
+  private final long firstTimeMs;
   private long readUntilMs;
   private long count;
 
   ArrivalOrder(Iterator<Event> events, LongSupplier delaysMs) {
     this.events = events;
     this.delaysMs = delaysMs;
+    if (events.hasNext()) {
+      readNext();
+    }
+    this.firstTimeMs = readUntilMs;
+  }
+
+  /** The time of the earliest event, or 0 if there is none. */
+  long firstTimeMs() {
+    return firstTimeMs;
   }
 
   @Override
@@ -32,13 +42,17 @@ final class ArrivalOrder implements Iterator<ArrivalOrder.Arrival> {
   @Override
   public Arrival next() {
     while (events.hasNext() && (underway.isEmpty() || underway.peek().atMs() > readUntilMs)) {
-      Event event = events.next();
-      readUntilMs = event.time();
-      underway.add(new Arrival(event.time() + delaysMs.getAsLong(), count++, event));
+      readNext();
     }
     if (underway.isEmpty()) {
       throw new NoSuchElementException();
     }
     return underway.remove();
+  }
+
+  private void readNext() {
+    Event event = events.next();
+    readUntilMs = event.time();
+    underway.add(new Arrival(event.time() + delaysMs.getAsLong(), count++, event));
   }
 }

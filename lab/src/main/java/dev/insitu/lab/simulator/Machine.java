@@ -77,7 +77,18 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   long nowMs() {
-    return clock.now(monotonicMs());
+    return exactOr(clock.now(monotonicMs()));
+  }
+
+  /** The time by which a site saves and closes. */
+  long savingMs() {
+    return exactOr(clock.notAhead(monotonicMs()));
+  }
+
+  private long exactOr(long learnedMs) {
+    return world.exactClockOffsetMs.isPresent()
+        ? monotonicMs() + world.exactClockOffsetMs.getAsLong()
+        : learnedMs;
   }
 
   /** Gives the machine a file that lists other coordinators. */
@@ -178,6 +189,9 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   private Moment moment() {
     return new Moment(
-        monotonicMs(), "boot " + boots, monotonicMs() - bootedMs, monotonicMs() + wallSkewMs);
+        monotonicMs(),
+        "boot " + boots,
+        monotonicMs() - bootedMs,
+        exactOr(monotonicMs() + wallSkewMs));
   }
 }

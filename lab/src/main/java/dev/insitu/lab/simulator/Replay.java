@@ -15,11 +15,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** Plays events, each saved at its own time, through a simulated cluster in which nothing fails. */
+/**
+ * Plays events, each saved at its own time, through a simulated cluster in which nothing fails and
+ * no clock errs.
+ */
 public final class Replay {
   /** Long enough after the last event for any alert that is not hopelessly late. */
   private static final long DRAIN_MS = 10_000;
@@ -53,7 +58,6 @@ public final class Replay {
   private final Schema stream;
   private final int threads;
   private final List<Runnable> readAhead = new ArrayList<>();
-  private final TimeOrigin origin = new TimeOrigin();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
   private long published;
@@ -79,10 +83,11 @@ public final class Replay {
         (coordinator, offset, record) -> {
           if (offset == published) {
             published++;
-            records.accept(origin.toTrace(record));
+            records.accept(record);
           }
           if (record instanceof Command.Alert alert) {
-            slowestAlertMs = Math.max(slowestAlertMs, world.timeline.nowMs() - alert.endMs());
+            slowestAlertMs =
+                Math.max(slowestAlertMs, world.machine(coordinator).nowMs() - alert.endMs());
           }
         };
   }
@@ -103,22 +108,25 @@ public final class Replay {
   public Outcome play(Iterator<Event> events) {
     List<Partition> sites =
         world.sites.values().stream().map(members -> members.get(0).partition).toList();
+    ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
+    long originMs = originMs(arrivals.firstTimeMs());
+    world.exactClockOffsetMs = OptionalLong.of(originMs);
     try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
       sites.forEach(Partition::flush);
       Map<String, List<Event>> instant = new LinkedHashMap<>();
       long lastMs = 0;
-      ArrivalOrder arrivals = new ArrivalOrder(origin.toSimulated(events), delaysMs);
       for (long read = 0; arrivals.hasNext(); read++) {
         ArrivalOrder.Arrival arrival = arrivals.next();
         Event event = arrival.event();
-        if (arrival.atMs() - lastMs > LONGEST_SILENCE_MS) {
+        long atMs = arrival.atMs() - originMs;
+        if (atMs - lastMs > LONGEST_SILENCE_MS) {
           throw new IllegalArgumentException(
               "over 30 days pass before event %d of the trace; check its time".formatted(read + 1));
         }
-        if (arrival.atMs() > lastMs) {
+        if (atMs > lastMs) {
           offer(instant, lastMs);
-          lastMs = arrival.atMs();
+          lastMs = atMs;
         }
         if (read % EVENTS_READ_AHEAD == 0) {
           advance(scheduler, lastMs);
@@ -136,6 +144,16 @@ public final class Replay {
       minutes.forEach(minute -> minute.rules.putAll(ruleNames.apportion(minute.accounts)));
       return new Outcome(minutes, slowestAlertMs);
     }
+  }
+
+  /**
+   * The cluster time at which the run begins. Every beat is simulated, so a trace in epoch time is
+   * played from the minute of its first event. One that begins within a day of 0 is played from 0.
+   */
+  private static long originMs(long firstTimeMs) {
+    return TimeUnit.MILLISECONDS.toDays(firstTimeMs) > 0
+        ? TimeUnit.MINUTES.toMillis(TimeUnit.MILLISECONDS.toMinutes(firstTimeMs))
+        : 0;
   }
 
   /** Starts the next stretch of the run, during which the events after it are read. */

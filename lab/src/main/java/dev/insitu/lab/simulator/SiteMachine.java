@@ -29,7 +29,7 @@ final class SiteMachine extends Machine {
 
   /** Saves an encoded batch. If this fails, the batch may have been saved all the same. */
   CompletableFuture<Receipt> save(byte[] batch) {
-    return log.append(this, site.entryFor(List.of(batch), clock().notAhead(monotonicMs())))
+    return log.append(this, site.entryFor(List.of(batch), savingMs()))
         .thenCompose(
             result -> {
               Receipt receipt = BatchCodec.receipts(result).get(0);
@@ -90,7 +90,7 @@ final class SiteMachine extends Machine {
       for (boolean behind = true; behind; ) {
         behind = site.catchUp();
       }
-      site.poll(clock().notAhead(monotonicMs()));
+      site.poll(savingMs());
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -42,6 +43,12 @@ final class World {
 
   /** The memory of each coordinator that starts from now on. */
   long budgetBytes = Long.MAX_VALUE;
+
+  /**
+   * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes
+   * by what it has learned from its peers, with the errors of that.
+   */
+  OptionalLong exactClockOffsetMs = OptionalLong.empty();
 
   Reader reader = (coordinator, offset, record) -> {};
   private final Map<String, Machine> machines = new LinkedHashMap<>();
