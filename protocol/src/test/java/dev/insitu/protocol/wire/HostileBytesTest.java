@@ -38,8 +38,8 @@ class HostileBytesTest {
     LinkEncoder encoder = new LinkEncoder(BEAT_MS);
     LinkDecoder decoder = new LinkDecoder(BEAT_MS);
     for (Message message : messages) {
-      assertThat(inKeyOrder(decoder.decode(encoder.encode(message))))
-          .isEqualTo(inKeyOrder(message));
+      assertThat(inKeyOrder(decoder.decode(encoder.encode(message)), true))
+          .isEqualTo(inKeyOrder(message, true));
     }
   }
 

@@ -19,8 +19,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -34,18 +36,39 @@ class LinkCodecTest {
 
   @Property(tries = 300)
   void everySequenceOfMessagesSurvives(@ForAll long seed) {
-    LinkEncoder encoder = new LinkEncoder(BEAT_MS);
+    List<Object> repeats = new ArrayList<>();
+    LinkEncoder encoder = encoderThatNotes(repeats);
     LinkDecoder decoder = new LinkDecoder(BEAT_MS);
-    Set<List<Long>> instants = new HashSet<>();
+    Map<List<Long>, Set<Integer>> lanesByInstant = new HashMap<>();
     for (Message message : Samples.many(60, new Samples(seed)::message)) {
+      repeats.clear();
       byte[] bytes = encoder.encode(message);
-      assertThat(inKeyOrder(decoder.decode(bytes))).isEqualTo(inKeyOrder(message));
-      long mayRepeat = pushesAtKnownInstants(message, instants);
-      assertThat((long) encoder.lastRecords())
-          .isBetween(recordsIn(message) - mayRepeat, recordsIn(message));
-      assertThat(encoder.lastRecordBytes())
-          .isBetween(Math.min(1, encoder.lastRecords()), recordsIn(message) > 0 ? bytes.length : 0);
+      assertThat((long) repeats.size())
+          .isLessThanOrEqualTo(pushesAtInstantsOfOtherLanes(message, lanesByInstant));
+      boolean pushesMayPass = !repeats.isEmpty();
+      assertThat(inKeyOrder(decoder.decode(bytes), pushesMayPass))
+          .isEqualTo(inKeyOrder(message, pushesMayPass));
+      assertThat(encoder.lastRecords()).isEqualTo(recordsIn(message) - repeats.size());
+      assertThat((long) encoder.lastRecordBytes())
+          .isBetween(Math.min(1, recordsIn(message)), recordsIn(message) > 0 ? bytes.length : 0L);
     }
+  }
+
+  @Test
+  void anEventIsOneRecordHoweverManyLanesPushIt() {
+    Message message =
+        reports(
+            List.of(
+                push(0, "+1", 60),
+                push(0, "+2", 70),
+                push(1, "+9", 60),
+                push(1, "+9", 80),
+                push(2, "+8", 60)));
+    LinkEncoder encoder = new LinkEncoder(BEAT_MS);
+
+    assertThat(inKeyOrder(new LinkDecoder(BEAT_MS).decode(encoder.encode(message))))
+        .isEqualTo(inKeyOrder(message));
+    assertThat(encoder.lastRecords()).isEqualTo(3);
   }
 
   /** Requests and answers cross each other, some requests are never answered, and some twice. */
@@ -158,23 +181,49 @@ class LinkCodecTest {
     return new LinkEncoder(BEAT_MS).encode(message);
   }
 
+  /** A repeat is a push that is coded as a reference to another lane's push of the same event. */
+  private static LinkEncoder encoderThatNotes(List<Object> repeats) {
+    return new LinkEncoder(
+        BEAT_MS,
+        new LinkContext(),
+        (record, lane, rule, bytes) -> {
+          if (record.getClass().getSimpleName().equals("Repeat")) {
+            repeats.add(record);
+          }
+        });
+  }
+
+  private static Statement push(int lane, String key, long duration) {
+    return new Statement.Push(
+        lane, key, 4_000, 9, Statement.Push.NO_SEQ, List.of(new Value.Int(duration)));
+  }
+
   private static Message reports(List<Statement> statements) {
     return new Message.Reports(Shards.ALL, false, 7, 8, 9, 0, 1, false, statements);
   }
 
   /** Sorts stably, so that only a change of order within a key makes a difference. */
   static Message inKeyOrder(Message message) {
+    return inKeyOrder(message, false);
+  }
+
+  /** Only in a message that has repeats may pushes pass each other. */
+  static Message inKeyOrder(Message message, boolean pushesMayPass) {
     Comparator<Statement> order =
         Comparator.comparing(s -> s.lane() + (s instanceof Statement.OfKey k ? "/" + k.key() : ""));
     if (message instanceof Message.Relay relay) {
-      return new Message.Relay(relay.from(), relay.to(), inKeyOrder(relay.message()));
+      return new Message.Relay(
+          relay.from(), relay.to(), inKeyOrder(relay.message(), pushesMayPass));
     } else if (message instanceof Message.Requests batch) {
       Comparator<Request> bySubject = Comparator.comparing(LinkCodecTest::subject);
       return new Message.Requests(
           batch.urgent(), batch.requests().stream().sorted(bySubject).toList());
     } else if (message instanceof Message.Reports reports) {
-
-      return reports.share(reports.shards(), withLeadingPushesSorted(reports.statements(), order));
+      return reports.share(
+          reports.shards(),
+          pushesMayPass
+              ? withLeadingPushesSorted(reports.statements(), order)
+              : reports.statements().stream().sorted(order).toList());
     } else if (message instanceof Message.Restatements restated) {
       return restated.share(
           restated.part().shards(), restated.statements().stream().sorted(order).toList());
@@ -203,16 +252,23 @@ class LinkCodecTest {
   }
 
   /** Only such a push can be another lane's copy of an event, which is no record of its own. */
-  private static long pushesAtKnownInstants(Message message, Set<List<Long>> instants) {
+  private static long pushesAtInstantsOfOtherLanes(
+      Message message, Map<List<Long>, Set<Integer>> lanesByInstant) {
     Message content = message instanceof Message.Relay relay ? relay.message() : message;
-    return content instanceof Message.Reports reports
-        ? reports.statements().stream()
-            .filter(
-                one ->
-                    one instanceof Statement.Push push
-                        && !instants.add(List.of(push.timeMs(), push.savedBeat())))
-            .count()
-        : 0;
+    List<Statement> statements =
+        content instanceof Message.Reports reports ? reports.statements() : List.of();
+    long count = 0;
+    for (Statement one :
+        statements.stream().sorted(Comparator.comparingInt(Statement::lane)).toList()) {
+      if (one instanceof Statement.Push push) {
+        Set<Integer> lanes =
+            lanesByInstant.computeIfAbsent(
+                List.of(push.timeMs(), push.savedBeat()), instant -> new HashSet<>());
+        lanes.add(push.lane());
+        count += lanes.size() > 1 ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   private static long recordsIn(Message message) {
