@@ -1,0 +1,164 @@
+package dev.insitu.coordinator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.evaluation.Allowances;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A shard that starts with nothing: it hears of every key at once, and of its sites one by one. */
+class ColdStartTest implements Workers {
+  private static final long NOW_MS = 60_000;
+  private static final int NEED = 200;
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT);
+          CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= %d;"""
+              .formatted(NEED));
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(
+              new Topology.Group("s0", List.of("s0a")), new Topology.Group("s1", List.of("s1a"))),
+          List.of(),
+          Topology.DEFAULT_BEAT_MS);
+  private static final SiteIds SITES = new SiteIds(TOPOLOGY);
+  private static final SiteId FIRST = SITES.all().get(0);
+  private static final SiteId SECOND = SITES.all().get(1);
+  private static final Lane LANE =
+      new Lane(LaneSpec.of(0, Plan.ADAPTIVE, SCRIPT.rules()), SCRIPT.streams());
+  private static final LaneRule RULE = LANE.members().get(0);
+
+  private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
+  private final List<SiteId> asked = new ArrayList<>();
+  private final Shard shard =
+      new Shard(
+          0,
+          new ShardEnvironment(
+              SITES,
+              new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()),
+              new AlertProposer(entry -> new CompletableFuture<>()),
+              this,
+              output -> {
+                if (output instanceof ShardOutput.ToSite request) {
+                  asked.add(request.site());
+                }
+              }));
+  private Allowances allowances =
+      new Allowances(SITES, TOPOLOGY.roster()).with(LANE, RULE, FIRST, Steps.NONE);
+
+  @Test
+  void anAllowanceThatHasSinceBeenGivenUpReopensTheWindowsThatItCovered() {
+    shard.acquire(
+        batch(
+            false,
+            IntStream.range(1, NEED)
+                .<Statement.OfKey>mapToObj(
+                    timeMs ->
+                        new Statement.Push(
+                            0, "+1", timeMs, 1, timeMs, List.of(new Value.Text("+1"))))
+                .toList()));
+    takeTurns();
+    assertThat(asked).isEmpty();
+
+    int level = LANE.allowance(RULE, TOPOLOGY.roster(), SECOND.name());
+    allowances =
+        allowances.with(LANE, RULE, SECOND, Steps.NONE.raise(Time.MIN_TIME, NOW_MS / 2, level));
+    shard.deliver(batch(true, List.of()));
+    takeTurns();
+
+    assertThat(asked).contains(SECOND);
+  }
+
+  @Test
+  void harmlessClaimsWaitForNoEvaluation() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    shard.acquire(batch(true, List.of()));
+    takeTurns();
+    shard.deliver(
+        new ShardBatch(List.of(news(claims(Lane.STANDARD_CLAIM))), contexts(true), false));
+
+    assertThat(takeTurns()).isEqualTo(1);
+  }
+
+  /** Each beat has the shard look at all open keys, which must not leave the turn a few of them. */
+  @Test
+  void aBacklogShrinksByAFixedPartWithEachBeat() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    List<Statement.OfKey> claims = claims(Level.WHOLE + 1);
+    shard.acquire(batch(true, claims));
+    for (int beat = 0; beat < 20; beat++) {
+      shard.deliver(batch(true, List.of()));
+      turns.remove().run();
+    }
+
+    assertThat(asked.size()).isGreaterThan(claims.size() / 10);
+  }
+
+  private static List<Statement.OfKey> claims(int level) {
+    return IntStream.range(0, 20_000)
+        .<Statement.OfKey>mapToObj(
+            key -> new Statement.Claim(0, "+" + key, Statement.ALL_RULES, 0, level))
+        .toList();
+  }
+
+  private int takeTurns() {
+    int taken = 0;
+    for (; !turns.isEmpty(); taken++) {
+      turns.remove().run();
+    }
+    return taken;
+  }
+
+  private ShardBatch batch(boolean hearsSecond, List<Statement.OfKey> fromFirst) {
+    return new ShardBatch(List.of(news(fromFirst)), contexts(hearsSecond), true);
+  }
+
+  private static ShardBatch.Statements news(List<Statement.OfKey> statements) {
+    return new ShardBatch.Statements(FIRST, ShardBatch.Kind.NEWS, false, statements);
+  }
+
+  private List<EvaluationContext> contexts(boolean hearsSecond) {
+    List<SitePosition> positions = List.of(position(true), position(hearsSecond));
+    return List.of(
+        EvaluationContext.of(NOW_MS, TOPOLOGY, LANE, SITES.all(), allowances, positions));
+  }
+
+  private static SitePosition position(boolean heard) {
+    return new SitePosition(
+        heard, TOPOLOGY.beatOf(NOW_MS), Shards.NONE, Time.MIN_TIME, Time.MIN_TIME, Time.MIN_TIME);
+  }
+
+  @Override
+  public void execute(Runnable turn) {
+    turns.add(turn);
+  }
+
+  @Override
+  public void executeCostly(int level, String rule, CostlyTask task) {
+    throw new AssertionError("no key is costly");
+  }
+}
