@@ -8,6 +8,7 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
+import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
@@ -262,6 +263,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       unreachable = unreachableNow;
       LOG.info("The sites that can't be heard are now {}", unreachable);
     }
+  }
+
+  ClusterView view() {
+    return coordinator.liveness().view();
   }
 
   @Override
