@@ -45,6 +45,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The language**
 - [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies.
+- [Evidence that shows each step of a pattern](pattern-evidence.md).
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).

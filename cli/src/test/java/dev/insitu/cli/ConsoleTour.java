@@ -102,6 +102,34 @@ final class ConsoleTour implements AutoCloseable {
     photograph("fraud");
   }
 
+  void seeEachStepOfAPattern() throws IOException {
+    plant(
+        "+385913333333",
+        "+88216000003",
+        "0,s0,%s,%s,3,0.01,0.9",
+        "20000,s1,%s,%s,700,0.97,0.1",
+        "40000,s1,%s,%s,700,0.97,0.1");
+    open("+385913333333");
+    assertThat(page.locator("#evidence h2")).containsText("84.6%");
+    assertThat(page.locator("#evidence tbody td:last-child"))
+        .hasText(new String[] {"0.0%", "0.0%", "84.6%"});
+    photograph("pattern");
+  }
+
+  /** A few of 5,000 callers prove nothing by themselves, which is no probability to show. */
+  void seeNoZeroUnderAnAlertWithPartOfItsEvents() throws IOException {
+    String rows =
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> "0,s%d,+38592%05d,+88216000004,30,true,0\n".formatted(i % 3, i))
+            .collect(joining());
+    cluster.run("send", "--end-now", cluster.file("planted.csv", HEADER + rows));
+    open("+88216000004");
+    assertThat(page.locator("#evidence")).containsText("only some of its window's events");
+    assertThat(page.locator("#evidence table")).not().containsText("%");
+    assertThat(page.locator("#rise")).hasCount(0);
+    photograph("partial");
+  }
+
   void seeMarkupAsText() throws IOException {
     plant(MARKUP, "<b>" + MARKUP);
     open(MARKUP);

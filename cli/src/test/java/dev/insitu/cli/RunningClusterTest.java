@@ -97,6 +97,8 @@ class RunningClusterTest {
     try (ConsoleTour tour = new ConsoleTour(cluster, chromium.get())) {
       tour.signIn();
       tour.followAFraudToItsEvidence();
+      tour.seeEachStepOfAPattern();
+      tour.seeNoZeroUnderAnAlertWithPartOfItsEvents();
       tour.seeMarkupAsText();
       tour.seeACutSite();
       tour.createARuleAfterAMistake();

@@ -6,6 +6,7 @@ import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Cost;
+import dev.insitu.rules.probability.PatternEvidence;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class LaneRule {
   private final LaneSpec.Member spec;
   private final Rule rule;
   private final Evaluator evaluator;
+  private final @Nullable PatternEvidence patternEvidence;
   private final List<Filter> filters;
   private final double[] shares;
   private final Projection columns;
@@ -45,6 +47,7 @@ public final class LaneRule {
     this.spec = spec;
     this.rule = rule;
     this.evaluator = Evaluator.of(rule);
+    this.patternEvidence = PatternEvidence.of(rule, evaluator);
     this.filters = Filter.of(rule);
     this.certain = Filter.isCertain(rule);
     this.shares = new double[filters.size()];
@@ -89,6 +92,11 @@ public final class LaneRule {
 
   public Evaluator evaluator() {
     return evaluator;
+  }
+
+  /** Null unless the rule is a pattern. */
+  public @Nullable PatternEvidence patternEvidence() {
+    return patternEvidence;
   }
 
   public List<Filter> filters() {

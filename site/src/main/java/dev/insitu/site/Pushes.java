@@ -3,11 +3,17 @@ package dev.insitu.site;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Projection;
+import dev.insitu.rules.probability.PatternEvidence;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The events of one key that one report pushes, and the columns that each of them takes along. */
@@ -19,6 +25,12 @@ final class Pushes {
 
   /** A site sends no more of one window again, as an alert shows only a few. */
   private static final int MOST_EXHIBITS = 8;
+
+  /**
+   * So many events go as exhibits for each step of a pattern. The site can't know which of them fit
+   * in with those of other sites.
+   */
+  private static final int EXHIBITS_PER_STEP = 8;
 
   /** Three events of this weight may be a hit, and be alerted without a pull. */
   private static final double DECISIVE = 1.0 / 3;
@@ -32,6 +44,13 @@ final class Pushes {
   private final KeyHistory history;
   private final KeyEvents events;
   private final Map<Long, Push> pushes = new TreeMap<>();
+
+  /** The events that may show the steps of each pattern that is watched or pulled. */
+  private final Map<PatternEvidence, List<SavedEvent>> stepCandidates = new HashMap<>();
+
+  /** The numbers of the events that go as exhibits, whatever they weigh. */
+  private final Set<Long> shown = new HashSet<>();
+
   private @Nullable LaneRule pulled;
 
   Pushes(Lane lane, KeyHistory history, KeyEvents events) {
@@ -56,6 +75,10 @@ final class Pushes {
                 evidence || before.evidence(),
                 before.cause()));
     rule.chargePush();
+    PatternEvidence pattern = rule.rule().patternEvidence();
+    if (watched && pattern != null) {
+      stepCandidates.computeIfAbsent(pattern, unused -> new ArrayList<>()).add(saved);
+    }
   }
 
   /** Whether the rule has the event once this report has arrived. */
@@ -68,28 +91,46 @@ final class Pushes {
     pulled = rule;
   }
 
-  /** Sends the heavy pushed events of a span again, as exhibits, unless they were sent as such. */
+  /**
+   * Sends again, as exhibits, the pushed events of a span that are heavy or are the likeliest for a
+   * step, unless they were sent as such.
+   */
   void exhibit(LaneRule rule, long fromMs, long untilMs) {
     if (history.newestSentMs < fromMs) {
       return;
     }
-    events.from(fromMs).stream()
-        .filter(
-            saved ->
-                saved.event().time() >= fromMs
-                    && saved.event().time() < untilMs
-                    && history.isKnownTo(rule, saved.seq()))
-        .filter(saved -> rule.isRelevant(saved.event()) && rule.isHeavy(saved.event()))
-        .limit(MOST_EXHIBITS)
-        .filter(saved -> !Objects.requireNonNull(history.sent(saved.seq())).exhibit())
-        .forEach(
-            saved ->
-                pushes.putIfAbsent(saved.seq(), new Push(saved, rule.columns(), true, rule.id())));
+    Stream<SavedEvent> sent =
+        events.from(fromMs).stream()
+            .filter(
+                saved ->
+                    saved.event().time() >= fromMs
+                        && saved.event().time() < untilMs
+                        && history.isKnownTo(rule, saved.seq())
+                        && rule.isRelevant(saved.event()));
+    PatternEvidence pattern = rule.patternEvidence();
+    List<SavedEvent> wanted =
+        pattern == null
+            ? sent.filter(saved -> rule.isHeavy(saved.event())).limit(MOST_EXHIBITS).toList()
+            : pattern.likeliest(sent.toList(), SavedEvent::event, EXHIBITS_PER_STEP);
+    for (SavedEvent saved : wanted) {
+      if (!Objects.requireNonNull(history.sent(saved.seq())).exhibit()) {
+        pushes.putIfAbsent(saved.seq(), new Push(saved, rule.columns(), true, rule.id()));
+        shown.add(saved.seq());
+      }
+    }
   }
 
   void addTo(List<Note> notes, List<RuleFilter> rules) {
     Push specimen = specimen();
-    pushes.values().forEach(push -> notes.add(note(push, push == specimen, rules)));
+    if (specimen != null) {
+      shown.add(specimen.saved().seq());
+    }
+    stepCandidates.forEach(
+        (pattern, candidates) ->
+            pattern
+                .likeliest(candidates, SavedEvent::event, EXHIBITS_PER_STEP)
+                .forEach(saved -> shown.add(saved.seq())));
+    pushes.values().forEach(push -> notes.add(note(push, rules)));
   }
 
   /**
@@ -109,7 +150,7 @@ final class Pushes {
   /**
    * An event that goes a second time takes the columns of all rules, so that it won't go a third.
    */
-  private Note note(Push push, boolean specimen, List<RuleFilter> rules) {
+  private Note note(Push push, List<RuleFilter> rules) {
     long seq = push.saved().seq();
     KeyHistory.Sent before = history.sent(seq);
     Projection columns = before == null ? push.columns() : before.columns().and(push.columns());
@@ -125,7 +166,7 @@ final class Pushes {
     // A key's first heavy events are often a fraud's. Later ones are asked for again if they
     // matter.
     boolean exhibit =
-        specimen
+        shown.contains(seq)
             || push.evidence() && history.sentCount() == 0 && pushes.size() == 1
             || before != null && before.exhibit()
             || (weight <= LaneRule.HEAVY

@@ -11,7 +11,6 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -147,10 +146,12 @@ public record EvaluationContext(
       WorkBudget work) {
     List<Command.Exhibit> evidence =
         Evidence.select(
+            member,
             counted.stream()
-                .filter(event -> event.seq() >= 0)
-                .sorted(Comparator.comparingDouble(event -> -event.weight(member, work)))
-                .map(event -> new Command.Exhibit(event.seq(), event.event())));
+                .filter(PushedEvent::isExhibit)
+                .map(event -> new Command.Exhibit(event.seq(), event.event()))
+                .toList(),
+            work);
     Rule rule = member.rule();
     return new Command.Alert(
         revision,

@@ -134,10 +134,7 @@ public final class KeyEvaluation {
         return;
       }
       boolean known = !held && all.isKnownHit(endMs);
-      boolean lacksEvidence =
-          known
-              && planner.mayPullEvidence()
-              && PushedEvent.lackExhibits(heard.window(endMs), member, work);
+      boolean lacksEvidence = known && planner.mayPullEvidence() && heard.lacksExhibits(endMs);
       if (known && !lacksEvidence && raise(endMs, complete)) {
         continue;
       }

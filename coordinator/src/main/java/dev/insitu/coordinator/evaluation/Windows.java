@@ -138,6 +138,20 @@ final class Windows {
         || member.evaluator().isHit(window, work);
   }
 
+  /**
+   * Whether an alert for this hit would show too little, and the sites have more. The exhibits of a
+   * pattern should be a hit by themselves, as then they show each step.
+   */
+  boolean lacksExhibits(long endMs) {
+    List<PushedEvent> window = window(endMs);
+    if (member.patternEvidence() == null) {
+      return PushedEvent.lackExhibits(window, member, work);
+    }
+    List<PushedEvent> basis = tails(window).stream().filter(this::isHit).findFirst().orElse(window);
+    List<PushedEvent> exhibits = basis.stream().filter(PushedEvent::isExhibit).toList();
+    return exhibits.size() < basis.size() && !isHit(exhibits);
+  }
+
   private List<Event> between(long firstMs, long lastMs) {
     return events.subList(
         PushedEvent.indexOf(known, firstMs), PushedEvent.indexOf(known, lastMs + 1));

@@ -35,7 +35,7 @@ final class PullRound {
   private static final int LEAST_QUOTA = 16;
   private static final int PARTIAL_ROUNDS = 2;
 
-  /** A window with more events than this has exhibits enough among its light ones. */
+  /** An aggregate's window with more events than this has exhibits enough among its light ones. */
   private static final int MOST_LOOKED_AT = 1024;
 
   final PullPlan plan;
@@ -88,8 +88,11 @@ final class PullRound {
               }
             });
     if (plan.level() == Level.NONE && plan.urgent()) {
-      // An alert may follow, and wants the heavy events as exhibits.
-      for (SiteId site : holdersOfExhibits(state, rule, context)) {
+      // An alert may follow, and wants the steps or the heavy events as exhibits.
+      for (SiteId site :
+          rule.patternEvidence() != null
+              ? holdersOfSteps(state, rule, context)
+              : holdersOfExhibits(state, rule, context)) {
         weights.putIfAbsent(site, 0.0);
       }
     }
@@ -152,5 +155,16 @@ final class PullRound {
       }
     }
     return holders;
+  }
+
+  /** Any event that has a pattern's columns may be a step, however light it is. */
+  private List<SiteId> holdersOfSteps(KeyState state, LaneRule rule, EvaluationContext context) {
+    return PushedEvent.between(state.events(), plan.events().firstMs(), plan.events().lastMs())
+        .stream()
+        .filter(pushed -> !pushed.isExhibit() && pushed.columns().covers(rule.columns()))
+        .map(PushedEvent::site)
+        .distinct()
+        .filter(context::hears)
+        .toList();
   }
 }

@@ -35,14 +35,19 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
     return rule.weight(event);
   }
 
+  /** Whether it came with all that an alert shows of it. */
+  public boolean isExhibit() {
+    return seq >= 0;
+  }
+
   /** Whether it is a large part of a hit, and came without what an alert shows of it. */
   public boolean isWantedAsExhibit(LaneRule rule, WorkBudget work) {
-    return seq < 0 && countsFor(rule, work) && rule.isHeavy(event);
+    return !isExhibit() && countsFor(rule, work) && rule.isHeavy(event);
   }
 
   /** Whether an alert on these events would have too little evidence, and their sites have more. */
   public static boolean lackExhibits(List<PushedEvent> window, LaneRule rule, WorkBudget work) {
-    return window.stream().filter(pushed -> pushed.seq >= 0).limit(ENOUGH_EXHIBITS).count()
+    return window.stream().filter(PushedEvent::isExhibit).limit(ENOUGH_EXHIBITS).count()
             < ENOUGH_EXHIBITS
         && window.stream().anyMatch(pushed -> pushed.isWantedAsExhibit(rule, work));
   }

@@ -85,6 +85,6 @@ class AlertProposerTest {
 
   @Test
   void evidenceIsLimitedInBytes() {
-    assertThat(Evidence.select(Collections.nCopies(8, BULKY).stream())).hasSize(4);
+    assertThat(Evidence.fitting(Collections.nCopies(8, BULKY).stream())).hasSize(4);
   }
 }

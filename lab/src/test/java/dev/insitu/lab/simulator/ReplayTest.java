@@ -10,7 +10,10 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.WorkBudget;
 import dev.insitu.site.CentralCost;
 import dev.insitu.site.SavedEvent;
 import java.io.IOException;
@@ -51,6 +54,35 @@ class ReplayTest {
         examples(),
         TrafficSpec.of(Scenario.STORM, 1, 12, 1_000, 25 * MINUTE_MS).withFrauds(0.01, 40_000),
         plan);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Plan.class)
+  void theEvidenceOfAPatternIsAMatchByItself(Plan plan) throws IOException {
+    Rule pattern = examples().rules().get(2);
+    Evaluator evaluator = Evaluator.of(pattern);
+    Traffic traffic =
+        new Traffic(
+            TrafficSpec.of(Scenario.ORDINARY, 9, 4, 300, 4 * MINUTE_MS).withFrauds(0.4, 40_000));
+    List<Double> shown = new ArrayList<>();
+    new Replay(
+            examples(),
+            Traffic.CALLS,
+            traffic.sites(),
+            Replay.Settings.of(plan),
+            record -> {
+              if (record instanceof Command.Alert alert && alert.rule().equals(pattern.name())) {
+                shown.add(
+                    evaluator.probability(
+                        alert.evidence().stream().map(Command.Exhibit::event).toList(),
+                        WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE)));
+              }
+            })
+        .play(traffic.all());
+
+    assertThat(shown)
+        .hasSizeGreaterThan(10)
+        .allMatch(probability -> probability >= pattern.threshold() - Rule.TOLERANCE);
   }
 
   @Test

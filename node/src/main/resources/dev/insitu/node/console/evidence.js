@@ -8,6 +8,7 @@ const RIGHT = 64;
 const TRACK = 28;
 const PLOT = 96;
 const LEAST_LABEL_GAP = 36;
+const LEAST_SHOWN = 0.001;
 
 let wanted;
 
@@ -38,15 +39,17 @@ function details(alert, events, columns, rise, width) {
   const x = (ms) => width - RIGHT - ((alert.end - ms) / spanMs) * (width - LEFT - RIGHT - 16);
   const scores = columns.filter((column) => column.type === "UNCERTAIN_BOOLEAN").map(({ name }) => name);
   const used = scores.filter((name) => rise.text.split(/\W+/).includes(name));
+  // A few of a large window's events often prove nothing by themselves, and a line at 0% would mislead.
+  const rose = rise.complete || rise.steps.some((step) => step.probability >= LEAST_SHOWN);
   return [
     html("h3", {}, used.length > 0 ? `Events by site, with the chance of ${used.join(" or ")}` : "Events by site"),
     timeline(events, used, x, width),
-    html("h3", {}, "How the probability rose, computed from the events shown"),
-    risePlot(alert, rise, firstMs, x, width),
+    rose && html("h3", {}, "How the probability rose, computed from the events shown"),
+    rose && risePlot(alert, rise, firstMs, x, width),
     !rise.complete && html("p", { class: "note" },
-      `The alert carries only some of its window's events, so the line is a lower bound. ` +
+      `The alert carries only some of its window's events${rose ? ", so the line is a lower bound" : ""}. ` +
       `All of them give ${percent(alert.probability)}.`),
-    table(events, columns, rise.steps),
+    table(events, columns, rose ? rise : null),
     html("details", {}, html("summary", {}, "The rule, as it was then"), html("pre", {}, rise.text)),
   ];
 }
@@ -92,14 +95,19 @@ function risePlot(alert, rise, firstMs, x, width) {
     label(end, y(0) + 16, "middle", preciseClock(alert.end)));
 }
 
-function table(events, columns, steps) {
+function table(events, columns, rise) {
   const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
   const text = (value) => typeof value !== "object" ? String(value)
     : Object.entries(value ?? {}).map(([outcome, chance]) => `${outcome} (${chance})`).join(", ");
-  const soFar = (event) => steps.find((step) => step.site === event.site && step.seq === event.seq).probability;
+  const soFar = (event) => {
+    const { probability } = rise.steps.find((step) => step.site === event.site && step.seq === event.seq);
+    if (rise.complete) return percent(probability);
+    return probability < LEAST_SHOWN ? "–" : `≥ ${percent(probability)}`;
+  };
   return html("div", { class: "scroll" }, html("table", {},
-    html("thead", {}, row("th", ["time", "site", ...columns.map(({ name }) => name), "match so far"])),
+    html("thead", {}, row("th", ["time", "site", ...columns.map(({ name }) => name), ...(rise ? ["match so far"] : [])])),
     html("tbody", {}, events.map((event) => row("td", [
-      preciseClock(event.time), event.site, ...columns.map(({ name }) => text(event[name] ?? null)), percent(soFar(event)),
+      preciseClock(event.time), event.site, ...columns.map(({ name }) => text(event[name] ?? null)),
+      ...(rise ? [soFar(event)] : []),
     ])))));
 }
