@@ -115,14 +115,6 @@ class ExpressionTest {
   }
 
   @Test
-  void aLowerBoundLetsNegativeValuesBeSaved() {
-    assertThat(SummedColumns.of(rule("", "HAVING SUM(amount * n) > 5 OR MAX(n) > 1")))
-        .hasToString("{1, 2}");
-    assertThat(SummedColumns.of(rule("", "WHERE amount > 0 HAVING SUM(amount + ABS(n)) > 5")))
-        .hasToString("{}");
-  }
-
-  @Test
   void filtersRuleOutWhatTheImpliedBoundsDo() {
     List<Event> known = List.of(payment(100), payment(100));
     Filter travel = Filter.of(rule("", "PATTERN (a b) DEFINE b AS b.site <> a.site")).get(0);

@@ -10,12 +10,10 @@ import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.SummedColumns;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.LoadEstimate;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -143,18 +141,6 @@ public final class Site {
     return state == null
         ? new EventPage(new Schema(stream, List.of()), List.of())
         : state.store().page(stream, fromSeq, limit);
-  }
-
-  /** The columns of a stream that some rule sums, and that must therefore not be negative. */
-  public BitSet summedColumns(String stream) {
-
-    BitSet columns = new BitSet();
-    for (Rule rule : rules()) {
-      if (rule.stream().name().equals(stream)) {
-        columns.or(SummedColumns.of(rule));
-      }
-    }
-    return columns;
   }
 
   /** The rules that are in force, or about to be. */

@@ -1,5 +1,6 @@
 package dev.insitu.benchmarks.micro;
 
+import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.lab.traffic.Cells;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
@@ -36,7 +37,7 @@ public class IngestBenchmark {
 
   @Param public BatchFormat format;
 
-  private final Intake intake = new Intake("s0", Traffic.CALLS, new BitSet(), 0, 0);
+  private final Intake intake = new Intake("s0", Traffic.CALLS, NegativeSums.NONE, 0, 0);
   private byte[] body;
 
   @Setup

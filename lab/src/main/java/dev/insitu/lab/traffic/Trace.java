@@ -1,8 +1,11 @@
 package dev.insitu.lab.traffic;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.NegativeSums;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
@@ -14,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -25,6 +29,8 @@ public final class Trace implements Iterator<Event>, Closeable {
   private final CsvRows rows;
   private final List<Schema.Column> columns;
   private final TimeColumn times;
+  private final NegativeSums negativeSums;
+  private final WorkBudget sumChecks = new WorkBudget(Long.MAX_VALUE, () -> false);
   private final int timeField;
   private final int siteField;
   private final int[] valueFields;
@@ -32,7 +38,8 @@ public final class Trace implements Iterator<Event>, Closeable {
   private long lastMs = Long.MIN_VALUE;
   private boolean hasRow;
 
-  private Trace(CsvRows rows, Schema schema, TimeColumn times) {
+  private Trace(CsvRows rows, Schema schema, List<Rule> rules, TimeColumn times) {
+    this.negativeSums = NegativeSums.of(schema, rules);
     this.times = times;
     this.rows = rows;
     this.columns = schema.columns();
@@ -43,13 +50,15 @@ public final class Trace implements Iterator<Event>, Closeable {
   }
 
   public static Trace open(Path file, Schema schema) throws IOException {
-    return open(file, schema, new TimeColumn(null));
+    return open(file, schema, List.of(), new TimeColumn(null));
   }
 
-  public static Trace open(Path file, Schema schema, TimeColumn times) throws IOException {
+  /** An event that would lower a sum of these rules is a mistake, as it is at a site. */
+  public static Trace open(Path file, Schema schema, List<Rule> rules, TimeColumn times)
+      throws IOException {
     CsvRows rows = new CsvRows(file);
     try {
-      return new Trace(rows, schema, times);
+      return new Trace(rows, schema, rules, times);
     } catch (RuntimeException e) {
       rows.close();
       throw e;
@@ -109,6 +118,10 @@ public final class Trace implements Iterator<Event>, Closeable {
     if (event.time() < lastMs) {
       throw rows.mistake(
           "time falls from %d to %d; sort the trace by time".formatted(lastMs, event.time()));
+    }
+    Optional<String> complaint = negativeSums.complaint(event, sumChecks);
+    if (complaint.isPresent()) {
+      throw rows.mistake(complaint.get());
     }
     lastMs = event.time();
     hasRow = rows.advance();

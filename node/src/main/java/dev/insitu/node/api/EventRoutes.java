@@ -18,7 +18,6 @@ import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -75,8 +74,7 @@ final class EventRoutes {
         request.header("Idempotency-Key").map(key -> identify(key, stream, request.body()));
     long nowMs = site.clusterMs(request.arrival().monotonicMs());
     long shiftMs = shiftMs(request, nowMs);
-    BitSet summed = site.summedColumns(stream.name());
-    Intake intake = new Intake(site.site(), stream, summed, nowMs, shiftMs);
+    Intake intake = new Intake(site.site(), stream, site.negativeSums(stream), nowMs, shiftMs);
     String source = request.header("Source").orElse(request.connection());
     Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())

@@ -1,9 +1,10 @@
 package dev.insitu.node.api;
 
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.Batch;
 import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
-import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,8 +20,8 @@ public interface SiteApi extends NodeApi {
     return false;
   }
 
-  /** The columns of this stream that some rule adds up. */
-  BitSet summedColumns(String stream);
+  /** The check of this stream's events against the sums of the rules in force. */
+  NegativeSums negativeSums(Schema stream);
 
   /**
    * Completes once the batch is durable. If it fails with 429 it is not saved, and otherwise it may

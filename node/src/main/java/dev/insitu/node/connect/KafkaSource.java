@@ -108,7 +108,7 @@ public final class KafkaSource implements Connector {
                     new IOException(
                         "the cluster has no stream %s yet for the topic %s"
                             .formatted(source.stream(), source.topic())));
-    Intake intake = new Intake(site.site(), stream, site.summedColumns(stream.name()), nowMs, 0);
+    Intake intake = new Intake(site.site(), stream, site.negativeSums(stream), nowMs, 0);
     List<Batch> batches = new ArrayList<>();
     int count = 0;
     for (TopicPartition partition : records.partitions()) {

@@ -87,7 +87,7 @@ final class CsvDecoder {
   }
 
   private Value number(int column, String cell) {
-    return events.number(column, events.wholeNumber(column, cell));
+    return new Value.Int(events.wholeNumber(column, cell));
   }
 
   private double chance(int column, String cell) {

@@ -4,8 +4,10 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Gathers a batch's events cell by cell, and makes the checks that all formats share. */
@@ -19,6 +21,9 @@ final class EventBuilder {
   /** Values that a sender leaves out take no room in the body, but they do in memory. */
   private static final int MAX_FILLED_BYTES = 2 << 20;
 
+  /** The work of finding out whether any rule would sum a batch's negative values. */
+  private static final long MAX_SUM_CHECK_UNITS = 100 * WorkBudget.UNITS_PER_MILLISECOND;
+
   /** How far from 1 the probabilities of a column's outcomes may sum. */
   private static final double SUM_TOLERANCE = 1e-9;
 
@@ -27,6 +32,7 @@ final class EventBuilder {
   private final Intake intake;
   private final List<Schema.Column> columns;
   private final List<Event> events = new ArrayList<>();
+  private final WorkBudget sumChecks = WorkBudget.of(MAX_SUM_CHECK_UNITS);
   private long line = 1;
   private Value[] values;
   private long filledBytes;
@@ -102,9 +108,23 @@ final class EventBuilder {
     if (!timed) {
       setTime(intake.untimedMs() - intake.shiftMs());
     }
-    events.add(new Event(timeMs, intake.site(), List.of(values)));
+    Event event = new Event(timeMs, intake.site(), List.of(values));
+    checkSums(event);
+    events.add(event);
     values = new Value[values.length];
     timed = false;
+  }
+
+  private void checkSums(Event event) {
+    try {
+      Optional<String> complaint = intake.negativeSums().complaint(event, sumChecks);
+      if (complaint.isPresent()) {
+        throw bad(complaint.get());
+      }
+    } catch (WorkBudget.Exceeded tooCostly) {
+      throw bad(
+          "the batch has too many negative values to test against the rules: send it in parts");
+    }
   }
 
   List<Event> finish() {
@@ -146,22 +166,12 @@ final class EventBuilder {
     throw bad(column, "must be a whole number of at most 64 bits, not " + quote(text));
   }
 
-  Value number(int column, long number) {
-    if (number < 0 && intake.summedColumns().get(column)) {
-      throw bad(column, "must not be negative, because a rule sums it");
-    }
-    return new Value.Int(number);
-  }
-
   /** Reads a BOOLEAN or a DECIMAL. Nothing is rounded. */
   Value exact(int column, String text) {
     Schema.Column declared = columns.get(column);
-    Value.Int held =
-        declared
-            .parse(text)
-            .orElseThrow(
-                () -> bad(column, "must be " + declared.expected() + ", not " + quote(text)));
-    return number(column, held.number());
+    return declared
+        .parse(text)
+        .orElseThrow(() -> bad(column, "must be " + declared.expected() + ", not " + quote(text)));
   }
 
   double probability(int column, double probability) {

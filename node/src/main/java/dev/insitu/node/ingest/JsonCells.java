@@ -51,7 +51,7 @@ final class JsonCells {
   }
 
   private Value number(JsonParser json, int column) throws IOException {
-    return events.number(column, wholeNumber(json, column));
+    return new Value.Int(wholeNumber(json, column));
   }
 
   /** Takes a number's own digits, so that it never passes through a double. */
@@ -92,7 +92,7 @@ final class JsonCells {
       }
       Value value =
           numbers
-              ? events.number(column, events.wholeNumber(column, json.currentName()))
+              ? new Value.Int(events.wholeNumber(column, json.currentName()))
               : events.text(column, json.currentName());
       json.nextToken();
       outcomes.add(new Value.Outcome(value, probability(json, column)));

@@ -18,7 +18,9 @@ import dev.insitu.node.replication.RaftLog;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.Batch;
 import dev.insitu.site.BatchCodec;
 import dev.insitu.site.EventPage;
@@ -27,7 +29,6 @@ import dev.insitu.site.Site;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +72,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private volatile boolean begun;
   private volatile boolean startedWithEvents;
   private volatile Message.Catalog catalog = Message.Catalog.NONE;
-  private volatile Map<String, BitSet> summedColumns = Map.of();
+  private volatile Map<Schema, NegativeSums> negativeSums = Map.of();
+  private List<Rule> checkedRules = List.of();
 
   public SiteNode(Chassis chassis) {
     this.chassis = chassis;
@@ -167,10 +169,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       statsReporter.poll(
           site, leading, monotonicMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
-      summedColumns =
-          site.catalog().streams().stream()
-              .map(Schema::name)
-              .collect(toUnmodifiableMap(name -> name, site::summedColumns));
+      compileSumChecks();
       catalog = site.catalog();
       chassis.rulesFileCheck().compareWith(catalog);
       startedWithEvents |= !begun && site.savedEvents() > 0;
@@ -260,8 +259,22 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public BitSet summedColumns(String stream) {
-    return summedColumns.getOrDefault(stream, new BitSet());
+  public NegativeSums negativeSums(Schema stream) {
+    return negativeSums.getOrDefault(stream, NegativeSums.NONE);
+  }
+
+  /** A rule holds its stream's columns, so a new column makes a new rule too. */
+  private void compileSumChecks() {
+    List<Rule> rules = site.rules();
+    if (!rules.equals(checkedRules)) {
+      checkedRules = rules;
+      negativeSums =
+          rules.stream()
+              .map(Rule::stream)
+              .distinct()
+              .collect(
+                  toUnmodifiableMap(stream -> stream, stream -> NegativeSums.of(stream, rules)));
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.insitu.protocol.wire.link.LinkEncoder;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.Batch;
 import dev.insitu.site.BatchCodec;
 import dev.insitu.site.EventPage;
@@ -20,7 +21,6 @@ import dev.insitu.site.Site;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -91,8 +91,8 @@ final class WarmupSite implements SiteApi, Network {
   }
 
   @Override
-  public BitSet summedColumns(String stream) {
-    return site.summedColumns(stream);
+  public NegativeSums negativeSums(Schema stream) {
+    return NegativeSums.of(stream, site.rules());
   }
 
   @Override

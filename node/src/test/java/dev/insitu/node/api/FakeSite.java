@@ -2,11 +2,12 @@ package dev.insitu.node.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.Batch;
 import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,8 +35,8 @@ final class FakeSite extends FakeNode implements SiteApi {
   }
 
   @Override
-  public BitSet summedColumns(String stream) {
-    return new BitSet();
+  public NegativeSums negativeSums(Schema stream) {
+    return NegativeSums.NONE;
   }
 
   @Override

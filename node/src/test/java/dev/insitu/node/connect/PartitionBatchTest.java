@@ -7,7 +7,7 @@ import dev.insitu.node.ingest.Intake;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
-import java.util.BitSet;
+import dev.insitu.rules.probability.NegativeSums;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -19,7 +19,7 @@ class PartitionBatchTest {
   private static final long NOW_MS = 1_000_000_000_000L;
   private static final String GOOD = "{\"n\":1}";
   private static final Schema STREAM = Script.parse("CREATE STREAM s (n INT);").streams().get(0);
-  private static final Intake INTAKE = new Intake("s0", STREAM, new BitSet(), NOW_MS, 0);
+  private static final Intake INTAKE = new Intake("s0", STREAM, NegativeSums.NONE, NOW_MS, 0);
 
   @Test
   void anEventWithoutATimeHasItsRecordsButNeverAFutureOne() {

@@ -15,8 +15,8 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.probability.NegativeSums;
 import java.math.BigDecimal;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -170,7 +170,7 @@ class BatchFormatTest {
             "CREATE STREAM s (a TEXT, b TEXT NULL, c INT DEFAULT 7, d TEXT DEFAULT '"
                 + "x".repeat(99)
                 + "')");
-    Intake intake = new Intake("s0", stream, new BitSet(), NOW_MS, 0);
+    Intake intake = new Intake("s0", stream, NegativeSums.NONE, NOW_MS, 0);
     for (List<Event> events :
         List.of(
             CSV.decode("a,b\nx,".getBytes(UTF_8), intake),
@@ -183,9 +183,25 @@ class BatchFormatTest {
   }
 
   @Test
+  void aNegativeValueIsRefusedOnlyIfARuleWouldSumIt() {
+    Script script =
+        Script.parse(
+            """
+            CREATE STREAM s (kind TEXT, amount INT);
+            CREATE RULE sales ON s WITHIN 1 MINUTE WHERE kind = 'sale' HAVING SUM(amount) > 5;
+            """);
+    Schema stream = script.streams().get(0);
+    Intake intake = new Intake("s0", stream, NegativeSums.of(stream, script.rules()), NOW_MS, 0);
+
+    assertThat(CSV.decode("kind,amount\nrefund,-3".getBytes(UTF_8), intake)).hasSize(1);
+    assertThatThrownBy(() -> CSV.decode("kind,amount\nsale,-3".getBytes(UTF_8), intake))
+        .hasMessageContaining("the rule sales would sum it");
+  }
+
+  @Test
   void decimalsAndBooleansComeBackAsTheyWereSent() {
     Schema stream = Script.parseStream("CREATE STREAM s (sum DECIMAL(18, 2), paid BOOLEAN)");
-    Intake intake = new Intake("s0", stream, new BitSet(), NOW_MS, 0);
+    Intake intake = new Intake("s0", stream, NegativeSums.NONE, NOW_MS, 0);
     // No double has this value.
     String fields = "\"sum\":-9007199254740993.10,\"paid\":true}";
     for (List<Event> events :

@@ -6,7 +6,8 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Schema.Column;
 import dev.insitu.rules.Schema.Type;
-import java.util.BitSet;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.probability.NegativeSums;
 import java.util.List;
 
 /** A stream with a column of every type, of which {@code cost} is summed. */
@@ -25,8 +26,14 @@ final class Samples {
               new Column("land", Type.UNCERTAIN_TEXT),
               new Column("cost", Type.UNCERTAIN_INT)));
 
+  private static final Script RULES =
+      Script.parse(
+          STREAM.text()
+              + "\nCREATE RULE dear ON calls PARTITION BY who WITHIN 1 MINUTE"
+              + " HAVING SUM(cost) > 9 WITH PROBABILITY >= 0.5;");
+
   static final Intake INTAKE =
-      new Intake("s0", STREAM, BitSet.valueOf(new long[] {1 << COST}), NOW_MS, SHIFT_MS);
+      new Intake("s0", STREAM, NegativeSums.of(STREAM, RULES.rules()), NOW_MS, SHIFT_MS);
 
   private Samples() {}
 
