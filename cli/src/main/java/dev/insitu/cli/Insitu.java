@@ -12,6 +12,7 @@ import dev.insitu.cli.lab.BenchCommand;
 import dev.insitu.cli.lab.DemoCommand;
 import dev.insitu.cli.lab.FieldCommand;
 import dev.insitu.cli.lab.OrdealCommand;
+import dev.insitu.cli.lab.RecoveryCommand;
 import dev.insitu.cli.lab.ReferenceCommand;
 import dev.insitu.cli.lab.RulebooksCommand;
 import dev.insitu.cli.lab.SimulateCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.ScopeType;
       SweepCommand.class,
       RulebooksCommand.class,
       OrdealCommand.class,
+      RecoveryCommand.class,
       TrafficCommand.class,
       BenchCommand.class,
       FieldCommand.class,

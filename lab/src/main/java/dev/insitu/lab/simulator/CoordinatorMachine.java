@@ -9,13 +9,15 @@ import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.node.chassis.Chassis;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.WorkBudget;
 import java.util.List;
 
 /**
- * A simulated coordinator. Its shards take their first turn at once, and further work takes time.
+ * A simulated coordinator. Unless it has a {@link Processor}, its shards take their first turn at
+ * once, and only further work takes time.
  */
 final class CoordinatorMachine extends Machine implements Workers {
   private static final long POLL_MS = 20;
@@ -80,7 +82,10 @@ final class CoordinatorMachine extends Machine implements Workers {
 
   @Override
   public void execute(Runnable turn) {
-    if (inTurn) {
+    Processor processor = processor();
+    if (processor != null) {
+      processor.takeTurn(turn);
+    } else if (inTurn) {
       after(TURN_MS, () -> execute(turn));
     } else {
       inTurn = true;
@@ -106,10 +111,15 @@ final class CoordinatorMachine extends Machine implements Workers {
   private void poll() {
     LivenessTracker liveness = coordinator.liveness();
     liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
-    coordinator.poll(nowMs());
+    Processor processor = processor();
+    if (processor == null) {
+      coordinator.poll(nowMs());
+    } else {
+      processor.poll(() -> coordinator.poll(nowMs()));
+    }
     liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
     clock().followLead(liveness.view().assignment().lead(), monotonicMs());
-    after(POLL_MS, this::poll);
+    after(processor == null ? POLL_MS : Chassis.POLL_MS, this::poll);
   }
 
   private AlertProposer newProposer() {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated process, which can be killed, started again and paused. It has clocks of its own. */
 abstract sealed class Machine implements Network permits SiteMachine, CoordinatorMachine {
@@ -26,6 +27,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   /** The cluster as this machine's deployment file has it. */
   Topology topology;
 
+  private @Nullable Processor processor;
   private ClusterClock clock;
   private Optional<ClockMemory> clockMemory = Optional.empty();
   private long wallSkewMs;
@@ -58,6 +60,11 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   /** Counts the starts of this machine. */
   int life() {
     return life;
+  }
+
+  /** The threads of this life, if the world has {@link Hardware}. */
+  @Nullable Processor processor() {
+    return processor;
   }
 
   boolean isUp() {
@@ -113,6 +120,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     up = true;
     life++;
     clock = newClock();
+    processor = world.hardware == null ? null : new Processor(this, world.hardware);
     boot();
     tendClock();
     log.join(this);

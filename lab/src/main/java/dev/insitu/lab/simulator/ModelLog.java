@@ -279,7 +279,8 @@ final class ModelLog {
 
   private void trim() {
     if (leader instanceof SiteMachine site && site.isRunning()) {
-      long index = world.replays ? site.site().trimIndex() : firstIndex + entries.size();
+      long index =
+          world.replays.test(site.location) ? site.site().trimIndex() : firstIndex + entries.size();
       entries.subList(0, (int) Math.max(0, index - firstIndex)).clear();
       firstIndex = Math.max(firstIndex, index);
     }

@@ -16,18 +16,34 @@ import org.jspecify.annotations.Nullable;
  * the processor's cache.
  */
 final class ParallelScheduler implements AutoCloseable {
-  private static final long LOOKAHEAD_MS = SimulatedNetwork.LEAST_ROUND_TRIP_MS / 2;
 
-  /** Waking other threads takes about as long as running so many sites. */
+  /** Waking other threads takes about as long as running so many sites with little traffic. */
   private static final int LEAST_SHARED = 32;
 
   private final Partition coordinators;
   private final List<Partition> sites;
   private final ForkJoinPool pool;
+  private final int leastShared;
+  private final long lookaheadMs;
   private final List<Partition> due = new ArrayList<>();
   private @Nullable ForkJoinTask<?> running;
 
   ParallelScheduler(Partition coordinators, List<Partition> sites, int threads) {
+    this(coordinators, sites, threads, LEAST_SHARED, SimulatedNetwork.LEAST_ROUND_TRIP_MS / 2);
+  }
+
+  /**
+   * Sites run side by side whenever at least {@code leastShared} of them have work. No message
+   * between locations may take less than {@code lookaheadMs}.
+   */
+  ParallelScheduler(
+      Partition coordinators,
+      List<Partition> sites,
+      int threads,
+      int leastShared,
+      long lookaheadMs) {
+    this.lookaheadMs = lookaheadMs;
+    this.leastShared = leastShared;
     this.coordinators = coordinators;
     this.sites = sites;
     this.pool = new ForkJoinPool(threads);
@@ -41,9 +57,9 @@ final class ParallelScheduler implements AutoCloseable {
     running =
         pool.submit(
             () -> {
-              while (coordinators.timeline.nowMs() + 3 * LOOKAHEAD_MS <= untilMs) {
-                runSites(coordinators.timeline.nowMs() + LOOKAHEAD_MS);
-                coordinators.runUntil(coordinators.timeline.nowMs() + 2 * LOOKAHEAD_MS);
+              while (coordinators.timeline.nowMs() + 3 * lookaheadMs <= untilMs) {
+                runSites(coordinators.timeline.nowMs() + lookaheadMs);
+                coordinators.runUntil(coordinators.timeline.nowMs() + 2 * lookaheadMs);
               }
             });
   }
@@ -63,7 +79,7 @@ final class ParallelScheduler implements AutoCloseable {
         due.add(site);
       }
     }
-    boolean shared = pool.getParallelism() > 1 && due.size() >= LEAST_SHARED;
+    boolean shared = pool.getParallelism() > 1 && due.size() >= leastShared;
     (shared ? due.parallelStream() : due.stream()).forEach(site -> site.runUntil(untilMs));
     due.forEach(Partition::flush);
   }

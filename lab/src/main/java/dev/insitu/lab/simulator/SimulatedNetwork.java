@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * The simulated network. Messages really go through the link codec, over connections that keep
  * their order, take time by distance and size, and lose what is in flight when they break.
  */
-final class SimulatedNetwork {
+sealed class SimulatedNetwork permits QueuedNetwork {
   static final int LEAST_ROUND_TRIP_MS = 20;
   private static final int MOST_ROUND_TRIP_MS = 150;
 
@@ -24,7 +24,7 @@ final class SimulatedNetwork {
   private static final long CONGESTED_MS = 150;
 
   /** TCP's and TLS's handshakes, with their headers; half of it for each direction. */
-  private static final int HANDSHAKE_BYTES = 1_000;
+  static final int HANDSHAKE_BYTES = 1_000;
 
   private record Way(String from, String to) {}
 

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.node.chassis.Chassis;
 import dev.insitu.protocol.Message;
 import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Receipt;
@@ -51,7 +52,17 @@ final class SiteMachine extends Machine {
   void boot() {
     site = newSite();
     retrying = false;
-    beat();
+    Processor processor = processor();
+    if (processor == null) {
+      beat();
+    } else {
+      pollOften(processor);
+    }
+  }
+
+  private void pollOften(Processor processor) {
+    processor.poll(this::poll);
+    after(Chassis.POLL_MS, () -> pollOften(processor));
   }
 
   @Override

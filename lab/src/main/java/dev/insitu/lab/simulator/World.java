@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster: the real site and coordinator code on a simulated clock and network. */
 final class World {
@@ -38,8 +40,11 @@ final class World {
   final List<CoordinatorMachine> coordinators = new ArrayList<>();
   final ModelLog alertLog;
 
-  /** Whether all members of a site follow its log. If none will fail, one is enough, and faster. */
-  final boolean replays;
+  /** The sites whose members all follow the log. If none will fail, one is enough, and faster. */
+  final Predicate<String> replays;
+
+  /** Without it, only the sites' lines are limited, and nearly all work takes no time. */
+  final @Nullable Hardware hardware;
 
   /** The memory of each coordinator that starts from now on. */
   long budgetBytes = Long.MAX_VALUE;
@@ -65,12 +70,27 @@ final class World {
       boolean replays,
       boolean partitioned,
       long seed) {
+    this(topology, script, plan, site -> replays, partitioned, null, seed);
+  }
+
+  World(
+      Topology topology,
+      Script script,
+      Plan plan,
+      Predicate<String> replays,
+      boolean partitioned,
+      @Nullable Hardware hardware,
+      long seed) {
+    this.hardware = hardware;
     this.topology = topology;
     this.script = script;
     this.plan = plan;
     this.replays = replays;
     SplittableRandom random = new SplittableRandom(seed);
-    this.fabric = new SimulatedNetwork(topology.beatMs(), random.nextLong());
+    this.fabric =
+        hardware == null
+            ? new SimulatedNetwork(topology.beatMs(), random.nextLong())
+            : new QueuedNetwork(topology, hardware);
     for (Topology.Group site : topology.sites()) {
       Partition partition = partitioned ? new Partition() : hub;
       ModelLog log = new ModelLog(this, partition, random.split(), false);
@@ -78,10 +98,10 @@ final class World {
           site.members().stream()
               .map(name -> new SiteMachine(name, site.name(), this, log))
               .toList();
-      members.subList(0, replays ? members.size() : 1).forEach(log::enrol);
+      members.subList(0, replays.test(site.name()) ? members.size() : 1).forEach(log::enrol);
       members.forEach(member -> machines.put(member.name, member));
       sites.put(site.name(), members);
-      partition.timeline.every(replays ? 20 : 1_000, log::tend);
+      partition.timeline.every(replays.test(site.name()) ? 20 : 1_000, log::tend);
     }
     alertLog = new ModelLog(this, hub, random.split(), true);
     for (Topology.Group team : topology.teams()) {

@@ -21,8 +21,8 @@ import java.util.function.Supplier;
  * those links take them. One that is dropped there starts its site's recovery anew, so they wait
  * here until there is room.
  */
-final class Inbox {
-  private static final int LIMIT_BYTES = 32 * 1024;
+public final class Inbox {
+  public static final int LIMIT_BYTES = 32 * 1024;
   private static final int LINGERS_PER_LOOK = 5;
 
   private record Delivery(String from, Message message, int bytes) {}
@@ -54,6 +54,11 @@ final class Inbox {
     this.channel = channel;
   }
 
+  /** Whether a message is held back while a link to a neighbour lags. */
+  public static boolean waitsForNeighbours(Message message) {
+    return message instanceof Message.Restatements;
+  }
+
   void deliver(String from, Message message) {
     if (message instanceof Message.Relay relay && !maySpeakFor(from, relay.from())) {
       throw new SecurityException("it claims to speak for " + relay.from());
@@ -71,7 +76,7 @@ final class Inbox {
 
   private void handOn() {
     while (!waiting && !held.isEmpty()) {
-      boolean paced = held.element().message() instanceof Message.Restatements;
+      boolean paced = waitsForNeighbours(held.element().message());
       waiting = paced;
       if (paced && neighboursLag.getAsBoolean()) {
         Timers.schedule(

@@ -7,13 +7,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * All that waits to go to one peer: messages, whose size can only be guessed until a connection
  * encodes them, and bytes that the kernel has yet to take. Safe for concurrent use.
  */
-final class Outbox {
+public final class Outbox {
   /** An eighth of a second of a 1 Mbit/s link. */
   static final int CONGESTED_BYTES = 16 * 1024;
 
@@ -32,29 +32,31 @@ final class Outbox {
   private static final int MESSAGE_GUESS_BYTES = 32;
   private static final int RECORD_GUESS_BYTES = 10;
 
-  private record Waiting(Message message, long sinceNanos) {}
+  private record Waiting(Message message, long sinceMs) {}
 
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final LinkCounters counters;
   private final int congestedBytes;
+  private final LongSupplier clockMs;
   private long backlogBytes;
 
-  Outbox(boolean distant, LinkCounters counters) {
+  public Outbox(boolean distant, LinkCounters counters, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.congestedBytes = distant ? CONGESTED_BYTES : NEAR_CONGESTED_BYTES;
     this.counters = counters;
   }
 
-  synchronized void offer(Message message) {
+  public synchronized void offer(Message message) {
     if (backlogBytes >= FULL_BYTES) {
       counters.add(Count.DROPPED_MESSAGES, 1);
     } else {
-      waiting.add(new Waiting(message, System.nanoTime()));
+      waiting.add(new Waiting(message, clockMs.getAsLong()));
       backlogBytes += guessBytes(message);
     }
   }
 
   /** Takes the first messages. They count as backlog until {@link #adjust} says otherwise. */
-  synchronized List<Message> take() {
+  public synchronized List<Message> take() {
     List<Message> messages = new ArrayList<>();
     for (int bytes = 0; bytes < BATCH_BYTES && !waiting.isEmpty(); ) {
       Message message = waiting.remove().message();
@@ -65,30 +67,28 @@ final class Outbox {
   }
 
   /** Drops the messages that have waited too long to be of use, and tells whether any are left. */
-  synchronized boolean hasMessages() {
-    long now = System.nanoTime();
-    while (!waiting.isEmpty()
-        && now - waiting.element().sinceNanos()
-            > TimeUnit.MILLISECONDS.toNanos(LinkTimeouts.DELIVERY_MS)) {
+  public synchronized boolean hasMessages() {
+    long nowMs = clockMs.getAsLong();
+    while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs() > LinkTimeouts.DELIVERY_MS) {
       backlogBytes -= guessBytes(waiting.remove().message());
       counters.add(Count.DROPPED_MESSAGES, 1);
     }
     return !waiting.isEmpty();
   }
 
-  synchronized void adjust(long bytes) {
+  public synchronized void adjust(long bytes) {
     backlogBytes += bytes;
   }
 
-  synchronized boolean isCongested() {
+  public synchronized boolean isCongested() {
     return backlogBytes >= congestedBytes;
   }
 
-  synchronized boolean lags() {
+  public synchronized boolean lags() {
     return backlogBytes >= LAGGING_BYTES;
   }
 
-  static int guessBytes(Message message) {
+  public static int guessBytes(Message message) {
     if (message instanceof Message.Relay relay) {
       return guessBytes(relay.message());
     }

@@ -69,7 +69,7 @@ final class Peer {
     this.distant = distant;
     this.arbiter = arbiter;
     this.counters = counters;
-    this.outbox = new Outbox(distant, counters);
+    this.outbox = new Outbox(distant, counters, Peer::nowMs);
     this.loop = loop;
     this.dialer = dialer;
   }

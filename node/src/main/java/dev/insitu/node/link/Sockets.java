@@ -28,9 +28,9 @@ public final class Sockets {
   private static final int KEEPALIVE_SECONDS = 300;
 
   /** Linux doubles this. It is then half a second of a 1 Mbit/s link. */
-  private static final int SEND_BUFFER_BYTES = 32 * 1024;
+  public static final int SEND_BUFFER_BYTES = 32 * 1024;
 
-  private static final int UNSENT_LIMIT_BYTES = 8 * 1024;
+  public static final int UNSENT_LIMIT_BYTES = 8 * 1024;
 
   private Sockets() {}
 

@@ -9,12 +9,12 @@ import java.util.Locale;
  * behind a backlog of reports and checkpoints, and a busy coordinator would be taken for dead.
  * Messages keep their order only within a class.
  */
-enum TrafficClass {
+public enum TrafficClass {
   DATA,
   HEARTBEATS,
   ALERT_LOG;
 
-  static TrafficClass of(Message message) {
+  public static TrafficClass of(Message message) {
     if (message instanceof Message.Heartbeat) {
       return HEARTBEATS;
     }

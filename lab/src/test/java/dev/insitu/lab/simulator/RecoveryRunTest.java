@@ -1,0 +1,72 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.history.Violation;
+import dev.insitu.lab.simulator.PlannedFault.Action;
+import dev.insitu.lab.traffic.Scenario;
+import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Tests the benchmark itself: that its limits bind, and that its check notices when they do. */
+class RecoveryRunTest {
+  private static final long SPAN_MS = 30_000;
+
+  @Test
+  void ampleHardwareKeepsEveryPromiseAndThreadsChangeNothing() throws IOException {
+    List<PlannedFault> faults =
+        List.of(
+            new PlannedFault(Action.KILL, "s1", 5_000, 4_000),
+            new PlannedFault(Action.CUT, "s2", 12_000, 4_000),
+            new PlannedFault(Action.KILL, "active-last", 24_000, 4_000));
+    RecoveryReport report = run(1, 1, faults, 1);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.faults()).noneMatch(RecoveryReport.Inflicted::skipped);
+    assertThat(report.delays()).hasSizeGreaterThan(20);
+    assertThat(run(1, 1, faults, 2).steps()).isEqualTo(report.steps());
+  }
+
+  @Test
+  void aNarrowLineIsFilledAndMakesAlertsLate() throws IOException {
+    RecoveryReport report = run(0.002, 1, List.of(), 1);
+
+    // The line takes 2,500 bytes in a step.
+    assertThat(report.steps())
+        .allSatisfy(step -> assertThat(step.mostFromSite()).isBetween(2_490L, 2_510L));
+    assertThat(report.count(Violation.Kind.LATE) + report.count(Violation.Kind.MISSED))
+        .isPositive();
+  }
+
+  @Test
+  void slowCoordinatorsAreBusyAndMakeAlertsLate() throws IOException {
+    RecoveryReport report = run(1, 1_000, List.of(), 1);
+
+    assertThat(report.steps()).anyMatch(step -> step.load() > 0.9);
+    assertThat(report.count(Violation.Kind.LATE) + report.count(Violation.Kind.MISSED))
+        .isPositive();
+  }
+
+  private static RecoveryReport run(
+      double siteMbits, double slowdown, List<PlannedFault> faults, int threads)
+      throws IOException {
+    TrafficSpec traffic =
+        TrafficSpec.of(Scenario.MIXED, 1, 4, 4_000, SPAN_MS).withFraudsPerMinute(120, 1_000);
+    return new RecoveryRun(
+            new RecoveryRun.Settings(
+                Script.parse(Files.readString(Path.of("../examples/rules.sql"))),
+                List.of(traffic),
+                50,
+                6,
+                new Hardware(siteMbits, 10, List.of(80), 4, slowdown, false),
+                Long.MAX_VALUE,
+                faults,
+                true))
+        .run(threads, step -> {});
+  }
+}
