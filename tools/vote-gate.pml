@@ -3,8 +3,10 @@
  * tools/check-vote-gate runs it with Spin, and journal/vote-gate.md explains the rule.
  *
  * It checks that no leader is elected without an entry that was committed in an earlier term, and
- * that no two different entries are committed at one index. The only assumption is the one that
- * nothing can do without: a member never loses the last copy of a committed entry.
+ * that no two different entries are committed at one index. Disks may be emptied or replaced by
+ * copies even if they hold the last copies of an entry, and the group must then stop. The operator's
+ * override is not modelled. Two losses that no member can see are left out: all three disks at once,
+ * and the last copy of an entry after a disk that was once swapped out has come back.
  *
  * A request and the receiver's handling of it are one step. The answer is counted in that step but
  * acted on in a later one, so the sender may use it after the receiver has crashed and forgotten.
@@ -22,7 +24,7 @@
 #define RESTARTS 2
 #endif
 /* Each of these switches off one part of the gate: NO_FLOOR, NO_LOG_CHECK, NO_WITNESS,
- * NO_SENT_ENTRIES, NO_SECOND_ROUND. */
+ * NO_SENT_ENTRIES, NO_SECOND_ROUND, NO_INTACT_MARK. */
 
 #define NOBODY 3
 #define FOLLOWER 0
@@ -37,8 +39,9 @@
 #define CUT(l, n) ((l) >> (4 * (LENGTH(l) - (n))))
 #define EXTENDS(l, p) (LENGTH(l) >= LENGTH(p) && CUT(l, LENGTH(p)) == (p))
 
-/* `mark` is the run that last wrote a disk which was known to be current, or 0. */
-typedef Disk { byte term; byte vote = NOBODY; short log; byte mark }
+/* `mark` is the run that last wrote a disk which was known to be current, or 0. `intact` is the
+ * mark that outlives a restart. */
+typedef Disk { byte term; byte vote = NOBODY; short log; byte mark; bool intact }
 
 Disk disk[3];
 Disk aside[3];        /* an earlier copy, or the very disk that was once swapped out */
@@ -61,7 +64,10 @@ byte met[9] = 1;      /* met[3 * w + m] is the latest run of m that w has met */
 bool vouches[9];
 byte polled[9];       /* the run that last answered a member that is not yet trusted */
 
+byte doubtful[3];     /* the set of members that last answered that their disks are not intact */
+
 byte restarts;
+bool swappedBack;
 short committed;
 byte committedIn;
 
@@ -81,11 +87,12 @@ byte committedIn;
 #define OTHERS_HOLD(m) (HOLDS((m + 1) % 3) || HOLDS((m + 2) % 3))
 
 inline copy(to, from) {
-  to.term = from.term; to.vote = from.vote; to.log = from.log; to.mark = from.mark
+  to.term = from.term; to.vote = from.vote; to.log = from.log; to.mark = from.mark;
+  to.intact = from.intact
 }
 
 inline discard(d) {
-  d.term = 0; d.vote = NOBODY; d.log = 0; d.mark = 0
+  d.term = 0; d.vote = NOBODY; d.log = 0; d.mark = 0; d.intact = false
 }
 
 inline follow(one, newTerm) {
@@ -97,7 +104,7 @@ inline follow(one, newTerm) {
 }
 
 inline clearGate(g) {
-  heard[g] = 0; termFloor[g] = 0; best[g] = 0; catchUpAt[g] = 0; catchUpTerm[g] = 0;
+  heard[g] = 0; doubtful[g] = 0; termFloor[g] = 0; best[g] = 0; catchUpAt[g] = 0; catchUpTerm[g] = 0;
   answered[3 * g] = 0; answered[3 * g + 1] = 0; answered[3 * g + 2] = 0;
   polled[3 * g] = 0; polled[3 * g + 1] = 0; polled[3 * g + 2] = 0
 }
@@ -107,7 +114,7 @@ inline crash(c) {
 }
 
 inline trust(who) {
-  trusted[who] = true; disk[who].mark = runOf[who];
+  trusted[who] = true; disk[who].mark = runOf[who]; disk[who].intact = true;
   clearGate(who)
 }
 
@@ -132,6 +139,12 @@ inline restart(who) {
   :: else
   fi
 }
+
+#ifdef NO_INTACT_MARK
+#define ENOUGH_DISKS(m) true
+#else
+#define ENOUGH_DISKS(m) (disk[m].intact || doubtful[m] == 0)
+#endif
 
 #ifdef NO_WITNESS
 #define PROVEN(m, o) (previous[m] != 0)
@@ -172,7 +185,7 @@ end:
           fi
        fi }
   :: d_step { /* It has heard from everyone, and starts Raft at their highest term. */
-       !trusted[m] && (heard[m] | 1 << m) == 7 ->
+       !trusted[m] && (heard[m] | 1 << m) == 7 && ENOUGH_DISKS(m) ->
        best[m] = 1 + MAX(answered[3 * m + (m + 1) % 3], answered[3 * m + (m + 2) % 3]);
 #ifndef NO_FLOOR
        if
@@ -187,11 +200,12 @@ end:
   :: d_step { /* Somebody copies its disk. A copy has no valid mark. */
        restarts < RESTARTS && m < RESTARTS && aside[m].term == 0 && aside[m].mark == 0 &&
        unsynced[m] == 0 ->
-       copy(aside[m], disk[m]); aside[m].mark = 0 }
+       copy(aside[m], disk[m]); aside[m].mark = 0; aside[m].intact = false }
   :: d_step { /* It restarts on its own disk. */
        MAY_RESTART(m) -> crash(m); restart(m) }
   :: d_step { /* It restarts on the other disk, which is empty at first. */
-       MAY_RESTART(m) && OTHERS_HOLD(m) ->
+       MAY_RESTART(m) && (OTHERS_HOLD(m) || (!aside[m].intact && !swappedBack)) ->
+       swappedBack = swappedBack || aside[m].intact;
        crash(m); copy(spare, aside[m]); copy(aside[m], disk[m]); copy(disk[m], spare); restart(m) }
   od
 }
@@ -209,6 +223,7 @@ end:
        :: else
        fi;
 #endif
+       doubtful[m] = (disk[o].intact -> doubtful[m] & ~(1 << o) : doubtful[m] | 1 << o);
        meet(o, m); meet(m, o);
        if
        :: !started[m] && disk[o].term > termFloor[m] -> termFloor[m] = disk[o].term
@@ -268,6 +283,7 @@ end:
 init {
   atomic {
     disk[0].mark = 1; disk[1].mark = 1; disk[2].mark = 1;
+    disk[0].intact = true; disk[1].intact = true; disk[2].intact = true;
     run member(0); run member(1); run member(2);
     run link(0, 1); run link(0, 2); run link(1, 0); run link(1, 2); run link(2, 0); run link(2, 1)
   }

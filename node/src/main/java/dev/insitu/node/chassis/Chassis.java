@@ -202,7 +202,8 @@ public final class Chassis implements AutoCloseable {
     if (!node.equals(config.name())) {
       throw Problem.conflict("this node is " + config.name() + ", not " + node);
     } else if (!log.forceVote()) {
-      throw Problem.conflict(node + " is not waiting for an absent member, so nothing was done");
+      throw Problem.conflict(
+          node + " is not waiting for an absent member or a lost disk, so nothing was done");
     }
   }
 

@@ -25,6 +25,11 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
+  public void onGeneration(long generation) {
+    run(() -> replica.onGeneration(generation));
+  }
+
+  @Override
   public void onLeadership(boolean leading) {
     run(() -> replica.onLeadership(leading));
   }

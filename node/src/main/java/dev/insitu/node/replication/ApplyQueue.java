@@ -40,6 +40,7 @@ public final class ApplyQueue {
   private long handedTerm;
   private long handedIndex;
   private long appliedIndex;
+  private long generation;
   private volatile long leadingTerm = NOT_LEADING;
   private volatile boolean closed;
 
@@ -73,6 +74,7 @@ public final class ApplyQueue {
     }
     call(
         () -> {
+          enterTerm(position.term());
           byte[] result =
               entry.length == 0
                   ? ByteBuffer.allocate(Long.BYTES).putLong(index).array()
@@ -81,6 +83,13 @@ public final class ApplyQueue {
           finish(index, answer, result);
         });
     return true;
+  }
+
+  private void enterTerm(long term) {
+    if (LogPosition.generation(term) > generation) {
+      generation = LogPosition.generation(term);
+      replica.onGeneration(generation);
+    }
   }
 
   private synchronized boolean rewritesHistory(LogPosition position) {
@@ -187,6 +196,7 @@ public final class ApplyQueue {
     call(
         () -> {
           if (term != leadingTerm) {
+            enterTerm(term);
             leadingTerm = term;
             replica.onLeadership(term != NOT_LEADING);
           }

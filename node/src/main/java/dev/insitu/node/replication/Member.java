@@ -106,6 +106,9 @@ final class Member {
         .ifPresent(term -> raft.orElseThrow().stand(term));
     if (raft.isEmpty() && gate.termFloor().isPresent()) {
       startRaft(gate.termFloor().getAsLong());
+    } else if (gate.termFloor().orElse(0) > store.term()) {
+      // An override has raised the floor since Raft started.
+      raft.orElseThrow().stand(gate.termFloor().getAsLong());
     }
     appends.tick();
     if (raft.isPresent() && !gate.isOpen() && catchUp.isDone()) {
@@ -113,6 +116,9 @@ final class Member {
     }
     if (gate.trustsDisk()) {
       store.markAsCurrent();
+    } else if (gate.isForced() && store.term() >= gate.termFloor().orElseThrow()) {
+      // The new generation is on the disk, so a restart need not ask the operator again.
+      store.markAsIntact();
     }
     if (++ticks % TICKS_A_SECOND == 0 && gate.isOpen() && scrub.isDone()) {
       scrub = CompletableFuture.runAsync(() -> maintain(trimBefore), workers);

@@ -56,8 +56,14 @@ public final class RaftLog implements ReplicatedLog {
    */
   public static RaftLog open(LogSettings settings, Replica replica, Executor replicaExecutor)
       throws IOException {
+    // The sites remember what the coordinators' log was, but nobody can refill a site's.
+    boolean restorable = settings.profile() == LogSettings.Profile.WIDE;
     return open(
-        settings, new LogFolder(settings.directory()), replica, replicaExecutor, VoteGate::new);
+        settings,
+        new LogFolder(settings.directory()),
+        replica,
+        replicaExecutor,
+        members -> new VoteGate(members, restorable));
   }
 
   static RaftLog open(
@@ -160,6 +166,13 @@ public final class RaftLog implements ReplicatedLog {
     Member running = member;
     if (running == null || failure().isPresent()) {
       return failure().or(() -> Optional.of("the log is closed"));
+    }
+    List<String> lost = running.monitor.hasLeader() ? List.of() : running.monitor.withLostDisks();
+    if (!lost.isEmpty() && running.monitor.unreachable().isEmpty()) {
+      return Optional.of(
+          ("the disks of %s are empty, copied or damaged, and may have held the only copies of acknowledged data."
+                  + " Put back the disks that they last ran on, or accept the loss with 'insitu force-vote %s'")
+              .formatted(String.join(" and ", lost), lost.get(0)));
     } else if (running.monitor.hasLeader() || running.monitor.unreachable().isEmpty()) {
       return running.gate.isOpen() && running.monitor.hasLeader()
           ? Optional.empty()
@@ -179,20 +192,27 @@ public final class RaftLog implements ReplicatedLog {
     }
     return Optional.of(
         ("%s can't prove that its disk is current, so it may not vote until it hears"
-                + " from %s. Start %2$s, on an empty disk if need be, or see 'insitu force-vote'")
+                + " from %s. Start %2$s on its own disk, which may hold the only copy of acknowledged"
+                + " data. If that disk is gone, accept the loss with 'insitu force-vote %1$s'")
             .formatted(gated.get(0), names));
   }
 
   @Override
   public boolean forceVote() {
     Member running = member;
-    if (running == null || running.gate.admitsSomeCandidate()) {
+    if (running == null || running.gate.trustsDisk() || running.monitor.hasLeader()) {
+      return false;
+    }
+    List<String> lost = running.monitor.withLostDisks();
+    List<String> absent = running.monitor.unreachable();
+    if (absent.isEmpty() && !lost.contains(settings.self())) {
       return false;
     }
     LOG.warn(
-        "{}: the operator accepts the loss of entries that only {} may hold",
+        "{}: the operator accepts the loss of acknowledged entries. Lost disks: {}. Absent members: {}",
         settings.self(),
-        running.monitor.unreachable());
+        lost,
+        absent);
     running.gate.override();
     return true;
   }

@@ -65,9 +65,10 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
-   * Lets this member vote although it can't prove that its disk is current, and has not heard from
-   * every member. Entries that only the absent ones hold are then lost, acknowledged or not.
-   * Returns false, and does nothing, if this member is not waiting for that.
+   * Lets this member vote although it can't prove that its disk is current, and other members are
+   * absent or have lost their disks. Entries that only those held are then lost, acknowledged or
+   * not, and every replica is told by {@link Replica#onGeneration}. Returns false, and does
+   * nothing, if this member is not waiting for that.
    */
   default boolean forceVote() {
     return false;
@@ -94,6 +95,13 @@ public interface ReplicatedLog extends AutoCloseable {
     default Optional<byte[]> restoreEntry(long lastIndex) {
       return Optional.empty();
     }
+
+    /**
+     * The entries that follow were written after a {@link #forceVote}, and acknowledged ones may be
+     * missing before them. Every member is told at the same place in the log, and again when it
+     * replays that place or starts after it. The number rises with each such event.
+     */
+    default void onGeneration(long generation) {}
 
     /** Told true only once every entry of earlier leaders has been applied. */
     void onLeadership(boolean leading);

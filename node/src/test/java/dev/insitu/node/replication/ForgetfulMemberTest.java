@@ -5,8 +5,12 @@ import static dev.insitu.node.replication.Group.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.election.VoteGate;
+import dev.insitu.node.replication.peers.Call;
+import dev.insitu.node.replication.peers.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +48,41 @@ class ForgetfulMemberTest {
 
       group.start(trap.leader());
       group.assertAllHold(trap.acknowledged());
+      assertThat(group.names).allMatch(name -> group.tape(name).beforeGenerations.isEmpty());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void losingBothCopiesTakesTheOperatorAndShowsAtOnePlaceInEveryLog(Disk disk) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      Trap trap = springTrap(group, disk);
+      group.wipeDisk(trap.leader());
+      group.start(trap.leader());
+      Thread.sleep(TIME_TO_GO_WRONG_MS);
+      assertThat(group.names).noneMatch(name -> group.tape(name).leading);
+      group.awaitLostDisks(group.except(trap.laggard()));
+
+      group.stopAll();
+      for (String name : group.names) {
+        group.start(name);
+      }
+      group.awaitLostDisks(group.except(trap.laggard()));
+
+      assertThat(group.log(trap.leader()).forceVote()).isTrue();
+      group.assertAllHold(List.of("early4"));
+      assertOneLossAfter("early4", group);
+      group.stopAll();
+      group.startAll();
+      assertOneLossAfter("early4", group);
+    }
+  }
+
+  private static void assertOneLossAfter(String text, Group group) {
+    for (String name : group.names) {
+      assertThat(group.tape(name).beforeGenerations)
+          .singleElement()
+          .satisfies(before -> assertThat(before).endsWith(text, "last"));
     }
   }
 
@@ -110,6 +149,49 @@ class ForgetfulMemberTest {
   }
 
   @Test
+  void itsVoteInTheHighestKnownTermIsSpent() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String leader = group.leader();
+      String forgetful = group.except(leader).get(0);
+      String candidate = group.except(leader).get(1);
+      group.stop(forgetful);
+      group.wipeDisk(forgetful);
+      group.start(forgetful);
+      group.awaitCaughtUp(group.names);
+      long term = group.log(forgetful).term();
+      LogSettings impostor = group.settings(candidate);
+      group.stop(candidate);
+
+      // Its gate is open, and the candidate's log is the best, so only the term can speak against
+      // it.
+      assertThat(isVoteGranted(impostor, forgetful, term)).isFalse();
+      assertThat(isVoteGranted(impostor, forgetful, term - 1)).isFalse();
+      assertThat(isVoteGranted(impostor, forgetful, term + 1)).isTrue();
+    }
+  }
+
+  private static boolean isVoteGranted(LogSettings candidate, String voter, long term)
+      throws Exception {
+    RequestVoteRequest request =
+        RequestVoteRequest.newBuilder()
+            .setGroupId("")
+            .setServerId(candidate.self() + ":1")
+            .setPeerId(voter + ":1")
+            .setTerm(term)
+            .setLastLogTerm(Long.MAX_VALUE)
+            .setLastLogIndex(Long.MAX_VALUE)
+            .setPreVote(false)
+            .build();
+    try (Peers peers = new Peers(candidate, Runnable::run)) {
+      peers.open((name, call, body) -> Peers.refuse("unused"));
+      await("a connection", () -> peers.isConnected(voter));
+      byte[] answer = peers.call(voter, Call.REQUEST_VOTE, request.toByteArray()).get();
+      return RequestVoteResponse.parseFrom(answer).getGranted();
+    }
+  }
+
+  @Test
   void itGivesADeposedLeaderNoMajority() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
@@ -149,6 +231,9 @@ class ForgetfulMemberTest {
       for (String name : group.except(survivor)) {
         group.start(name);
       }
+      // Nobody can know that the survivor had not been left behind.
+      group.awaitLostDisks(group.except(survivor));
+      assertThat(group.log(group.except(survivor).get(0)).forceVote()).isTrue();
       group.assertAllHold(acknowledged);
     }
   }
@@ -209,6 +294,7 @@ class ForgetfulMemberTest {
       group.write("m2", "forced");
       group.start("m0");
       group.assertAllHold(List.of("e2", "forced"));
+      assertOneLossAfter("e2", group);
     }
   }
 

@@ -198,6 +198,14 @@ final class Group implements AutoCloseable {
     await(members + " to catch up", () -> members.stream().allMatch(n -> log(n).isCaughtUp()));
   }
 
+  /** Waits until all members say that these have lost their disks. */
+  void awaitLostDisks(List<String> members) throws Exception {
+    String reason = "the disks of " + String.join(" and ", members) + " are empty";
+    for (String name : names) {
+      await(name + " to say why", () -> log(name).unavailability().orElse("").startsWith(reason));
+    }
+  }
+
   void assertAllHold(List<String> texts) throws Exception {
     awaitCaughtUp(names);
     long last = write(names.get(0), "last");

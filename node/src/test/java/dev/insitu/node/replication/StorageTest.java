@@ -30,13 +30,24 @@ class StorageTest {
   void aDamagedMemberSetsItsDataAsideAndRebuilds() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
+      group.write(group.leader(), "early");
+      long marker = group.write(group.leader(), "trimmed");
       List<String> acknowledged = group.writeSeries(group.leader(), "entry", 10, MEGABYTE);
       group.assertAllHold(acknowledged);
       LogFolder files = folder(group, "m2");
 
-      for (String victim : List.of("segment-", "term")) {
+      Path markerFolder = files.snapshots().resolve("snapshot_" + marker);
+
+      // The marker has two files, of which one is ours and the other the Raft library's.
+      for (String victim : List.of("segment-", "term", "log.manifest", "__raft_snapshot_meta")) {
+        boolean ofMarker = victim.equals("log.manifest") || victim.startsWith("__raft");
+        if (ofMarker) {
+          group.log("m2").trimBefore(marker + 1);
+          await("the marker", () -> Files.exists(markerFolder));
+        }
         group.stop("m2");
-        Path file = find(files, victim);
+        Path file = ofMarker ? markerFolder.resolve(victim) : find(files, victim);
+        assertThat(file).exists();
         Files.writeString(file, "rubbish in " + victim);
         group.start("m2");
         group.awaitCaughtUp(group.names);
@@ -217,7 +228,11 @@ class StorageTest {
       group.stopAll();
       group.wipeDisk("m1");
       group.wipeDisk("m2");
-      group.startAll();
+      for (String name : group.names) {
+        group.start(name);
+      }
+      group.awaitLostDisks(List.of("m1", "m2"));
+      assertThat(group.log("m1").forceVote()).isTrue();
       group.assertAllHold(acknowledged);
     }
   }

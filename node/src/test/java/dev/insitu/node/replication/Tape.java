@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
@@ -19,6 +20,10 @@ final class Tape implements ReplicatedLog.Replica {
   final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
   final AtomicInteger resets = new AtomicInteger();
   final AtomicInteger loads = new AtomicInteger();
+
+  /** For each generation but the first, the texts that came before it. */
+  final List<List<String>> beforeGenerations = new CopyOnWriteArrayList<>();
+
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
@@ -37,6 +42,11 @@ final class Tape implements ReplicatedLog.Replica {
   public void reset() {
     entries.clear();
     resets.incrementAndGet();
+  }
+
+  @Override
+  public void onGeneration(long generation) {
+    beforeGenerations.add(texts());
   }
 
   @Override

@@ -33,6 +33,7 @@ public final class LogStore implements AutoCloseable {
   private final AtomicInteger changesUnderWay = new AtomicInteger();
   private final AtomicLong changesDone = new AtomicLong();
   private volatile LogPosition snapshot;
+  private volatile boolean intact;
   private volatile long term;
   private volatile String vote = "";
   private volatile @Nullable WriteMark mark;
@@ -52,6 +53,7 @@ public final class LogStore implements AutoCloseable {
             folder.current(), "the entries before " + log.firstIndex() + " are missing");
       }
       loadTerm();
+      intact = new IntactMark(folder).isValid();
       previousRun = WriteMark.consume(markFile(), term, last()).orElse(0);
     } catch (IOException e) {
       log.close();
@@ -128,9 +130,23 @@ public final class LogStore implements AutoCloseable {
     return changesUnderWay.get() == 0 ? OptionalLong.empty() : OptionalLong.of(changesDone.get());
   }
 
+  /** Whether the files have a valid {@link IntactMark}. */
+  public boolean isIntact() {
+    return intact;
+  }
+
+  /** Call once all that these files may have lost is either back, or given up by the operator. */
+  public void markAsIntact() throws IOException {
+    if (!intact) {
+      new IntactMark(folder).write();
+      intact = true;
+    }
+  }
+
   /** Call once the files are known to hold every promise of this member, and from then on. */
   public void markAsCurrent() throws IOException {
     if (mark == null) {
+      markAsIntact();
       mark = new WriteMark(markFile());
       updateMark();
     }

@@ -59,6 +59,9 @@ public final class SegmentedLog implements AutoCloseable {
         LOG.error(
             "{}. Cutting the log there, with a copy in {}", damage.getMessage(), folder.damaged());
         folder.keepCopy(file);
+        if (!isLast) {
+          new IntactMark(folder).remove();
+        }
         for (int later = files.size() - 1; later > i; later--) {
           Files.delete(files.get(later));
         }

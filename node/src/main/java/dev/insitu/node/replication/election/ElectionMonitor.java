@@ -8,10 +8,12 @@ import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -97,7 +99,12 @@ public final class ElectionMonitor {
       // A leader that has crashed may have committed an entry, which it never wrote itself, after
       // its follower answered. So all answers must be newer than the last restart of any member.
       long settledMs = Math.max(sinceMs, poll.newestRunMetAtMs() + 1);
-      gate.learn(poll.answersSince(settledMs).values(), settledMs);
+      boolean allReachable = poll.awaitedSince(settledMs).isEmpty();
+      Collection<MemberStatus> settled = poll.answersSince(settledMs).values();
+      gate.learn(status(false), settled, settledMs);
+      if (allReachable) {
+        gate.learnOfAllReachable(status(false), settled);
+      }
     }
     boolean awaiting =
         poll.awaitedSince(sinceMs).stream().anyMatch(name -> !name.equals(contact.leader()));
@@ -156,6 +163,7 @@ public final class ElectionMonitor {
         store.run,
         store.previousRun,
         vouches,
+        store.isIntact() || gate.trustsDisk(),
         gate.isOpen(),
         role != Role.NOT_STARTED && gate.admitsSomeCandidate(),
         role == Role.FOLLOWER && mayStand(store.last()));
@@ -215,6 +223,17 @@ public final class ElectionMonitor {
   public List<String> unreachable() {
     Map<String, MemberStatus> answers = poll.answersSince(freshSinceMs());
     return settings.others().stream().filter(name -> !answers.containsKey(name)).toList();
+  }
+
+  /** The members without an intact disk, if they are so many that they wait for the operator. */
+  public List<String> withLostDisks() {
+    Map<String, MemberStatus> statuses = new TreeMap<>(poll.answersSince(freshSinceMs()));
+    if (!gate.mayHaveLostEntries(status(false), statuses.values())) {
+      return List.of();
+    }
+    statuses.put(settings.self(), status(false));
+    statuses.values().removeIf(status -> status.intact() || status.votes());
+    return statuses.size() >= settings.majority() ? List.copyOf(statuses.keySet()) : List.of();
   }
 
   /** The other members that answer, but that their gates keep from voting. */

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
  * @param previousRun the run that last wrote its files, or 0 if they may be a copy
  * @param vouches whether the receiver's {@code previousRun} is the last run of it that the sender
  *     met before the present one
+ * @param intact whether it has ever caught up on these files, and they show no sign of a loss since
  * @param caughtUp whether it has applied an entry that was appended after its start
  * @param votes whether its gate would let some candidate through
  * @param stands whether it could be a candidate itself
@@ -23,19 +24,21 @@ public record MemberStatus(
     long run,
     long previousRun,
     boolean vouches,
+    boolean intact,
     boolean caughtUp,
     boolean votes,
     boolean stands) {
 
   byte[] encode() {
-    ByteBuffer bytes = ByteBuffer.allocate(6 * Long.BYTES + 4);
+    ByteBuffer bytes = ByteBuffer.allocate(6 * Long.BYTES + 5);
     bytes.putLong(term).putLong(lastEntry.term()).putLong(lastEntry.index()).putLong(silentMs);
     bytes.putLong(run).putLong(previousRun);
-    return bytes.put(flag(vouches)).put(flag(caughtUp)).put(flag(votes)).put(flag(stands)).array();
+    bytes.put(flag(vouches)).put(flag(intact));
+    return bytes.put(flag(caughtUp)).put(flag(votes)).put(flag(stands)).array();
   }
 
   /** Ignores further bytes, so that a later release can add fields at the end. */
-  static MemberStatus decode(byte[] encoded) {
+  public static MemberStatus decode(byte[] encoded) {
     ByteBuffer bytes = ByteBuffer.wrap(encoded);
     return new MemberStatus(
         bytes.getLong(),
@@ -43,6 +46,7 @@ public record MemberStatus(
         bytes.getLong(),
         bytes.getLong(),
         bytes.getLong(),
+        bytes.get() != 0,
         bytes.get() != 0,
         bytes.get() != 0,
         bytes.get() != 0,

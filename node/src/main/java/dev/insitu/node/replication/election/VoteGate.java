@@ -4,8 +4,10 @@ import dev.insitu.node.replication.LogSettings;
 import dev.insitu.node.replication.disk.LogPosition;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,25 +21,40 @@ import org.jspecify.annotations.Nullable;
  *   <li>It starts Raft in the highest term that they report, with its vote in that term spent.
  *   <li>It votes once it has caught up from a leader. Before that it votes, for itself too, only if
  *       it has heard from every member, and only for a log as complete as the best of theirs.
+ *   <li>Hearing from everyone is not enough if so many disks have been emptied or copied that an
+ *       acknowledged entry may have been on those alone. Only the operator can accept that loss.
  * </ul>
+ *
+ * <p>After an {@link #override} the member starts in a new {@link LogPosition#generation}, so the
+ * log itself shows where entries may have been lost.
  *
  * <p>journal/vote-gate.md has the argument, and tools/vote-gate.pml is the model.
  */
 public class VoteGate {
-  /** Skipped after an override, so that no term which only absent members know is used twice. */
-  private static final long UNKNOWN_TERMS = 1000;
-
   private final int members;
   private final int majority;
+  private final boolean restorable;
   private final Map<String, Long> latestRuns = new HashMap<>();
   private final Map<Long, Boolean> followsLatestRun = new HashMap<>();
   private OptionalLong termFloor = OptionalLong.empty();
   private @Nullable LogPosition bestLog;
   private boolean overridden;
+  private boolean forced;
   private boolean proven;
   private boolean caughtUp;
 
   public VoteGate(int members) {
+    this(members, false);
+  }
+
+  /**
+   * A gate for a group of this size.
+   *
+   * @param restorable whether the group may start from copies on all of its members, because its
+   *     replica finds out by itself what they lack
+   */
+  public VoteGate(int members, boolean restorable) {
+    this.restorable = restorable;
     this.members = members;
     this.majority = members / 2 + 1;
   }
@@ -54,19 +71,48 @@ public class VoteGate {
    *
    * @param askedAfterMs how long after this member's start the earliest of them was asked
    */
-  synchronized void learn(Collection<MemberStatus> answers, long askedAfterMs) {
+  synchronized void learn(MemberStatus own, Collection<MemberStatus> answers, long askedAfterMs) {
     proven |= answers.stream().filter(MemberStatus::vouches).count() >= majority - 1;
-    boolean everyone = answers.size() == members - 1;
-    boolean forced = overridden && !everyone && answers.size() >= majority - 1;
-    if (everyone || forced) {
-      bestLog =
-          answers.stream().map(MemberStatus::lastEntry).reduce(LogPosition.NONE, LogPosition::max);
+    // A member with an intact disk need not wait, as it finds no majority without the others.
+    boolean everyone =
+        answers.size() == members - 1 && (own.intact() || !mayHaveLostEntries(own, answers));
+    if (everyone) {
+      overridden = false;
+      bestLog = bestOf(answers);
     }
-    if (termFloor.isEmpty()
-        && (proven || everyone || forced || meetEveryMajority(answers, askedAfterMs))) {
-      long highest = answers.stream().mapToLong(MemberStatus::term).max().orElse(0);
-      termFloor = OptionalLong.of(forced ? highest + UNKNOWN_TERMS : highest);
+    if (termFloor.isEmpty() && (proven || everyone || meetEveryMajority(answers, askedAfterMs))) {
+      termFloor = OptionalLong.of(highestTerm(answers));
     }
+  }
+
+  /** Carries out an override. The answers must be those of all members that can be reached. */
+  synchronized void learnOfAllReachable(MemberStatus own, Collection<MemberStatus> answers) {
+    if (overridden && !trustsDisk() && answers.size() >= majority - 1) {
+      bestLog = bestOf(answers);
+      if (!forced) {
+        forced = true;
+        termFloor =
+            OptionalLong.of(LogPosition.nextGeneration(Math.max(own.term(), highestTerm(answers))));
+      }
+    }
+  }
+
+  /** Whether some majority has no intact disk among them, and the group is not simply new. */
+  boolean mayHaveLostEntries(MemberStatus own, Collection<MemberStatus> answers) {
+    List<MemberStatus> all = Stream.concat(Stream.of(own), answers.stream()).toList();
+    long intact = all.stream().filter(MemberStatus::intact).count();
+    boolean startsAnew = intact == 0 && (restorable || bestOf(all).equals(LogPosition.NONE));
+    return all.size() - intact >= majority && !startsAnew;
+  }
+
+  private static LogPosition bestOf(Collection<MemberStatus> statuses) {
+    return statuses.stream()
+        .map(MemberStatus::lastEntry)
+        .reduce(LogPosition.NONE, LogPosition::max);
+  }
+
+  private static long highestTerm(Collection<MemberStatus> statuses) {
+    return statuses.stream().mapToLong(MemberStatus::term).max().orElse(0);
   }
 
   /**
@@ -78,9 +124,14 @@ public class VoteGate {
         && answers.stream().filter(MemberStatus::caughtUp).count() > members - majority;
   }
 
-  /** The operator accepts the loss of whatever only the absent members hold. */
+  /** The operator accepts the loss of whatever only the absent or the emptied disks held. */
   public synchronized void override() {
     overridden = true;
+  }
+
+  /** Whether an override has taken effect. */
+  public synchronized boolean isForced() {
+    return forced;
   }
 
   /** The member has applied an entry that was appended after its start, and so all before it. */

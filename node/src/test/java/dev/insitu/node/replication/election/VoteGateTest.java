@@ -10,19 +10,24 @@ class VoteGateTest {
   private static final long LONG_AFTER_START_MS = 60_000;
   private static final LogPosition SHORT = new LogPosition(2, 90);
   private static final LogPosition BEST = new LogPosition(3, 40);
+  private static final MemberStatus EMPTY = notIntact(0, LogPosition.NONE);
+
+  private static MemberStatus notIntact(long term, LogPosition lastEntry) {
+    return new MemberStatus(term, lastEntry, 0, 1, 0, false, false, false, false, false);
+  }
 
   private static MemberStatus member(long term, LogPosition lastEntry, boolean caughtUp) {
-    return new MemberStatus(term, lastEntry, 0, 1, 0, false, caughtUp, caughtUp, caughtUp);
+    return new MemberStatus(term, lastEntry, 0, 1, 0, false, true, caughtUp, caughtUp, caughtUp);
   }
 
   private static MemberStatus run(long run, long previousRun, boolean vouches) {
-    return new MemberStatus(3, SHORT, 0, run, previousRun, vouches, true, true, true);
+    return new MemberStatus(3, SHORT, 0, run, previousRun, vouches, true, true, true, true);
   }
 
   @Test
   void oneOfTwoPeersProvesNothing() {
     VoteGate gate = new VoteGate(3);
-    gate.learn(List.of(member(3, BEST, true)), LONG_AFTER_START_MS);
+    gate.learn(EMPTY, List.of(member(3, BEST, true)), LONG_AFTER_START_MS);
     assertThat(gate.termFloor()).isEmpty();
     assertThat(gate.admitsCandidate(BEST)).isFalse();
   }
@@ -30,7 +35,7 @@ class VoteGateTest {
   @Test
   void withAllInContactOnlyTheBestLogPasses() {
     VoteGate gate = new VoteGate(3);
-    gate.learn(List.of(member(4, SHORT, false), member(3, BEST, false)), 0);
+    gate.learn(EMPTY, List.of(member(4, SHORT, false), member(3, BEST, false)), 0);
     assertThat(gate.termFloor()).hasValue(4);
     assertThat(gate.admitsCandidate(BEST)).isTrue();
     assertThat(gate.admitsCandidate(SHORT)).isFalse();
@@ -40,11 +45,11 @@ class VoteGateTest {
   void enoughWitnessesLetItFollowButNotVote() {
     VoteGate gate = new VoteGate(5);
     MemberStatus witness = member(3, BEST, true);
-    gate.learn(List.of(witness, witness, member(3, BEST, false)), LONG_AFTER_START_MS);
-    gate.learn(List.of(witness, witness, witness), 0);
+    gate.learn(EMPTY, List.of(witness, witness, member(3, BEST, false)), LONG_AFTER_START_MS);
+    gate.learn(EMPTY, List.of(witness, witness, witness), 0);
     assertThat(gate.termFloor()).isEmpty();
 
-    gate.learn(List.of(witness, witness, witness), LONG_AFTER_START_MS);
+    gate.learn(EMPTY, List.of(witness, witness, witness), LONG_AFTER_START_MS);
     assertThat(gate.termFloor()).hasValue(3);
     assertThat(gate.admitsCandidate(BEST)).isFalse();
 
@@ -65,9 +70,9 @@ class VoteGateTest {
   @Test
   void aProofTakesAMajorityWithTheMemberItself() {
     VoteGate gate = new VoteGate(5);
-    gate.learn(List.of(run(1, 0, true), run(3, 0, false)), 0);
+    gate.learn(EMPTY, List.of(run(1, 0, true), run(3, 0, false)), 0);
     assertThat(gate.trustsDisk()).isFalse();
-    gate.learn(List.of(run(1, 0, true), run(3, 0, true)), 0);
+    gate.learn(EMPTY, List.of(run(1, 0, true), run(3, 0, true)), 0);
     assertThat(gate.admitsCandidate(LogPosition.NONE)).isTrue();
   }
 
@@ -75,11 +80,47 @@ class VoteGateTest {
   void anOverrideStillTakesAMajorityAndTheBestLogAmongIt() {
     VoteGate gate = new VoteGate(3);
     gate.override();
-    gate.learn(List.of(), LONG_AFTER_START_MS);
+    gate.learnOfAllReachable(EMPTY, List.of());
     assertThat(gate.termFloor()).isEmpty();
-    gate.learn(List.of(member(3, BEST, true)), 0);
-    assertThat(gate.termFloor().getAsLong()).isGreaterThan(100);
+    gate.learnOfAllReachable(EMPTY, List.of(member(3, BEST, true)));
+    assertThat(LogPosition.generation(gate.termFloor().getAsLong())).isEqualTo(1);
     assertThat(gate.admitsCandidate(SHORT)).isFalse();
     assertThat(gate.admitsCandidate(BEST)).isTrue();
+  }
+
+  @Test
+  void anOverrideLeavesTheMembersOwnGenerationToo() {
+    VoteGate gate = new VoteGate(3);
+    gate.override();
+    gate.learnOfAllReachable(
+        notIntact(LogPosition.nextGeneration(3), BEST), List.of(member(3, BEST, true)));
+    assertThat(LogPosition.generation(gate.termFloor().getAsLong())).isEqualTo(2);
+  }
+
+  @Test
+  void withTwoDisksLostItNeitherFollowsNorVotes() {
+    for (boolean restorable : List.of(false, true)) {
+      for (MemberStatus other : List.of(EMPTY, notIntact(3, BEST))) {
+        VoteGate gate = new VoteGate(3, restorable);
+        gate.learn(EMPTY, List.of(other, member(3, BEST, true)), LONG_AFTER_START_MS);
+        assertThat(gate.termFloor()).isEmpty();
+        assertThat(gate.admitsCandidate(BEST)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void withNoDiskIntactOnlyANewOrARestorableGroupStarts() {
+    MemberStatus copy = notIntact(3, BEST);
+    VoteGate site = new VoteGate(3);
+    site.learn(copy, List.of(copy, copy), 0);
+    site.learn(copy, List.of(EMPTY, EMPTY), 0);
+    assertThat(site.termFloor()).isEmpty();
+    site.learn(EMPTY, List.of(EMPTY, EMPTY), 0);
+    assertThat(site.admitsCandidate(LogPosition.NONE)).isTrue();
+
+    VoteGate coordinator = new VoteGate(3, true);
+    coordinator.learn(copy, List.of(copy, copy), 0);
+    assertThat(coordinator.admitsCandidate(BEST)).isTrue();
   }
 }

@@ -1,0 +1,49 @@
+package dev.insitu.node.replication.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Shows that a member has caught up on these files, and that they have not been copied or cut short
+ * since. It proves less than a {@link WriteMark}, but it outlives a reboot.
+ *
+ * <p>The file {@code intact} holds the change time of the file {@code origin}. The kernel sets that
+ * time, so a copy can't keep it.
+ */
+final class IntactMark {
+  private final Path folder;
+  private final Path origin;
+  private final Path mark;
+
+  IntactMark(LogFolder files) {
+    folder = files.current();
+    origin = folder.resolve("origin");
+    mark = folder.resolve("intact");
+  }
+
+  boolean isValid() throws IOException {
+    return Files.exists(origin)
+        && Files.exists(mark)
+        && Files.readString(mark, ISO_8859_1).equals(changeTime());
+  }
+
+  void write() throws IOException {
+    if (!isValid()) {
+      LogFolder.sync(Files.writeString(origin, "The change time of this file is in 'intact'.\n"));
+      LogFolder.sync(Files.writeString(mark, changeTime()));
+      LogFolder.sync(folder);
+    }
+  }
+
+  void remove() throws IOException {
+    Files.deleteIfExists(mark);
+    LogFolder.sync(folder);
+  }
+
+  private String changeTime() throws IOException {
+    return Files.getAttribute(origin, "unix:ctime").toString();
+  }
+}
