@@ -6,6 +6,7 @@ import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.ingress.CatalogBootstrap;
 import dev.insitu.coordinator.ingress.FilterPlanner;
 import dev.insitu.coordinator.ingress.GapTracker;
+import dev.insitu.coordinator.ingress.IncarnationCheck;
 import dev.insitu.coordinator.ingress.OverloadDetector;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
@@ -125,7 +126,17 @@ public final class Coordinator {
     overload = new OverloadDetector(budgetBytes, topology, sites);
     receiver = new ReportReceiver(topology, alertLog, streams, dispatcher, gaps, planner, overload);
     bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
-    gateway = new SiteGateway(node, topology, sites, network, alertLog, bootstrap, view, receiver);
+    gateway =
+        new SiteGateway(
+            node,
+            topology,
+            sites,
+            network,
+            alertLog,
+            bootstrap,
+            new IncarnationCheck(alertLog, proposer),
+            view,
+            receiver);
     Predicate<String> near = other -> liveness.topology().isNeighbour(node, other);
     router =
         new SiteRouter(

@@ -95,6 +95,9 @@ public sealed interface Command {
   /** Windows that end from this instant on wait for a site, until it is settled again. */
   record Owed(String site, long fromMs) implements Command {}
 
+  /** A site's first incarnation, or one after a loss. That leaves a gap and reopens all lanes. */
+  record Register(String site, Message.Incarnation incarnation, long atMs) implements Command {}
+
   /** An event of an unreachable site that keeps some of a key's windows pending. */
   record Known(int lane, String key, Event event, Projection columns) implements Command {}
 

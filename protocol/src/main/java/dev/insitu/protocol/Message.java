@@ -18,6 +18,29 @@ public sealed interface Message {
    */
   record Announcement(int bytes) implements Message {}
 
+  /**
+   * Names one unbroken history of a site's log. The site sends it ahead of each answer to a {@link
+   * Subscribe}, and a gateway that refuses it answers with the one that the alert log has.
+   *
+   * @param sinceMs when the site's log was begun, or went on after a loss
+   * @param lostFromMs events that were saved from then until {@code sinceMs} may be lost, and an
+   *     operator has accepted that. It is {@link Time#MAX_TIME} for a log that was simply begun.
+   */
+  record Incarnation(long sinceMs, long lostFromMs) implements Message {
+    public boolean followsLoss() {
+      return lostFromMs != Time.MAX_TIME;
+    }
+
+    /** Whether it may take the place of another, which only an accepted loss allows. */
+    public boolean succeeds(Incarnation other) {
+      return followsLoss() && sinceMs > other.sinceMs;
+    }
+
+    public boolean conflictsWith(Incarnation known) {
+      return !equals(known) && !succeeds(known);
+    }
+  }
+
   /** Answers a {@link Probe}. */
   record ProbeAck(State state) implements Message {
     /** From the least to the most assuring. */

@@ -19,6 +19,9 @@ sealed interface Entry {
   record Save(long stampMs, long epoch, List<Offer> offers, int proposer, List<Charge> charges)
       implements Entry {}
 
+  /** An operator lets this incarnation go on, although the coordinators know an earlier one. */
+  record AcceptLoss(long incarnationSinceMs) implements Entry {}
+
   sealed interface Offer {}
 
   record Fresh(byte[] batch) implements Offer {}
@@ -59,10 +62,16 @@ sealed interface Entry {
   /** Holds off batches, so that the checkpoint that follows can state the next event number. */
   record Seal(long step) implements Move {}
 
-  /** A place from which a member can start to replay the log. */
+  /**
+   * A place from which a member can start to replay the log.
+   *
+   * @param seqOffset see {@link EventStore#skipPublicSeqs}
+   */
   record Checkpoint(
       long step,
+      Message.Incarnation incarnation,
       long nextSeq,
+      long seqOffset,
       long savedAtMs,
       long closedBeat,
       long nextReport,

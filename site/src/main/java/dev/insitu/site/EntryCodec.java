@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.protocol.wire.Plain;
@@ -16,6 +17,7 @@ final class EntryCodec {
   private static final int ADOPT = 3;
   private static final int SEAL = 4;
   private static final int CHECKPOINT = 5;
+  private static final int ACCEPT_LOSS = 6;
 
   private EntryCodec() {}
 
@@ -27,6 +29,8 @@ final class EntryCodec {
       out.writeList(save.offers(), item -> writeOffer(out, item));
       out.writeVarLong(save.proposer());
       out.writeList(save.charges(), item -> writeCharge(out, item));
+    } else if (entry instanceof Entry.AcceptLoss accept) {
+      begin(out, ACCEPT_LOSS, accept.incarnationSinceMs());
     } else if (entry instanceof Entry.Close close) {
       begin(out, CLOSE, close.step());
       out.writeSignedLong(close.beat());
@@ -44,7 +48,10 @@ final class EntryCodec {
       begin(out, SEAL, seal.step());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
       begin(out, CHECKPOINT, checkpoint.step());
+      out.writeSignedLong(checkpoint.incarnation().sinceMs());
+      out.writeSignedLong(checkpoint.incarnation().lostFromMs());
       out.writeVarLong(checkpoint.nextSeq());
+      out.writeVarLong(checkpoint.seqOffset());
       out.writeSignedLong(checkpoint.savedAtMs());
       out.writeSignedLong(checkpoint.closedBeat());
       out.writeVarLong(checkpoint.nextReport());
@@ -73,6 +80,7 @@ final class EntryCodec {
               in.readList(() -> readOffer(in)),
               (int) in.readVarLong(),
               in.readList(() -> readCharge(in)));
+      case ACCEPT_LOSS -> new Entry.AcceptLoss(step);
       case CLOSE -> new Entry.Close(step, in.readSignedLong());
       case REPORT ->
           new Entry.Report(
@@ -87,6 +95,8 @@ final class EntryCodec {
       case CHECKPOINT ->
           new Entry.Checkpoint(
               step,
+              new Message.Incarnation(in.readSignedLong(), in.readSignedLong()),
+              in.readVarLong(),
               in.readVarLong(),
               in.readSignedLong(),
               in.readSignedLong(),

@@ -14,7 +14,12 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The saved events, by number. Their rows lie on the tape, and the heads of batches here. */
+/**
+ * The saved events, by number. Their rows lie on the tape, and the heads of batches here.
+ *
+ * <p>Inside a site, numbers have no gaps. Clients and coordinators see <em>public</em> numbers,
+ * which are the same until a loss makes them skip ahead.
+ */
 final class EventStore {
   private static final int ROWS_PER_READ = 256;
 
@@ -32,6 +37,7 @@ final class EventStore {
   private final ArrayList<Stored> batches = new ArrayList<>();
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
   private long nextSeq;
+  private long seqOffset;
   private long expiredThroughMs;
   private long heldBytes;
 
@@ -43,6 +49,7 @@ final class EventStore {
 
   private record Stored(
       long firstSeq,
+      long firstPublicSeq,
       long savedAtMs,
       long oldestMs,
       int count,
@@ -90,6 +97,24 @@ final class EventStore {
     return nextSeq;
   }
 
+  long seqOffset() {
+    return seqOffset;
+  }
+
+  /** The public numbers of events that are saved from now on are higher by so much. */
+  void skipPublicSeqs(long offset) {
+    seqOffset = offset;
+  }
+
+  /** The public number of an event that is held, or of the next one. */
+  long publicSeq(long seq) {
+    if (seq >= nextSeq || batches.isEmpty()) {
+      return seq + seqOffset;
+    }
+    Stored stored = batches.get(batchOf(seq));
+    return stored.firstPublicSeq() + seq - stored.firstSeq();
+  }
+
   long heldBytes() {
     return heldBytes;
   }
@@ -105,6 +130,7 @@ final class EventStore {
     Stored stored =
         new Stored(
             nextSeq,
+            nextSeq + seqOffset,
             savedAtMs,
             header.oldestMs(),
             header.count(),
@@ -119,7 +145,7 @@ final class EventStore {
     }
     nextSeq += header.count();
     heldBytes += stored.heldBytes();
-    return new Receipt.Saved(stored.firstSeq(), stored.count(), savedAtMs, header.shiftMs());
+    return new Receipt.Saved(stored.firstPublicSeq(), stored.count(), savedAtMs, header.shiftMs());
   }
 
   /** The answer that an earlier batch with this idempotency key settles. */
@@ -132,7 +158,7 @@ final class EventStore {
     return Optional.of(
         identity.equals(header.identity())
             ? new Receipt.Saved(
-                stored.firstSeq(), stored.count(), stored.savedAtMs(), header.shiftMs())
+                stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), header.shiftMs())
             : new Receipt.KeyReused());
   }
 
@@ -180,17 +206,22 @@ final class EventStore {
     }
   }
 
-  /** A stream's first events from a number on. The page ends where their columns change. */
+  /**
+   * A stream's first events from a public number on, under their public numbers. The page ends
+   * where their columns change.
+   */
   EventPage page(String stream, long fromSeq, int limit) {
     List<SavedEvent> events = new ArrayList<>();
     Schema columns = new Schema(stream, List.of());
-    for (int i = batchOf(fromSeq); i < batches.size() && events.size() < limit; i++) {
+    int first = Math.max(0, countWhile(stored -> stored.firstPublicSeq() <= fromSeq) - 1);
+    for (int i = first; i < batches.size() && events.size() < limit; i++) {
       Stored stored = batches.get(i);
-      long seq = Math.max(fromSeq, stored.firstSeq());
+      long seq = Math.max(fromSeq, stored.firstPublicSeq());
       int count =
           (int)
               Math.max(
-                  0, Math.min(limit - events.size(), stored.firstSeq() + stored.count() - seq));
+                  0,
+                  Math.min(limit - events.size(), stored.firstPublicSeq() + stored.count() - seq));
       if (!stored.isOf(stream) || count == 0) {
         continue;
       }
@@ -198,7 +229,7 @@ final class EventStore {
         break;
       }
       columns = stored.version().schema;
-      int row = (int) (seq - stored.firstSeq());
+      int row = (int) (seq - stored.firstPublicSeq());
       for (Event event : readAsSaved(stored, row, row + count)) {
         events.add(new SavedEvent(seq++, stored.savedAtMs(), event));
       }

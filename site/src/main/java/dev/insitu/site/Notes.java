@@ -46,7 +46,7 @@ final class Notes {
         cache.lane().keyOf(event),
         event.time(),
         state.topology().beatOf(saved.savedAtMs()),
-        pushed.exhibit() ? saved.seq() : Statement.Push.NO_SEQ,
+        pushed.exhibit() ? state.store().publicSeq(saved.seq()) : Statement.Push.NO_SEQ,
         pushed.columns().apply(values),
         pushed.columns(),
         pushed.replaces(),

@@ -73,7 +73,7 @@ final class Reporter {
       return planned.remove();
     }
     if (state.isSealed()) {
-      return state.checkpoint();
+      return state.checkpoint(nowMs);
     }
     if (state.indexer().isOwed()) {
       return null;

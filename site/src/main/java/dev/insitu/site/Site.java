@@ -57,6 +57,9 @@ public final class Site {
 
   private volatile Topology topology;
 
+  /** What a gateway last gave as this site's incarnation, when it refused another. */
+  private Message.@Nullable Incarnation registered;
+
   private boolean caughtUp;
   private boolean leading;
   private long nowMs = Time.MIN_TIME;
@@ -176,6 +179,11 @@ public final class Site {
     return state == null ? 0 : state.store().nextSeq();
   }
 
+  /** The number that the next event will get. */
+  public long nextSeq() {
+    return state == null ? 0 : state.store().publicSeq(state.store().nextSeq());
+  }
+
   public long heldEvents() {
     return state == null ? 0 : state.store().nextSeq() - state.store().firstSeq();
   }
@@ -196,6 +204,12 @@ public final class Site {
     Entry entry = EntryCodec.decode(bytes);
     if (entry instanceof Entry.Save save) {
       return save(save);
+    }
+    if (entry instanceof Entry.AcceptLoss accept) {
+      if (state != null && state.incarnation().sinceMs() == accept.incarnationSinceMs()) {
+        onEntriesLost();
+      }
+      return NO_RESULT;
     }
     Entry.Move move = (Entry.Move) entry;
     boolean inTurn;
@@ -230,6 +244,27 @@ public final class Site {
                   : state.save(((Entry.Fresh) offer).batch(), save.stampMs(), save.epoch()));
     }
     return receipts.toByteArray();
+  }
+
+  /** An operator has let the log go on without entries that may have followed the last one. */
+  public void onEntriesLost() {
+    if (state != null) {
+      state.interrupt();
+    }
+  }
+
+  /**
+   * If the coordinators know of a history that this log lacks, as when all disks were lost, the
+   * site stays out. This is then the entry by which an operator accepts the loss.
+   */
+  public Optional<byte[]> entryToAcceptLoss() {
+    return state != null && isRefused(state)
+        ? Optional.of(EntryCodec.encode(new Entry.AcceptLoss(state.incarnation().sinceMs())))
+        : Optional.empty();
+  }
+
+  private boolean isRefused(SiteState state) {
+    return registered != null && state.incarnation().conflictsWith(registered);
   }
 
   /** Forgets everything, because the log will be replayed from a later place. */
@@ -268,13 +303,18 @@ public final class Site {
       admission.receive(pressure);
     } else if (content instanceof Message.Probe) {
       network.send(from, probeAck(nowMs));
+    } else if (content instanceof Message.Incarnation known) {
+      registered = known;
     }
-    if (!leading || state == null) {
+    if (!leading || state == null || state.isResuming()) {
       return;
     }
     Feeds.Path path =
         new Feeds.Path(message instanceof Message.Relay relay ? relay.from() : from, from);
     if (content instanceof Message.Subscribe subscription) {
+      if (subscription.action() == Message.Subscribe.Action.TRY) {
+        feeds.send(path, state.incarnation());
+      }
       feeds.subscribe(state, path, subscription, nowMs);
     } else if (content instanceof Message.Recover recover) {
       feeds.recover(path, recover);
@@ -337,9 +377,15 @@ public final class Site {
       }
       return;
     }
-    ledBeat = state.reportedBeat();
     Reporter current = reporter(state);
-    feeds.pump(nowMs);
+    // Probes then find no leader, so that other sites' alerts don't wait for this one.
+    boolean out = state.isResuming() || isRefused(state);
+    ledBeat = out ? NOT_LEADING : state.reportedBeat();
+    if (out) {
+      feeds.clear();
+    } else {
+      feeds.pump(nowMs);
+    }
     Entry.Move move = inFlight == null ? current.next(nowMs) : null;
     if (move != null) {
       propose(move);
@@ -349,6 +395,8 @@ public final class Site {
   /** Reports are numbered from the time of day, so that a site founded anew repeats no number. */
   private Entry.Checkpoint beginning() {
     return new Entry.Checkpoint(
+        0,
+        new Message.Incarnation(nowMs, Time.MAX_TIME),
         0,
         0,
         Time.MIN_TIME,

@@ -23,19 +23,26 @@ import org.jspecify.annotations.Nullable;
 final class SiteState {
   private static final int EXPIRE_EVERY_BEATS = 64;
 
+  /**
+   * No site saves so many events for long, so numbers from the time of day are past all lost ones.
+   */
+  private static final long SEQS_PER_MS = 1000;
+
   private final String site;
   private final Topology topology;
 
   private final Tape tape;
   private final EventStore store;
   private final Indexer indexer;
-  private final Backlog backlog;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
   private final Map<String, Long> bookmarks;
+  private Backlog backlog;
+  private Message.Incarnation incarnation;
   private Message.Catalog catalog;
   private long step;
   private long epoch;
   private boolean sealed;
+  private boolean interrupted;
   private long savedAtMs;
   private long closedBeat;
   private long closedSeq;
@@ -52,6 +59,7 @@ final class SiteState {
     this.store = new EventStore(site, tape, start.nextSeq(), start.savedAtMs());
     this.indexer = new Indexer(this);
     this.backlog = new Backlog(start.nextReport());
+    this.incarnation = start.incarnation();
     this.bookmarks = new TreeMap<>(start.bookmarks());
     this.catalog = start.catalog();
     this.step = start.step();
@@ -140,13 +148,35 @@ final class SiteState {
     return topology.timeOf(checkpointBeat);
   }
 
-  Entry.Checkpoint checkpoint() {
+  Message.Incarnation incarnation() {
+    return incarnation;
+  }
+
+  /** Entries may be missing here, so nothing is saved until a checkpoint begins an incarnation. */
+  void interrupt() {
+    sealed = true;
+    interrupted = true;
+  }
+
+  /** Whether its reports would go back in time, as they would just after a loss. */
+  boolean isResuming() {
+    return interrupted
+        || (incarnation.followsLoss() && reportedBeat < topology.beatOf(incarnation.sinceMs()) - 1);
+  }
+
+  /** After a loss, it skips all numbers of events and reports that may have been used. */
+  Entry.Checkpoint checkpoint(long nowMs) {
+    long sinceMs = Math.max(nowMs, incarnation.sinceMs() + 1);
     return new Entry.Checkpoint(
         step,
+        interrupted ? new Message.Incarnation(sinceMs, closedMs()) : incarnation,
         store.nextSeq(),
+        interrupted
+            ? Math.max(store.seqOffset(), sinceMs * SEQS_PER_MS - store.nextSeq())
+            : store.seqOffset(),
         savedAtMs,
         closedBeat,
-        backlog.next(),
+        interrupted ? Math.max(backlog.next(), sinceMs) : backlog.next(),
         catalog,
         allowances(),
         bookmarks());
@@ -193,7 +223,7 @@ final class SiteState {
       }
       bookmarks.put(move.name(), move.to());
       if (header.count() == 0) {
-        return new Receipt.Saved(store.nextSeq(), 0, nowMs, 0);
+        return new Receipt.Saved(store.publicSeq(store.nextSeq()), 0, nowMs, 0);
       }
     }
     savedAtMs = nowMs;
@@ -215,11 +245,21 @@ final class SiteState {
     } else if (move instanceof Entry.Seal) {
       sealed = true;
     } else {
-      sealed = false;
-      epoch = move.step();
-      checkpointBeat = closedBeat;
+      pass((Entry.Checkpoint) move);
     }
     return true;
+  }
+
+  private void pass(Entry.Checkpoint checkpoint) {
+    if (!checkpoint.incarnation().equals(incarnation)) {
+      incarnation = checkpoint.incarnation();
+      backlog = new Backlog(checkpoint.nextReport());
+      interrupted = false;
+    }
+    store.skipPublicSeqs(checkpoint.seqOffset());
+    sealed = interrupted;
+    epoch = checkpoint.step();
+    checkpointBeat = closedBeat;
   }
 
   private void close(long beat) {

@@ -63,6 +63,7 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
+  private final CommandMap<Command.Register> sites = map("sites", Command.Register.class);
   private final KnownEvents knownEvents = new KnownEvents(map("known", Command.Known.class));
 
   private Rulebook rulebook;
@@ -168,6 +169,11 @@ public final class AlertLogStateMachine {
   public long settledBeat(String site) {
     Command.Settled last = lastSettled();
     return last.laggards().getOrDefault(site, last.beat());
+  }
+
+  /** The history of the site's log that its reports must come from, once it has reported. */
+  public Optional<Message.Incarnation> incarnationOf(String site) {
+    return Optional.ofNullable(sites.get(site)).map(Command.Register::incarnation);
   }
 
   /** The oldest window that is known to wait for the site. */
@@ -277,6 +283,8 @@ public final class AlertLogStateMachine {
       if (debt.fromMs() < owedFromMs(debt.site())) {
         owed.put(batch, debt.site(), debt);
       }
+    } else if (command instanceof Command.Register register) {
+      register(batch, register);
     } else if (command instanceof Command.Known known) {
       knownEvents.add(batch, known);
     } else if (command instanceof Command.Posted progress) {
@@ -315,6 +323,29 @@ public final class AlertLogStateMachine {
     lastGaps.put(batch, gap.site(), gap);
   }
 
+  private void register(Batch batch, Command.Register register) {
+    String site = register.site();
+    Message.Incarnation next = register.incarnation();
+    if (!incarnationOf(site).map(next::succeeds).orElse(true)) {
+      return;
+    }
+    if (next.followsLoss()) {
+      // What was never settled may be part of an earlier loss, of which the site could not tell.
+      long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settledBeat(site)));
+      long withinMs = rules().stream().mapToLong(it -> it.rule().withinMs()).max().orElse(0);
+      publish(
+          batch,
+          new Command.Gap(
+              site,
+              Math.max(0, savedFromMs - Time.EVALUATED_MS),
+              next.sinceMs() + Time.EARLIEST_MS + withinMs,
+              register.atMs()));
+      changeRules(batch, register);
+    }
+    // Gateways take the site's reports once they see this, so the new lanes must be there first.
+    sites.put(batch, site, register);
+  }
+
   private void changeRules(Batch batch, Command command) {
     changeRulebook(command);
     if (command instanceof Command.Recover recover
@@ -342,6 +373,8 @@ public final class AlertLogStateMachine {
       rulebook.delete(delete);
     } else if (command instanceof Command.Refilter change) {
       rulebook.refilter(change);
+    } else if (command instanceof Command.Register) {
+      rulebook.reopenLanes();
     } else if (command instanceof Command.Settled later) {
       rulebook.expire(topology.timeOf(later.beat()));
     }

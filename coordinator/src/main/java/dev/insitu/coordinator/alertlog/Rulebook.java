@@ -190,6 +190,17 @@ final class Rulebook {
     }
   }
 
+  /**
+   * Gives every lane a new id. Sites then index and report their events anew, and coordinators
+   * forget what they were told, as they must when a site has forgotten what it said.
+   */
+  void reopenLanes() {
+    if (isFounded()) {
+      reopen(List.copyOf(lanes.values()));
+      publish(catalog.changedMs());
+    }
+  }
+
   /** Drops the members, and then the lanes, whose last window is no longer judged. */
   void expire(long nowMs) {
     long floorMs = nowMs - Time.KEPT_MS;

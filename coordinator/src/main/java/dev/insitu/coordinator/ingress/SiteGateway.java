@@ -43,6 +43,7 @@ public final class SiteGateway {
   private final Network network;
   private final AlertLogStateMachine alertLog;
   private final CatalogBootstrap bootstrap;
+  private final IncarnationCheck incarnations;
   private final Owner owner;
   private final RecentCatalogs catalogs = new RecentCatalogs();
   private final PauseMonitor clock = new PauseMonitor();
@@ -67,6 +68,7 @@ public final class SiteGateway {
       Network network,
       AlertLogStateMachine alertLog,
       CatalogBootstrap bootstrap,
+      IncarnationCheck incarnations,
       ClusterView view,
       Owner owner) {
     this.node = node;
@@ -75,6 +77,7 @@ public final class SiteGateway {
     this.network = network;
     this.alertLog = alertLog;
     this.bootstrap = bootstrap;
+    this.incarnations = incarnations;
     this.view = view;
     this.owner = owner;
   }
@@ -116,6 +119,10 @@ public final class SiteGateway {
       turnAway(site, member, via, message);
     } else if (message instanceof Message.Hello) {
       subscription.onHello(member, via);
+    } else if (message instanceof Message.Incarnation incarnation) {
+      incarnations.receive(site.name(), member, incarnation).ifPresent(subscription::sendToAll);
+    } else if (!incarnations.admits(site.name(), member, nowMs)) {
+      return;
     } else if (message instanceof Message.Reports reports) {
       long sinceBeatMs = nowMs - topology.timeOf(reports.closedBeat());
       Message.Reports next =

@@ -82,6 +82,12 @@ final class ModelLog {
     term++;
   }
 
+  /** As {@link #restore}, by an operator's command. An empty entry tells a site's members so. */
+  void forceRestore(int length) {
+    restore(length);
+    entries.add(new byte[0]);
+  }
+
   @Nullable Machine leader() {
     return leader;
   }

@@ -78,6 +78,10 @@ final class SiteMachine extends Machine {
 
   @Override
   byte[] apply(long index, byte[] entry) {
+    if (entry.length == 0) {
+      site.onEntriesLost();
+      return entry;
+    }
     return site.apply(index, entry);
   }
 

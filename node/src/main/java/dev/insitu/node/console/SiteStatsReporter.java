@@ -72,7 +72,7 @@ public final class SiteStatsReporter implements Network {
           new Message.Vitals(
               eventsPerMinute,
               (now.bytes - last.bytes) * 60_000 / elapsedMs,
-              Math.round(eventsPerMinute * centralBytesPerEvent(site, last.events, now.events)),
+              Math.round(eventsPerMinute * centralBytesPerEvent(site, now.events - last.events)),
               clockOffsetMs);
       told.clear();
       last = now;
@@ -92,8 +92,9 @@ public final class SiteStatsReporter implements Network {
     return Math.max(OverviewCollector.SAMPLE_EVERY_MS, Math.min(LONGEST_PERIOD_MS, grownMs));
   }
 
-  private static double centralBytesPerEvent(Site site, long fromSeq, long untilSeq) {
-    long firstSeq = Math.max(fromSeq, untilSeq - SAMPLE);
+  private static double centralBytesPerEvent(Site site, long newEvents) {
+    long untilSeq = site.nextSeq();
+    long firstSeq = untilSeq - Math.min(newEvents, SAMPLE);
     long middleSeq = (firstSeq + untilSeq) / 2;
     Map<String, List<Rule>> rulesByStream =
         site.rules().stream().collect(Collectors.groupingBy(rule -> rule.stream().name()));

@@ -59,6 +59,10 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   /** How long one poll may spend on indexing after a replay, when no client is waiting. */
   private static final long CATCH_UP_MS = 200;
 
+  private static final String LOST_DISKS =
+      "this site's disks lack events that it had acknowledged, as the coordinators know. Put back"
+          + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
+
   private final Chassis chassis;
   private final ScratchPages pages;
 
@@ -70,6 +74,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   // What the HTTP thread needs to know of the core, as of its last poll.
   private volatile boolean begun;
+  private volatile Optional<byte[]> entryToAcceptLoss = Optional.empty();
   private volatile boolean startedWithEvents;
   private volatile Message.Catalog catalog = Message.Catalog.NONE;
   private volatile Map<Schema, NegativeSums> negativeSums = Map.of();
@@ -132,6 +137,14 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
+  public void onGeneration(long generation) {
+    LOG.warn(
+        "The site's log was forced to go on after event {}. Acknowledged events may be missing there",
+        site.nextSeq() - 1);
+    site.onEntriesLost();
+  }
+
+  @Override
   public void onLeadership(boolean leading) {
     if (leading != this.leading) {
       LOG.info(leading ? "This member now leads its site" : "This member no longer leads its site");
@@ -174,6 +187,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       chassis.rulesFileCheck().compareWith(catalog);
       startedWithEvents |= !begun && site.savedEvents() > 0;
       begun = site.isReady();
+      entryToAcceptLoss = site.entryToAcceptLoss();
       gate.poll();
     }
     saves.poll();
@@ -206,7 +220,22 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void forceVote(String node) {
-    chassis.forceVote(node);
+    Optional<byte[]> entry = entryToAcceptLoss;
+    if (entry.isEmpty() || !node.equals(chassis.config().name())) {
+      chassis.forceVote(node);
+      return;
+    }
+    LOG.warn("The operator accepts the loss of all that this site had saved");
+    chassis
+        .log()
+        .append(entry.get())
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                LOG.error(
+                    "That may not have reached the log. If so, run the command again", failure);
+              }
+            });
   }
 
   @Override
@@ -221,6 +250,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     }
     return chassis
         .hindrance()
+        .or(() -> entryToAcceptLoss.map(entry -> LOST_DISKS.formatted(chassis.config().name())))
         .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"))
         .or(
             () ->

@@ -3,6 +3,7 @@ package dev.insitu.protocol.wire;
 import static dev.insitu.protocol.wire.WireException.require;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
@@ -34,6 +35,7 @@ public final class CommandCodec {
   private static final int OWED = 8;
   private static final int POSTED = 9;
   private static final int KNOWN = 10;
+  private static final int REGISTER = 15;
   private static final int TRIM = 20;
   private static final int PUT_STREAM = 30;
   private static final int RECOVER = 31;
@@ -115,6 +117,12 @@ public final class CommandCodec {
         out.writeByte(OWED);
         name(owed.site());
         time(owed.fromMs());
+      } else if (command instanceof Command.Register register) {
+        out.writeByte(REGISTER);
+        name(register.site());
+        time(register.incarnation().sinceMs());
+        time(register.incarnation().lostFromMs());
+        time(register.atMs());
       } else if (command instanceof Command.Known known) {
         out.writeByte(KNOWN);
         out.writeVarLong(known.lane());
@@ -219,6 +227,8 @@ public final class CommandCodec {
         case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();
         case OWED -> new Command.Owed(name(), time());
+        case REGISTER ->
+            new Command.Register(name(), new Message.Incarnation(time(), time()), time());
         case KNOWN -> known();
         default -> throw new WireException("unknown kind of command");
       };

@@ -96,7 +96,7 @@ final class Samples {
       case 16 -> forPeople();
       case 0 ->
           flag()
-              ? new Message.Hello()
+              ? flag() ? new Message.Hello() : new Message.Incarnation(time(), time())
               : flag()
                   ? new Message.Backpressure(250)
                   : flag()
@@ -280,7 +280,10 @@ final class Samples {
         texts().forEach(site -> laggards.put(site, number()));
         yield new Command.Settled(number(), laggards);
       }
-      case 6 -> new Command.Owed(text(), time());
+      case 6 ->
+          flag()
+              ? new Command.Owed(text(), time())
+              : new Command.Register(text(), new Message.Incarnation(time(), time()), time());
       case 7 ->
           new Command.Known(
               lane(), text(), new Event(time(), text(), values()), Projection.of(values()));

@@ -4,6 +4,7 @@ import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message.Announcement;
 import dev.insitu.protocol.Message.Catalog;
 import dev.insitu.protocol.Message.CheckpointRequest;
+import dev.insitu.protocol.Message.Incarnation;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Pong;
 import dev.insitu.protocol.Message.ProbeAck;
@@ -30,6 +31,7 @@ final class ControlModel {
     SETTLED_BEAT,
     EPOCH,
     ANNOUNCED_BYTES,
+    INCARNATION,
     RECOVERY,
     SHARDS,
     RECOVER_FROM,
@@ -86,6 +88,10 @@ final class ControlModel {
 
   Announcement code(Announcement given) {
     return new Announcement((int) number(Field.ANNOUNCED_BYTES, given.bytes()));
+  }
+
+  Incarnation code(Incarnation given) {
+    return new Incarnation(number(Field.INCARNATION, given.sinceMs()), bound(given.lostFromMs()));
   }
 
   ProbeAck code(ProbeAck given) {

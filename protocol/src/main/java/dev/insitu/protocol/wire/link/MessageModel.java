@@ -35,6 +35,7 @@ final class MessageModel {
           new Message.Subscribe(Message.Subscribe.Action.STOP, 0, 0),
           Message.Catalog.NONE,
           new Message.CatalogRequest(),
+          new Message.Incarnation(0, 0),
           BLANK,
           new Message.Relay("", "", BLANK),
           new Message.KeyQuery(0, "", ""),
@@ -133,6 +134,8 @@ final class MessageModel {
       return control.get().code(subscribe);
     } else if (given instanceof Message.Catalog catalog) {
       return control.get().code(catalog);
+    } else if (given instanceof Message.Incarnation incarnation) {
+      return control.get().code(incarnation);
     } else if (given instanceof Message.ForPeople shown) {
       return overviews.get().code(shown);
     } else if (given instanceof Message.OfLog ofLog) {

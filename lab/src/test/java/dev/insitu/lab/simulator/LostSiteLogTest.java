@@ -1,0 +1,129 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.Batch;
+import dev.insitu.site.BatchCodec;
+import dev.insitu.site.Receipt;
+import dev.insitu.site.SavedEvent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A site loses the end of its log, or all of it, while the coordinators remember. */
+class LostSiteLogTest {
+  private Stage stage = new Stage(Stage.RULES);
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 10000", "2, 0", "2, 10000"})
+  void anAcceptedLossLeavesAGapAndNoNumberIsUsedAgain(int teamSize, long downMs) {
+    stage = new Stage(Stage.RULES, teamSize);
+    long kept = save("s2", "+kept", 0.9);
+    int copy = member().log.length();
+    long lostMs = member().nowMs();
+    long lost = save("s2", "+lost", 0.9);
+    stage.pass(8_000);
+
+    restart(member().log::forceRestore, copy, downMs);
+    long next = save("s2", "+new", 0.9);
+    assertThat(next).isGreaterThan(lost);
+    assertOneGapAround(lostMs);
+    assertThat(read(0)).containsExactly(kept, next);
+    assertThat(read(lost)).containsExactly(next);
+
+    for (String caller : List.of("+kept", "+lost", "+new")) {
+      save("s0", caller, 0.9);
+    }
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+kept", "+new");
+    assertThat(stage.alerts()).allMatch(alert -> alert.unheard().isEmpty());
+    assertThat(stage.alerts().get(1).evidence()).extracting(Command.Exhibit::seq).contains(next);
+
+    restart(length -> {}, 0, 0);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    assertThat(save("s2", "+later", 0.9)).isEqualTo(next + 1);
+    assertOneGapAround(lostMs);
+  }
+
+  /** The coordinators rely on the site to send this key's events, and the site has forgotten. */
+  @Test
+  void aForgottenPromiseHidesNoMatch() {
+    int copy = member().log.length();
+    save("s0", "+1", 0.99);
+    save("s1", "+1", 0.58);
+    assertThat(stage.alerts()).isEmpty();
+
+    restart(member().log::forceRestore, copy, 0);
+    save("s2", "+1", 0.1);
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+1");
+  }
+
+  @Test
+  void aSiteWithoutAnyDiskStaysOutUntilTheLossIsAccepted() {
+    long lostMs = member().nowMs();
+    long lost = save("s2", "+lost", 0.9);
+    restart(member().log::restore, 0, 0);
+    assertThat(member().site().catalog().streams()).isEmpty();
+    assertThat(stage.gaps()).isEmpty();
+    save("s0", "+other", 0.9);
+    save("s1", "+other", 0.9);
+    assertThat(stage.alerts()).extracting(Command.Alert::unheard).containsExactly(List.of("s2"));
+
+    byte[] acceptance = member().site().entryToAcceptLoss().orElseThrow();
+    for (int times = 0; times < 2; times++) {
+      member().log.append(member(), acceptance);
+      stage.pass(5_000);
+    }
+    assertOneGapAround(lostMs);
+    assertThat(save("s2", "+new", 0.9)).isGreaterThan(lost);
+    save("s0", "+lost", 0.9);
+    save("s0", "+new", 0.9);
+    assertThat(stage.alerts())
+        .filteredOn(alert -> !alert.revision())
+        .extracting(Command.Alert::key)
+        .containsExactly("+other", "+new");
+  }
+
+  private void assertOneGapAround(long timeMs) {
+    assertThat(stage.gaps()).extracting(Command.Gap::site).containsExactly("s2");
+    assertThat(timeMs).isBetween(stage.gaps().get(0).fromMs(), stage.gaps().get(0).untilMs());
+  }
+
+  private SiteMachine member() {
+    return stage.world.sites.get("s2").get(0);
+  }
+
+  private void restart(IntConsumer restore, int length, long downMs) {
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    stage.pass(downMs);
+    restore.accept(length);
+    stage.world.sites.get("s2").forEach(Machine::start);
+    stage.pass(5_000);
+  }
+
+  private List<Long> read(long fromSeq) {
+    return member().site().read("calls", fromSeq, 9).events().stream()
+        .map(SavedEvent::seq)
+        .toList();
+  }
+
+  /** Returns the event's number, two seconds later. */
+  private long save(String site, String caller, double premium) {
+    SiteMachine member = stage.world.sites.get(site).get(0);
+    Event call =
+        new Event(member.nowMs(), site, List.of(new Value.Text(caller), new Value.Chance(premium)));
+    CompletableFuture<Receipt> receipt =
+        member.save(
+            BatchCodec.encode(
+                new Batch(stage.world.script.streams().get(0), null, 0, List.of(call))));
+    stage.pass(2_000);
+    assertThat(receipt).isCompleted();
+    return ((Receipt.Saved) receipt.join()).firstSeq();
+  }
+}
