@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
 - [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
 - [Beats as datagrams](datagram-beats.md).
+- [Accepting a loss](accepting-a-loss.md): what happens when most of a site's disks are gone.
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
 - [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).

@@ -31,6 +31,8 @@ others for their term and their last entry. Unless it can [prove its disk](#prov
 3. Until then it votes, for itself too, only if it has heard from **every** member, and only for a log
    at least as complete as the best of theirs. This is how a new group starts, or one that lost
    power, or two of three that restarted together.
+4. If a majority of the members have empty or copied disks, none of those gets as far as step 1, unless the group is new.
+   [Only the operator can accept that loss](accepting-a-loss.md).
 
 Why 3 is safe: take an entry that was acknowledged before the member started, and of which a copy
 survives. Its holder is among those who answered. By Raft's usual argument, a log whose last entry is
@@ -69,22 +71,23 @@ assumption, but does nothing for `kill -9`.
 The two times may differ by 20 ms. We first allowed 100, and the test that restores old content in place failed once. It does so in 110 to 190 ms
 when the machine is busy, so we take it that one run was quicker than the tolerance.
 
-For the rest there is `insitu force-vote`. It counts a majority as everyone, and skips 1,000 terms, so that none which only the absent member knows is used twice.
+For the rest there is `insitu force-vote`. It counts a majority as everyone, and skips to the next multiple of 2^32 in terms. That leaves behind any which only the absent member knows, and marks the place in the log.
 
 ## The model
 
-`tools/vote-gate.pml` is Raft for three members with crashes, unsynced entries at the leader, and own, swapped, copied and empty disks. `tools/check-vote-gate` has Spin search all of its states.
+`tools/vote-gate.pml` is Raft for three members with crashes, unsynced entries at the leader, and own, swapped, copied and empty disks, which may take the last copies of an entry with them. `tools/check-vote-gate` has Spin search all of its states.
 
 | gate | terms, entries, restarts | states | result |
 | --- | --- | --- | --- |
-| whole | 2, 2, 2 | 180 million, kept as hashes | no loss |
-| whole | 2, 1, 2 | 7.3 million | no loss |
-| whole | 3, 2, 1 | 8.0 million | no loss |
+| whole | 2, 2, 2 | 103 million, kept as hashes | no loss |
+| whole | 2, 1, 2 | @A@ million | no loss |
+| whole | 3, 2, 1 | @B@ million | no loss |
 | without the check of the candidate's log, the term floor, or the witness | 2, 2, 2 | | a loss, in each case |
-| reporting only written entries, as at 836ea2c | 2, 2, 2 | 4.8 million until found | a loss |
-| without the second round of questions | 2, 2, 2 | 24.5 million until found | a loss |
+| reporting only written entries, as at 836ea2c | 2, 2, 2 | 4.5 million until found | a loss |
+| without the second round of questions | 2, 2, 2 | 16.8 million until found | a loss |
+| without the mark of an intact disk, as at b3b6844 | 2, 2, 2 | 4.0 million until found | a loss |
 
-The first row takes 11 minutes. Its states did not fit into 20 GB, so Spin kept a hash of each, and a collision could hide a few. The next two rows are exact. The model leaves out requests that arrive late, snapshots, the override, and groups of five.
+The first row takes about ten minutes. Spin kept only a hash of each state, so a collision could hide a few. The next two rows are exact. The model leaves out requests that arrive late, snapshots, the override, and groups of five.
 
 ## Options that we only reasoned about
 

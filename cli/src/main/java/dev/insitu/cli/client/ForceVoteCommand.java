@@ -12,16 +12,16 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "force-vote",
     description = {
-      "Lets a restarted member vote although another is down. This can lose saved data.",
+      "Lets a member go on without an absent member or a lost disk. This can lose saved data.",
       "",
       ForceVoteCommand.RISK
     })
 public final class ForceVoteCommand implements Callable<Integer> {
   static final String RISK =
-      "The member can't prove that its disk is current. If it is not, whatever was acknowledged"
-          + " while the third member lagged is now only on the absent one, and will be lost for"
-          + " good. Starting the absent member on its own disk loses nothing. If you go on, make"
-          + " sure that it is stopped, and give it an empty disk before it returns.";
+      "Acknowledged data that only absent members or lost disks hold will be gone for good. The"
+          + " alert log gets a gap record, and a site's event numbers skip ahead. Starting the other"
+          + " members on the disks that they last ran on loses nothing. If you go on, make sure that"
+          + " any absent member is stopped, and give it an empty disk before it returns.";
 
   @Mixin Target target;
 
@@ -42,7 +42,7 @@ public final class ForceVoteCommand implements Callable<Integer> {
     }
     JsonNode answer =
         target.node(node).call("POST", "/v1/nodes/" + Nodes.segment(node) + "/force-vote", "");
-    output.result(answer, () -> output.line(node + " votes without the absent members"));
+    output.result(answer, () -> output.line(node + " goes on without what is lost"));
     return 0;
   }
 }

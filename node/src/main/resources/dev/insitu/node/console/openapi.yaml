@@ -32,10 +32,11 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/force-vote:
     post:
-      summary: Lets this node vote while another member is down, at the risk of losing saved data
+      summary: Lets this node go on without an absent member or a lost disk, at the risk of losing saved data
       description: >
-        For a member that has restarted and can't prove that its disk is current. Call the member
-        itself. It answers 409 if it has another name, or is not waiting.
+        For a member that has restarted and can't prove that its disk is current, or whose site has
+        lost all its disks. Call the member itself.
+        It answers 409 if it has another name, or is not waiting.
       tags: [site, coordinator]
       security: [{token: [administer]}]
       parameters: [{name: node, in: path, required: true, schema: {type: string}}]

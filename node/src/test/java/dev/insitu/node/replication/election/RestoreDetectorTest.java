@@ -20,7 +20,16 @@ class RestoreDetectorTest {
 
     MemberStatus status(long run) {
       return new MemberStatus(
-          1, last(), 0, run, this == OWN ? 7 : 0, false, this == CAUGHT_UP, false, false);
+          1,
+          last(),
+          0,
+          run,
+          this == OWN ? 7 : 0,
+          false,
+          this == OWN || this == CAUGHT_UP,
+          this == CAUGHT_UP,
+          false,
+          false);
     }
   }
 
