@@ -80,8 +80,8 @@ For the rest there is `insitu force-vote`. It counts a majority as everyone, and
 | gate | terms, entries, restarts | states | result |
 | --- | --- | --- | --- |
 | whole | 2, 2, 2 | 103 million, kept as hashes | no loss |
-| whole | 2, 1, 2 | @A@ million | no loss |
-| whole | 3, 2, 1 | @B@ million | no loss |
+| whole | 2, 1, 2 | 6.4 million | no loss |
+| whole | 3, 2, 1 | 8.0 million | no loss |
 | without the check of the candidate's log, the term floor, or the witness | 2, 2, 2 | | a loss, in each case |
 | reporting only written entries, as at 836ea2c | 2, 2, 2 | 4.5 million until found | a loss |
 | without the second round of questions | 2, 2, 2 | 16.8 million until found | a loss |
