@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One site and three coordinators, with real logs, links and certificates, in one process. */
 @Timeout(180)
@@ -228,6 +230,33 @@ class NodeTest {
     assertThat(resumed.findValuesAsText("type")).containsExactly("gap", "alert", "alert");
     assertThat(resumed.findValuesAsText("id")).containsAll(page.findValuesAsText("id"));
     awaitMetric("z", "insitu_alert_log_loss_timestamp_seconds 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aSiteThatHasLostMostDisksGoesOnOnlyByCommand(int lostDisks) throws Exception {
+    List<String> members = NAMES.subList(0, 3);
+    long used = save("a", "+1,3000,1").get("first").asLong();
+    awaitAlert("+1");
+    members.forEach(name -> nodes.remove(name).close());
+    for (String name : members.subList(0, lostDisks)) {
+      Folders.delete(folder.data(name));
+    }
+    for (String name : members) {
+      start(name);
+    }
+    for (String why = ""; !why.contains("Put back the disks"); Thread.sleep(50)) {
+      HttpResponse<String> ready = attempt("a", "GET", "/ready", "");
+      assertThat(ready.statusCode()).isEqualTo(503);
+      why = ready.body();
+    }
+
+    assertThat(attempt("a", "POST", "/v1/nodes/a/force-vote", "").statusCode()).isEqualTo(200);
+    assertThat(save("b", "+2,3000,1").get("first").asLong()).isGreaterThan(used + 1);
+    awaitAlert("+2");
+    JsonNode log = call("z", "GET", "/v1/alerts", "");
+    assertThat(log.findValuesAsText("type")).containsExactly("alert", "gap", "alert");
+    assertThat(log.at("/records/1/site").asText()).isEqualTo("s0");
   }
 
   /** A gap passes every filter, so it may end the first wait. */

@@ -342,7 +342,6 @@ public final class AlertLogStateMachine {
               register.atMs()));
       changeRules(batch, register);
     }
-    // Gateways take the site's reports once they see this, so the new lanes must be there first.
     sites.put(batch, site, register);
   }
 
