@@ -48,7 +48,7 @@ final class DeadlineCheck {
   private List<Violation> checkKey(String key, List<Saved> events) {
     List<Violation> found = new ArrayList<>();
     TreeMap<Long, Long> seenByEnd = new TreeMap<>();
-    for (Seen seen : evidence.recordsByKey.getOrDefault(key, List.of())) {
+    for (Seen seen : evidence.allVersionsByKey.getOrDefault(key, List.of())) {
       seenByEnd.putIfAbsent(seen.alert().endMs(), seen.atMs());
     }
     SlidingWindow sliding = new SlidingWindow(evidence.reference);

@@ -32,6 +32,9 @@ final class Evidence {
   /** In the log's order. */
   final Map<String, List<Seen>> recordsByKey = new LinkedHashMap<>();
 
+  /** The same for all versions of the rule, since an alert of one stands for the hits of all. */
+  final Map<String, List<Seen>> allVersionsByKey = new LinkedHashMap<>();
+
   final List<Command.Gap> gaps = new ArrayList<>();
 
   Evidence(History history, Term term, List<Sighting> log, long endMs) {
@@ -50,18 +53,26 @@ final class Evidence {
     for (Sighting sighting : log) {
       if (sighting.record() instanceof Command.Gap gap) {
         gaps.add(gap);
-      } else if (sighting.record() instanceof Command.Alert alert && governs(term, alert)) {
-        recordsByKey
-            .computeIfAbsent(alert.key(), unused -> new ArrayList<>())
-            .add(new Seen(alert, sighting.seenAtMs()));
+      } else if (sighting.record() instanceof Command.Alert alert
+          && alert.rule().equals(rule.name())) {
+        Seen seen = new Seen(alert, sighting.seenAtMs());
+        allVersionsByKey.computeIfAbsent(alert.key(), unused -> new ArrayList<>()).add(seen);
+        if (governs(term, alert)) {
+          recordsByKey.computeIfAbsent(alert.key(), unused -> new ArrayList<>()).add(seen);
+        }
       }
     }
   }
 
+  /**
+   * Events may be dated ahead. So a version may have alerted a window that ends after it does, but
+   * only while it was still in force.
+   */
   static boolean governs(Term term, Command.Alert alert) {
     return alert.rule().equals(term.rule().name())
+        && alert.version() == term.version()
         && term.fromMs() <= alert.endMs()
-        && alert.endMs() < term.untilMs();
+        && Math.min(alert.endMs(), alert.raisedAtMs()) < term.untilMs();
   }
 
   /** All that was ever saved in this window. */

@@ -19,7 +19,8 @@ import java.util.Map;
  * concurrent use.
  */
 public final class History {
-  record Term(Rule rule, long fromMs, long untilMs) {}
+  /** A version of a rule, which holds for the windows that end from one time and before another. */
+  record Term(Rule rule, int version, long fromMs, long untilMs) {}
 
   record Source(String stream, String site) {}
 
@@ -52,14 +53,25 @@ public final class History {
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
   final List<KeyAnswer> keyAnswers = new ArrayList<>();
 
-  /** The history of a cluster that has these rules throughout. */
+  /** The history of a cluster that starts with these rules. */
   public History(List<Rule> rules) {
-    rules.forEach(rule -> terms.add(new Term(rule, Time.MIN_TIME, Time.MAX_TIME)));
+    rules.forEach(rule -> rulePut(rule, Time.MIN_TIME));
   }
 
-  /** A version of a rule that holds for the windows that end from one time and before another. */
-  public synchronized void inForce(Rule rule, long fromMs, long untilMs) {
-    terms.add(new Term(rule, fromMs, untilMs));
+  /** The next version of a rule, which takes over the windows that end from this time on. */
+  public synchronized void rulePut(Rule rule, long fromMs) {
+    ruleDeleted(rule.name(), fromMs);
+    long earlier = terms.stream().filter(term -> term.rule().name().equals(rule.name())).count();
+    terms.add(new Term(rule, (int) earlier + 1, fromMs, Time.MAX_TIME));
+  }
+
+  /** No version of the rule holds for the windows that end from this time on. */
+  public synchronized void ruleDeleted(String name, long fromMs) {
+    terms.replaceAll(
+        term ->
+            term.rule().name().equals(name) && term.untilMs() > fromMs
+                ? new Term(term.rule(), term.version(), term.fromMs(), fromMs)
+                : term);
   }
 
   /**

@@ -29,20 +29,26 @@ final class TruthCheck {
   }
 
   void run() {
-    for (List<Seen> records : evidence.recordsByKey.values()) {
+    for (List<Seen> records : evidence.allVersionsByKey.values()) {
       TreeMap<Long, Seen> latestByEnd = new TreeMap<>();
       List<Exhibit> shown = new ArrayList<>();
       for (Seen seen : records) {
-        checkWaited(seen.alert(), shown);
-        shown.addAll(seen.alert().evidence());
-        checkProbability(seen.alert());
-        checkExhibits(seen.alert());
-        checkUnheard(seen);
-        checkPlace(seen.alert(), latestByEnd);
+        if (isOwn(seen)) {
+          checkWaited(seen.alert(), shown);
+          shown.addAll(seen.alert().evidence());
+          checkProbability(seen.alert());
+          checkExhibits(seen.alert());
+          checkUnheard(seen);
+          checkPlace(seen.alert(), latestByEnd);
+        }
         latestByEnd.put(seen.alert().endMs(), seen);
       }
-      latestByEnd.values().forEach(this::checkNeedsNoRevision);
+      latestByEnd.values().stream().filter(this::isOwn).forEach(this::checkNeedsNoRevision);
     }
+  }
+
+  private boolean isOwn(Seen seen) {
+    return Evidence.governs(evidence.term, seen.alert());
   }
 
   private void checkProbability(Alert alert) {

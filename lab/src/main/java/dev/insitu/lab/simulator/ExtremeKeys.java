@@ -75,14 +75,21 @@ final class ExtremeKeys {
     String site = sites.get(random.nextInt(sites.size()));
     List<Event> events = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      List<Value> row = new ArrayList<>(values.eventValues(keyAt.applyAsInt(i)));
-      row.set(LABEL, new Value.Text(label));
-      // The evaluator's table has a cell for every sum, while the reference visits the few that
-      // occur.
-      row.set(SECONDS, new Value.Int(10_000 + random.nextInt(2)));
-      row.set(RISKY, new Value.Chance(random.nextDouble(0.8, 0.95)));
+      List<Value> row = likely(values.eventValues(keyAt.applyAsInt(i)), label, 10_000, random);
       events.add(new Event(nowMs - random.nextInt(50), site, row));
     }
     return events;
+  }
+
+  /** The row with this label, likely to be risky, and with so many seconds or one more. */
+  static List<Value> likely(
+      List<Value> values, String label, int seconds, SplittableRandom random) {
+    List<Value> row = new ArrayList<>(values);
+    row.set(LABEL, new Value.Text(label));
+    // The evaluator's table has a cell for every sum, while the reference visits the few that
+    // occur.
+    row.set(SECONDS, new Value.Int(seconds + random.nextInt(2)));
+    row.set(RISKY, new Value.Chance(random.nextDouble(0.8, 0.95)));
+    return row;
   }
 }

@@ -76,6 +76,11 @@ final class ModelLog {
     return entries.size();
   }
 
+  /** The committed entries of a log that is never trimmed. */
+  List<byte[]> entries() {
+    return List.copyOf(entries);
+  }
+
   /** Puts back a copy from when the log had this length. All its members must be down. */
   void restore(int length) {
     entries.subList(length, entries.size()).clear();

@@ -49,6 +49,7 @@ public final class Ordeal {
   private final long spanMs;
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
+  private final RuleEdits ruleEdits;
   private final World world;
   private final StreamChanges streamChanges;
   private final History history;
@@ -81,8 +82,14 @@ public final class Ordeal {
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
     this.extremeKeys =
         new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs, extended);
+    this.ruleEdits = new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended);
     this.world =
-        new World(topology, workload.script(extremeKeys.rules()), plan, true, random.nextLong());
+        new World(
+            topology,
+            workload.script(extremeKeys.rules() + ruleEdits.rules()),
+            plan,
+            true,
+            random.nextLong());
     this.streamChanges = new StreamChanges(world, new SplittableRandom(~seed), this.diary);
     // They draw on numbers of their own, so that they change no seed's rules, traffic or faults.
     SplittableRandom forMembers = new SplittableRandom(Long.reverse(seed));
@@ -116,6 +123,7 @@ public final class Ordeal {
     }
     sendCalls();
     extremeKeys.start(world.timeline, this::nowMs, this::send);
+    ruleEdits.start(world, spanMs, this::nowMs, this::send, diary);
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
@@ -224,11 +232,8 @@ public final class Ordeal {
   }
 
   private void readBack() {
-    for (RuleVersion added : world.coordinators.get(0).coordinator().alertLog().rules()) {
-      if (added.fromMs() > Time.MIN_TIME) {
-        history.inForce(added.rule(), added.fromMs(), Time.MAX_TIME);
-      }
-    }
+    RuleEdits.record(
+        world, world.coordinators.get(0).coordinator().alertLog().catalog().streams(), history);
     world.coordinators.forEach(
         machine ->
             history.logEnded(

@@ -1,0 +1,160 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.lab.history.History;
+import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * An operator who replaces, deletes and brings back the rules of an {@link Ordeal}, in one run of
+ * four. One rule is too costly for a shard's turn. After each change of it, late batches arrive
+ * whose windows end on both sides of the change.
+ */
+final class RuleEdits {
+  private static final String COSTLY = "edited";
+  private static final long NOTICE_MS = 2_000;
+  private static final long LONGEST_WINDOW_MS = 20_000;
+  private static final int FIRST_SUBJECT = 200_000;
+
+  private final SplittableRandom random;
+  private final List<String> sites;
+  private final RandomRules source;
+  private final boolean allowsNewRules;
+  private final boolean enabled;
+
+  /** By name, the text that was last put, even if the rule has since been deleted. */
+  private final Map<String, String> texts = new LinkedHashMap<>();
+
+  private int subjects = FIRST_SUBJECT;
+
+  RuleEdits(SplittableRandom random, List<String> sites, Workload workload, boolean extended) {
+    this.random = random;
+    this.sites = sites;
+    this.enabled = random.nextInt(4) == 0;
+    this.source = RandomRules.of(random, sites, workload.withinMs, extended);
+    this.allowsNewRules = workload.allowsNewRules();
+  }
+
+  /** The rules that the cluster must start with. */
+  String rules() {
+    return enabled ? costlyRule() : "";
+  }
+
+  /** Schedules the changes and their batches within this span. The clock is the cluster's. */
+  void start(
+      World world,
+      long spanMs,
+      LongSupplier clock,
+      Consumer<List<Event>> sender,
+      Consumer<String> diary) {
+    world.script.rules().forEach(rule -> texts.put(rule.name(), rule.text()));
+    for (int left = enabled ? random.nextInt(2, 8) : 0; left > 0; left--) {
+      long atMs = random.nextLong(spanMs);
+      String name = random.nextBoolean() ? COSTLY : pick(List.copyOf(texts.keySet()));
+      // A change is sometimes overtaken by the next before it takes effect.
+      for (int again = random.nextInt(4) == 0 ? 2 : 0; again >= 0; again--) {
+        world.timeline.after(
+            atMs + again * random.nextLong(NOTICE_MS), () -> change(world, name, diary));
+      }
+      long changedMs = clock.getAsLong() + atMs + NOTICE_MS;
+      for (int batches = name.equals(COSTLY) ? 2 : 0; batches > 0; batches--) {
+        long lateMs = random.nextLong(Math.min(spanMs - atMs, Time.LATEST_MS - 120_000) + 1);
+        world.timeline.after(atMs + lateMs, () -> batchesAround(changedMs).forEach(sender));
+      }
+    }
+  }
+
+  private void change(World world, String name, Consumer<String> diary) {
+    CoordinatorMachine machine = pick(world.coordinators);
+    if (machine.isReady()) {
+      long fromMs = machine.nowMs() + NOTICE_MS;
+      Command command =
+          random.nextInt(4) == 0
+              ? new Command.DeleteRule(name, fromMs)
+              : new Command.PutRule(texts.compute(name, this::nextText), fromMs);
+      diary.accept("the operator sends " + command);
+      world.alertLog.append(machine, CommandCodec.encode(List.of(command)));
+    }
+  }
+
+  private String nextText(String name, String text) {
+    if (name.equals(COSTLY)) {
+      return costlyRule();
+    }
+    return allowsNewRules && random.nextBoolean()
+        ? source.ruleText(name)
+        : text.replaceFirst("PROBABILITY >= [0-9.]+", "PROBABILITY >= 0." + random.nextInt(5, 10));
+  }
+
+  /** Its table has a cell for every sum, while the reference visits the few that occur. */
+  private String costlyRule() {
+    return "CREATE RULE %s ON things PARTITION BY %s WITHIN %d MILLISECONDS WHERE label = '%s' AND risky HAVING SUM(seconds) > %d WITH PROBABILITY >= 0.%d%s;"
+        .formatted(
+            COSTLY,
+            random.nextInt(6) == 0 ? "account" : "subject",
+            random.nextLong(LONGEST_WINDOW_MS / 2, LONGEST_WINDOW_MS),
+            COSTLY,
+            30_000 * random.nextInt(6, 9) + 3,
+            random.nextInt(5, 10),
+            random.nextBoolean() ? " QUIET " + random.nextInt(1, 10) + " SECONDS" : "");
+  }
+
+  /** One new key's events, dated around an instant, at one site or two. */
+  private List<List<Event>> batchesAround(long timeMs) {
+    int subject = subjects++;
+    List<List<Event>> batches = new ArrayList<>();
+    for (int parts = random.nextInt(1, 3), part = 0; part < parts; part++) {
+      String site = pick(sites);
+      List<Event> events = new ArrayList<>();
+      for (int count = 18 / parts; count > 0; count--) {
+        long offsetMs = random.nextLong(-LONGEST_WINDOW_MS * 3 / 4, LONGEST_WINDOW_MS / 2);
+        List<Value> row = ExtremeKeys.likely(source.eventValues(subject), COSTLY, 30_000, random);
+        events.add(new Event(timeMs + offsetMs, site, row));
+      }
+      batches.add(events);
+    }
+    return batches;
+  }
+
+  /**
+   * Tells the history which version of a rule held when, whoever made the change. It reads the
+   * committed commands, and trusts nothing that the coordinators derive from them.
+   */
+  static void record(World world, List<Schema> streams, History history) {
+    Map<String, String> current = new HashMap<>();
+    Map<String, Long> changedMs = new HashMap<>();
+    world.script.rules().forEach(rule -> current.put(rule.name(), rule.text()));
+    for (byte[] entry : world.alertLog.entries()) {
+      for (Command command : CommandCodec.decode(entry)) {
+        if (command instanceof Command.PutRule put) {
+          Rule rule = Script.parseRule(put.text(), streams);
+          if (!rule.text().equals(current.put(rule.name(), rule.text()))) {
+            history.rulePut(rule, changedMs.merge(rule.name(), put.fromMs(), Math::max));
+          }
+        } else if (command instanceof Command.DeleteRule delete
+            && current.remove(delete.name()) != null) {
+          history.ruleDeleted(
+              delete.name(), changedMs.merge(delete.name(), delete.fromMs(), Math::max));
+        }
+      }
+    }
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
