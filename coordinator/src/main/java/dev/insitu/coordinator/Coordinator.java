@@ -34,6 +34,7 @@ import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -190,14 +191,24 @@ public final class Coordinator {
         > Timeouts.ALERT_DEADLINE_MS - Timeouts.ROUND_TRIP_MS) {
       return Optional.empty();
     }
+    List<Rule> outgoing = alertLog.ruleSet().held().outgoing(nowMs);
     return Optional.of(
         alertLog.rules().stream()
             .map(RuleVersion::rule)
             .map(
                 rule ->
                     new RuleStatus(
-                        rule.name(), latest.unheard().stream().filter(rule::covers).toList()))
+                        rule.name(),
+                        latest.unheard().stream()
+                            .filter(site -> covers(rule, outgoing, site))
+                            .toList()))
             .toList());
+  }
+
+  /** The version that a rule replaces stays in force for a moment, and may cover other sites. */
+  private static boolean covers(Rule rule, List<Rule> outgoing, String site) {
+    return rule.covers(site)
+        || outgoing.stream().anyMatch(old -> old.name().equals(rule.name()) && old.covers(site));
   }
 
   /** The verdict on a key's last window. It fails if the key's owner does not answer in time. */

@@ -38,6 +38,14 @@ public record HeldRules(List<Held> all) {
     return all.stream().map(held -> held.rule().name()).collect(Collectors.toSet());
   }
 
+  /** The versions that have been replaced or deleted, with effect from after this instant. */
+  public List<Rule> outgoing(long nowMs) {
+    return all.stream()
+        .filter(held -> nowMs < held.untilMs() && held.untilMs() < Time.MAX_TIME)
+        .map(Held::rule)
+        .toList();
+  }
+
   /** The lane that has the sites' indexes and claims ready for this rule, if there is one. */
   OptionalInt laneFor(Rule rule, long fromMs) {
     // A lane forgets its claims an hour after its longest window. A rule that looks back further

@@ -174,7 +174,6 @@ final class LaneEvaluator {
       } else {
         boolean inTurn =
             !undecided.contains(rule)
-                && !key.awaitsEarlierVersion(member)
                 && lanes.stream()
                     .noneMatch(other -> other != this && other.holdsUp(key.state.key, member));
         KeyEvaluation.Input input =

@@ -138,16 +138,6 @@ final class OpenKey {
     return any;
   }
 
-  /** Whether an earlier version may yet raise an alert that stands for this one's hits. */
-  boolean awaitsEarlierVersion(LaneRule later) {
-    return background.values().stream()
-        .anyMatch(
-            costly ->
-                costly.ruleName().equals(later.rule().name())
-                    && costly.member.fromMs() < later.fromMs()
-                    && costly.member.rule().quietMs() > 1);
-  }
-
   /** The first end that is not decided, or {@link Time#MAX_TIME}. */
   long openFromMs() {
     Span open = Span.hull(Span.hull(fresh, recheck), Span.hull(waiting, pending));

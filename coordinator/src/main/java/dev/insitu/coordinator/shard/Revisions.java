@@ -127,6 +127,11 @@ final class Revisions {
     }
     Task task = due.iterator().next();
     due.remove(task);
+    if (!task.window.isCurrent()) {
+      drop(task);
+      start(task.offset, task.alert);
+      return;
+    }
     // A site that took part may be cut off too before the unheard one returns.
     task.prefetched = task.prefetched || task.window.prefetch(false);
     EvaluationContext context = task.window.context();
@@ -145,11 +150,8 @@ final class Revisions {
       Command.Alert alert = (Command.Alert) item.record();
       boolean wanted =
           item.offset() >= firstNewOffset || !Collections.disjoint(returned, alert.unheard());
-      Task task =
-          wanted && !tasks.containsKey(item.offset()) ? newTask(item.offset(), alert) : null;
-      if (task != null) {
-        tasks.put(task.offset, task);
-        due.add(task);
+      if (wanted && !tasks.containsKey(item.offset())) {
+        start(item.offset(), alert);
       }
       nextOffset = item.offset() + 1;
     }
@@ -167,18 +169,23 @@ final class Revisions {
     task.window.cancel();
   }
 
-  private @Nullable Task newTask(long offset, Command.Alert alert) {
+  /**
+   * An alert whose events were dated ahead may end after its version of the rule does. Sites no
+   * longer report such a window to that version, so it can't be revised.
+   */
+  private void start(long offset, Command.Alert alert) {
     WindowFetch window =
         WindowFetch.of(lanes, alert.rule(), alert.key(), alert.endMs(), environment, shard);
-    if (window == null) {
-      return null;
+    if (window == null || window.member.version() != alert.version()) {
+      return;
     }
     Task task = new Task(offset, alert, window);
     alert.unheard().stream()
         .map(environment.sites()::named)
         .filter(Objects::nonNull)
         .forEach(task.unheard::add);
-    return task;
+    tasks.put(offset, task);
+    due.add(task);
   }
 
   private void advance(Task task, EvaluationContext context) {

@@ -91,6 +91,12 @@ final class WindowFetch {
     return null;
   }
 
+  /** Whether its member still answers for the window, which may end after a change of the rule. */
+  boolean isCurrent() {
+    LaneRule now = lane.lane().member(member.id());
+    return now != null && span.lastMs() < now.untilMs();
+  }
+
   /** What a verdict on the window can rest on now. */
   EvaluationContext context() {
     return lane.context().forRule(member);

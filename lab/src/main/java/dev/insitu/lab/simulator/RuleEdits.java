@@ -113,17 +113,20 @@ final class RuleEdits {
             random.nextBoolean() ? " QUIET " + random.nextInt(1, 10) + " SECONDS" : "");
   }
 
-  /** One new key's events, dated around an instant, at one site or two. */
+  /** One new key's events at one site or two: a burst around an instant, and another after it. */
   private List<List<Event>> batchesAround(long timeMs) {
     int subject = subjects++;
+    long[] startsMs = {
+      timeMs - random.nextLong(LONGEST_WINDOW_MS), timeMs + random.nextLong(2 * LONGEST_WINDOW_MS)
+    };
     List<List<Event>> batches = new ArrayList<>();
     for (int parts = random.nextInt(1, 3), part = 0; part < parts; part++) {
       String site = pick(sites);
       List<Event> events = new ArrayList<>();
-      for (int count = 18 / parts; count > 0; count--) {
-        long offsetMs = random.nextLong(-LONGEST_WINDOW_MS * 3 / 4, LONGEST_WINDOW_MS / 2);
+      for (int count = 22 / parts; count > 0; count--) {
+        long eventMs = startsMs[count % 2] + random.nextLong(LONGEST_WINDOW_MS / 2);
         List<Value> row = ExtremeKeys.likely(source.eventValues(subject), COSTLY, 30_000, random);
-        events.add(new Event(timeMs + offsetMs, site, row));
+        events.add(new Event(eventMs, site, row));
       }
       batches.add(events);
     }

@@ -56,6 +56,40 @@ class CheckerTest {
   }
 
   @Test
+  void wantsTheAlertFromTheVersionThatHeldAtItsEnd() {
+    history.rulePut(history.terms.get(0).rule(), 9_500);
+    publish(alert, 10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+  }
+
+  @Test
+  void findsAnAlertThatALaterVersionMissed() {
+    history.rulePut(history.terms.get(0).rule(), 9_500);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+  }
+
+  @Test
+  void owesNothingAfterADeletionAndAllOfWhatCameBefore() {
+    history.ruleDeleted("twice", 10_001);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+    history.ruleDeleted("twice", 10_000);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void holdsQuietAcrossVersions() {
+    publish(alert, 10_700);
+    history.rulePut(history.terms.get(0).rule(), 15_000);
+    history.saved("calls", List.of(event("s2", 0, 20_000)), 20_010);
+    assertThat(broken()).isEmpty();
+    publish(
+        new Alert(
+            false, "twice", 2, "calls", "k", 20_000, 0.972, 20_500, 20_500, List.of(), List.of()),
+        20_700);
+    assertThat(broken()).containsExactly(Kind.REPEATED);
+  }
+
+  @Test
   void owesNothingBeforeTheDeadline() {
     assertThat(Checker.check(history, 12_010).violations()).isEmpty();
   }

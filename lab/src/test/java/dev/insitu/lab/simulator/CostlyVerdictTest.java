@@ -48,9 +48,12 @@ class CostlyVerdictTest {
     Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
     save(stage, longCalls(stage));
     for (int edit = 0; edit < 100 && stage.alerts().isEmpty(); edit++) {
-      put(stage, RULE.formatted("other", "COUNT(*) > " + (1_000 + edit)));
+      put(
+          stage,
+          RULE.formatted("other", "COUNT(*) > %d WITH PROBABILITY >= 0.9".formatted(1_000 + edit)));
       stage.pass(100);
     }
+    assertThat(stage.active().coordinator().alertLog().rules()).hasSize(2);
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
   }
 

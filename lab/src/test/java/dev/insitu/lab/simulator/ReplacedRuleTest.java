@@ -1,0 +1,56 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A rule is replaced while a site is cut off. */
+class ReplacedRuleTest {
+  @Test
+  void anAlertIsNotRevisedUnderTheVersionThatTookOverItsWindow() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.cut("s2");
+    stage.pass(3_000);
+    long aheadMs = stage.active().nowMs() + 30_000;
+    stage.call("s0", 2, 0.9, aheadMs);
+    stage.call("s2", 1, 0.9, aheadMs);
+    stage.pass(3_000);
+    replace(stage, "0.6", "0.7");
+    stage.pass(3_000);
+    stage.heal("s2");
+    stage.pass(10_000);
+
+    assertThat(
+            stage.world.alertLog.entries().stream().flatMap(it -> CommandCodec.decode(it).stream()))
+        .filteredOn(Command.Alert.class::isInstance)
+        .containsExactly(stage.alerts().get(0));
+  }
+
+  @Test
+  void aRuleIsPendingAsLongAsAVersionThatCoversTheSiteIsInForce() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.cut("s2");
+    stage.pass(3_000);
+    replace(stage, "ON calls", "ON calls AT SITES (s0, s1)");
+    stage.pass(1_000);
+    assertThat(unreachable(stage)).containsExactly("s2");
+    stage.pass(2_000);
+    assertThat(unreachable(stage)).isEmpty();
+  }
+
+  private static List<String> unreachable(Stage stage) {
+    CoordinatorMachine machine = stage.active();
+    return machine.coordinator().ruleStatuses(machine.nowMs()).orElseThrow().get(0).unreachable();
+  }
+
+  private static void replace(Stage stage, String old, String part) {
+    String replacement = stage.world.script.rules().get(0).text().replace(old, part);
+    stage.world.alertLog.append(
+        stage.active(),
+        CommandCodec.encode(
+            List.of(new Command.PutRule(replacement, stage.active().nowMs() + 2_000))));
+  }
+}
