@@ -25,5 +25,6 @@ a late batch across a replacement lost its alert without a trace. The ordeal onl
   A window that is being evaluated counts as pending, so a later hit may now be alerted ahead of it.
 - The ordeal's first batches were one burst around each change, and we saw no seed catch the lost alert with them. With a second
   burst well after the change, 4 of the first 24 seeds that change rules catch it.
-- The ordeal then found two older faults. An alert that was dated ahead was revised under the version that had since taken over its
+- The ordeal then found three older faults. While a rule was opening, its costly verdicts were started again without pause, because
+  their watermark was compared with that of the lane (seed 25 with `--apart`). An alert that was dated ahead was revised under the version that had since taken over its
   window. And for two seconds after a replacement, a rule's status overlooked sites that only the old version covered.

@@ -234,7 +234,8 @@ final class LaneEvaluator {
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
       act(key, input, decision);
       again =
-          decision.needsBeat() && then.asOfBeat() != state.context().asOfBeat()
+          decision.needsBeat()
+                  && then.asOfBeat() != state.context().forRule(costly.member).asOfBeat()
               ? Span.hull(decision.waiting(), again)
               : again;
     } else {
