@@ -4,10 +4,12 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.ingress.CatalogBootstrap;
+import dev.insitu.coordinator.ingress.Checkpointer;
 import dev.insitu.coordinator.ingress.FilterPlanner;
 import dev.insitu.coordinator.ingress.GapTracker;
 import dev.insitu.coordinator.ingress.IncarnationCheck;
 import dev.insitu.coordinator.ingress.OverloadDetector;
+import dev.insitu.coordinator.ingress.RecoveryScheduler;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteGateway;
@@ -23,8 +25,6 @@ import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
-import dev.insitu.coordinator.standby.CheckpointReceiver;
-import dev.insitu.coordinator.standby.CheckpointSender;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.MemberStatus;
@@ -38,7 +38,6 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -58,7 +57,7 @@ import java.util.function.Predicate;
  * <p>Only the alert log is durable. All else can be had again from the sites.
  */
 public final class Coordinator {
-  /** Checkpoints and the slow chores come once in so many beats. */
+  /** The slow chores come once in so many beats. */
   private static final int BEATS_PER_ROUND = 2;
 
   /**
@@ -88,8 +87,8 @@ public final class Coordinator {
   private final SiteGateway gateway;
   private final SiteRouter router;
   private final OverloadDetector overload;
-  private final CheckpointSender checkpointSender;
-  private final CheckpointReceiver checkpointReceiver;
+  private final RecoveryScheduler recovery;
+  private final Checkpointer checkpointer;
   private final QueryClient queryClient;
   private final QueryServer queryServer;
 
@@ -125,7 +124,11 @@ public final class Coordinator {
     gaps = new GapTracker(topology, alertLog, proposer, streams);
     planner = new FilterPlanner(sites, alertLog, proposer);
     overload = new OverloadDetector(budgetBytes, topology, sites);
-    receiver = new ReportReceiver(topology, alertLog, streams, dispatcher, gaps, planner, overload);
+    recovery = new RecoveryScheduler(topology, alertLog, streams, dispatcher);
+    checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
+    receiver =
+        new ReportReceiver(
+            topology, alertLog, streams, dispatcher, recovery, gaps, planner, overload);
     bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
     gateway =
         new SiteGateway(
@@ -142,8 +145,6 @@ public final class Coordinator {
     router =
         new SiteRouter(
             node, topology, sites, network, () -> view.assignment(), near, gateway, receiver);
-    checkpointSender = new CheckpointSender(network, dispatcher::shard);
-    checkpointReceiver = new CheckpointReceiver(near, network, dispatcher::shard);
     queryClient = new QueryClient(this::send);
     queryServer = new QueryServer(dispatcher, this::send);
   }
@@ -164,8 +165,11 @@ public final class Coordinator {
     return view.assignment().active();
   }
 
-  public long warmShards() {
-    return checkpointReceiver.warm();
+  /**
+   * The shards that this coordinator owns, and for which some heard site's snapshot is unfinished.
+   */
+  public long loadingShards() {
+    return recovery.loading();
   }
 
   public long ownedShards() {
@@ -249,11 +253,7 @@ public final class Coordinator {
     if (router.route(from, message, nowMs)) {
       return;
     }
-    if (message instanceof Message.Checkpoint checkpoint) {
-      checkpointReceiver.receive(from, checkpoint, dispatcher.owned(), topology.beatOf(nowMs));
-    } else if (message instanceof Message.CheckpointRequest request) {
-      checkpointSender.receive(from, request);
-    } else if (message instanceof Message.KeyAnswer answer) {
+    if (message instanceof Message.KeyAnswer answer) {
       queryClient.receive(answer);
     } else if (message instanceof Message.PendingAnswer answer) {
       queryClient.receive(answer);
@@ -281,7 +281,8 @@ public final class Coordinator {
     followView(nowMs);
     gateway.poll(nowMs);
     receiver.updateHeard(gateway.unreachable(), view.unheard());
-    receiver.poll(router::send);
+    receiver.poll();
+    recovery.passOnProgress();
     dispatcher.poll(nowMs);
     queryClient.poll(view.assignment(), nowMs);
     receiveFromSelf(nowMs);
@@ -291,7 +292,7 @@ public final class Coordinator {
     long nowRound =
         Math.floorDiv(
             nowMs + Timeouts.HEARTBEAT_INTERVAL_MS / 2, (long) BEATS_PER_ROUND * topology.beatMs());
-    if (nowRound != round && checkpointSender.isIdle()) {
+    if (nowRound != round) {
       round = nowRound;
       startRound(nowMs);
     }
@@ -302,11 +303,10 @@ public final class Coordinator {
       bootstrap.poll(nowMs);
     }
     router.flush();
+    recovery.poll(router::send, nowMs);
     proposer.flush();
-    checkpointSender.poll();
     liveness.report(
         new MemberStatus.Ingress(
-            checkpointReceiver.warm(),
             gateway.heardBeat(),
             gateway.overdue(),
             List.copyOf(gateway.unreachable()),
@@ -341,40 +341,25 @@ public final class Coordinator {
   private void followAssignment(Assignment assignment, long nowMs) {
     if (assignment.owned() != dispatcher.owned()) {
       queryServer.clear();
+      checkpointer.abandon();
     }
-    dispatcher.followCatalog();
     dispatcher.retain(assignment.owned(), assignment.active());
-    receiver.retain(assignment.owned(), assignment.active());
+
     if (!assignment.active()) {
+      receiver.reset();
       gaps.clear();
     }
-    long acquired = assignment.owned() & ~dispatcher.owned();
-    Shards.forEach(
-        acquired,
-        shard -> {
-          CheckpointReceiver.Start start = checkpointReceiver.takeStart(shard);
-          receiver.onAcquired(
-              shard,
-              site -> start == null ? Message.Recover.EVERYTHING : start.beatOf(site),
-              start != null && start.onlyDirectory());
-        });
-    dispatcher.acquire(acquired, nowMs);
+    recovery.assign(assignment.owned(), nowMs);
   }
 
   private void startRound(long nowMs) {
     Assignment assignment = view.assignment();
-    long beat = topology.beatOf(nowMs);
-    checkpointReceiver.poll(beat);
-    dispatcher.dispatch(Shards.ALL, nowMs);
     if (!assignment.active()) {
-      checkpointSender.begin(assignment, false, beat, beat, List.of());
       return;
     }
-    Map.Entry<Long, List<Message.Checkpoint.Laggard>> complete = streams.completeBeats(beat);
-    // The central plan is the baseline, and sends nothing but each event once.
-    boolean distant =
-        alertLog.catalog().lanes().stream().noneMatch(lane -> lane.plan() == Plan.CENTRAL);
-    checkpointSender.begin(assignment, distant, beat, complete.getKey(), complete.getValue());
+    dispatcher.dispatch(Shards.ALL, nowMs);
+    Shards.forEach(dispatcher.owned(), shard -> dispatcher.shard(shard).tick());
+    checkpointer.poll(nowMs);
     boolean lead = assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
     gaps.poll(lead && alertLog.isFounded(), nowMs);
     planner.poll(lead, dispatcher, router, nowMs);
@@ -390,10 +375,13 @@ public final class Coordinator {
       if (isActive()) {
         gaps.onWaiting(owed.site(), owed.fromMs(), nowMs);
       }
-    } else if (output instanceof ShardOutput.NeedsAllKeys needs) {
-      receiver.requestAllKeys(needs.shard(), needs.fromMs());
+    } else if (output instanceof ShardOutput.LookUp lookup) {
+      recovery.lookUp(lookup.slot(), lookup.urgent());
+    } else if (output instanceof ShardOutput.Replay replay) {
+      checkpointer.abandon();
+      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
-      checkpointSender.take((ShardOutput.Checkpointed) output);
+      checkpointer.take((ShardOutput.Checkpointed) output);
     }
   }
 }

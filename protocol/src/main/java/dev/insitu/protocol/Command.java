@@ -4,6 +4,8 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A proposed change to the coordinators' replicated log. One entry holds a list of them. */
 public sealed interface Command {
@@ -100,6 +102,39 @@ public sealed interface Command {
 
   /** An event of an unreachable site that keeps some of a key's windows pending. */
   record Known(int lane, String key, Event event, Projection columns) implements Command {}
+
+  /**
+   * Where the next owner of some shards starts. Every window that is undecided belongs to a listed
+   * key, or to one that a site has mentioned in this beat or later, or is reopened by an allowance
+   * that was announced since. Each checkpoint is true by itself, so a later one simply replaces it.
+   *
+   * @param laggards sites that were not heard. Once one is, the mentions of all sites since its
+   *     beat must be looked at again.
+   */
+  record Checkpoint(long shards, long beat, Map<String, Long> laggards, List<OpenKey> openKeys)
+      implements Command {
+    /** A key whose windows from an instant on are undecided, and were opened since a beat. */
+    public record OpenKey(int lane, String key, long fromMs, long sinceBeat) {}
+
+    /** What holds for the shards of both. */
+    public Checkpoint and(Checkpoint other) {
+      Map<String, Long> both = new TreeMap<>(laggards);
+      other.laggards.forEach((site, since) -> both.merge(site, since, Math::min));
+      return new Checkpoint(
+          shards | other.shards,
+          Math.min(beat, other.beat),
+          both,
+          Stream.concat(openKeys.stream(), other.openKeys.stream()).toList());
+    }
+
+    public Checkpoint forShard(int shard) {
+      return new Checkpoint(
+          Shards.only(shard),
+          beat,
+          laggards,
+          openKeys.stream().filter(open -> Shards.of(open.key()) == shard).toList());
+    }
+  }
 
   /** The webhook has accepted so many records of the alert log. */
   record Posted(long count) implements Command {}

@@ -81,6 +81,11 @@ public final class LaneRule {
     return spec.fromMs();
   }
 
+  /** Whether sites had claimed keys in its lane before it came. Those claims count for it too. */
+  public boolean joinsRunningLane() {
+    return id() > 0 && fromMs() > Time.MIN_TIME;
+  }
+
   /** The first window end that it no longer answers for. */
   public long untilMs() {
     return spec.untilMs();

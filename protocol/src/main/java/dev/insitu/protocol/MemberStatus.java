@@ -7,16 +7,12 @@ import java.util.List;
  *
  * @param seat its own word for it, so that no decision depends on which list of members a node has
  *     read
- * @param degraded whether its location has lost two or more members, and with them some shards'
- *     copies
+ * @param degraded whether its location has lost two or more members
  * @param epoch rises each time that another location becomes the active one
  * @param activeLocation the position of the location that is active in this epoch, or {@link #NONE}
  * @param hearsActive false is a vote for replacing the active location
  * @param fit whether it has caught up with the alert log and its threads are working
  * @param slackMs how much longer than usual it may be silent, because it is short of processor time
- * @param owned the {@link Shards} that it evaluates
- * @param ownedSinceMs when it last took a shard. Of two that own the same shard, the later keeps
- *     it.
  * @param silent the sites that have not answered its probes
  */
 public record MemberStatus(
@@ -28,8 +24,6 @@ public record MemberStatus(
     boolean hearsActive,
     boolean fit,
     long slackMs,
-    long owned,
-    long ownedSinceMs,
     List<String> silent,
     Ingress ingress) {
   public static final int NONE = -1;
@@ -37,7 +31,6 @@ public record MemberStatus(
   /**
    * The part that the thread which takes in reports contributes.
    *
-   * @param warm the shards of which it holds a recent checkpoint
    * @param heardBeat a beat at or after which it has heard each site that it is the gateway of,
    *     unless that site is listed as unreachable
    * @param overdue the sites that it is the gateway of and wants the other locations to probe
@@ -46,13 +39,8 @@ public record MemberStatus(
    * @param unheard those sites, and the ones that are back but have not yet sent their backlog
    */
   public record Ingress(
-      long warm,
-      long heardBeat,
-      List<String> overdue,
-      List<String> unreachable,
-      List<String> unheard) {
-    public static final Ingress BLANK =
-        new Ingress(Shards.NONE, 0, List.of(), List.of(), List.of());
+      long heardBeat, List<String> overdue, List<String> unreachable, List<String> unheard) {
+    public static final Ingress BLANK = new Ingress(0, List.of(), List.of(), List.of());
   }
 
   /** Whether the two differ only in what can wait for the next regular heartbeat. */
@@ -64,10 +52,8 @@ public record MemberStatus(
         && activeLocation == other.activeLocation
         && hearsActive == other.hearsActive
         && fit == other.fit
-        && owned == other.owned
         && slackMs >= other.slackMs
         && silent.equals(other.silent)
-        && ingress.warm == other.ingress.warm
         && ingress.overdue.equals(other.ingress.overdue)
         && ingress.unreachable.equals(other.ingress.unreachable)
         && ingress.unheard.equals(other.ingress.unheard);
@@ -75,17 +61,6 @@ public record MemberStatus(
 
   public static MemberStatus blank(String node) {
     return new MemberStatus(
-        node,
-        new Seat(0, false),
-        false,
-        0,
-        NONE,
-        false,
-        false,
-        0,
-        Shards.NONE,
-        0,
-        List.of(),
-        Ingress.BLANK);
+        node, new Seat(0, false), false, 0, NONE, false, false, 0, List.of(), Ingress.BLANK);
   }
 }

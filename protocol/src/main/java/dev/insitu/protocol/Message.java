@@ -96,26 +96,16 @@ public sealed interface Message {
 
   /**
    * Says again what the site has said of some keys, in answer to a {@link Request.Fetch} or a
-   * {@link Recover}. Each key's statements begin with a {@link Statement.Resend}.
+   * {@link Scan}.
    *
    * @param next it is true just before this report, and must be taken in there or not at all
+   * @param closedBeat as in the {@link Reports} just before
    */
-  record Restatements(long next, long catalog, Recover.Part part, List<Statement> statements)
+  record Restatements(
+      long next, long closedBeat, long catalog, Scan.Page page, List<Statement> statements)
       implements Message {
     public Restatements share(long some, List<Statement> theirs) {
-      return new Restatements(
-          next,
-          catalog,
-          part.id() == Recover.Part.NONE.id()
-              ? part
-              : new Recover.Part(
-                  part.id(),
-                  some,
-                  part.number(),
-                  part.last(),
-                  part.lateMinutes(),
-                  part.allowancesChangedFromMs()),
-          theirs);
+      return new Restatements(next, closedBeat, catalog, page.forShards(some), theirs);
     }
   }
 
@@ -144,40 +134,79 @@ public sealed interface Message {
   }
 
   /**
-   * Asks a site to restate the keys of some shards. Asking again with the same id does nothing.
+   * Asks a site to go through its keys in some shards, in the order of their {@link Slots}. The
+   * site keeps no place in a scan: whoever lost an answer asks again, from the slot that it has
+   * reached.
    *
-   * @param from a beat or an instant, as the scope says
+   * @param id names the answers. A request replaces one with the same id that is still being
+   *     served.
+   * @param sinceBeat what the site has said from this beat on may be news to the asker
    * @param settledBeat the beat up to which the site's events are known to have been evaluated
+   * @param mostBytes the answer stops at about this size, unless it is {@link #URGENT}
+   * @param slots for a lookup, the wanted slots of each of the shards in turn
    */
-  record Recover(long id, long shards, Scope scope, long from, long settledBeat)
+  record Scan(
+      long id,
+      Scope scope,
+      long shards,
+      int fromSlot,
+      long sinceBeat,
+      long settledBeat,
+      int mostBytes,
+      List<SlotSet> slots)
       implements Message {
-    /** As the beat of {@link Scope#MISSED}, it asks for all that the site has ever said. */
+    /** A beat before all that any site has ever said. */
     public static final long EVERYTHING = Long.MIN_VALUE / 2;
 
+    /** As {@code mostBytes}, it means that verdicts wait for the whole answer. */
+    public static final int URGENT = Integer.MAX_VALUE;
+
     public enum Scope {
-      /** The keys of the reports that closed this beat or a later one. Verdicts wait for these. */
+      /** Name the keys that were mentioned since the beat, each by an empty claim. */
+      MENTIONS,
+      /** Restate those keys, because the reports that mentioned them were lost. */
       MISSED,
-      /** Every key, so that its windows from this instant on can be looked at again. */
-      ALL,
-      /** The keys with recently pushed events. They keep windows pending if the site is cut off. */
-      RECENT
+      /** Restate the keys in the listed slots. */
+      LOOKUP,
+      /** Restate every key. */
+      SNAPSHOT
+    }
+
+    /** What its lists of slots take on a link. */
+    public int listBytes() {
+      return slots.stream().mapToInt(set -> set.bytes().limit()).sum();
+    }
+
+    public boolean isUrgent() {
+      return mostBytes == URGENT;
     }
 
     /**
-     * Places some {@link Restatements} in the answer to a recovery.
+     * Places some {@link Restatements} in the answer to a scan. They cover the slots from {@code
+     * firstSlot} until just before {@code nextSlot}. The first page of a scan for mentions or
+     * missed keys also has the allowances, and the last two fields.
      *
+     * @param last whether the answer to this request ends here
      * @param lateMinutes as in {@link Reports}, for all events saved after the settled beat
-     * @param allowancesChangedFromMs from when a missed report changed an allowance, if one did
+     * @param allowancesChangedFromMs the first window end that an allowance which was announced
+     *     since the beat bears on, or {@link Time#MAX_TIME}
      */
-    public record Part(
+    public record Page(
         long id,
         long shards,
-        int number,
+        int firstSlot,
+        int nextSlot,
         boolean last,
         int lateMinutes,
         long allowancesChangedFromMs) {
-      /** For restatements of which nobody keeps count. */
-      public static final Part NONE = new Part(0, Shards.ALL, 0, false, 0, Time.MAX_TIME);
+      /** For the answers to fetches. */
+      public static final Page NONE = new Page(0, Shards.ALL, 0, 0, false, 0, Time.MAX_TIME);
+
+      Page forShards(long some) {
+        return equals(NONE)
+            ? this
+            : new Page(id, some, firstSlot, nextSlot, last, lateMinutes, allowancesChangedFromMs);
+      }
     }
   }
 
@@ -220,33 +249,6 @@ public sealed interface Message {
    * member sends those of all live members, its own first, and the receiver passes them on.
    */
   record Heartbeat(List<MemberStatus> members) implements Message {}
-
-  /**
-   * Brings a standby's copy of some shards up to date. Every report that closed a beat before
-   * {@code beat} is decided, apart from the open keys.
-   *
-   * @param number one more than in the sender's last checkpoint to this standby
-   * @param first whether it begins a new series of numbers
-   * @param laggards the sites for which that holds only before an earlier beat
-   */
-  record Checkpoint(
-      long number,
-      boolean first,
-      long shards,
-      long sentBeat,
-      long beat,
-      List<Laggard> laggards,
-      List<ShardUpdate> updates)
-      implements Message {
-    public record Laggard(String site, long beat) {}
-
-    public Checkpoint withoutUpdates() {
-      return new Checkpoint(number, first, shards, sentBeat, beat, laggards, List.of());
-    }
-  }
-
-  /** A standby has missed the checkpoints from this number on. */
-  record CheckpointRequest(long number) implements Message {}
 
   /** Asks for the last window of one key. */
   record KeyQuery(long id, String rule, String key) implements Message {}

@@ -106,7 +106,8 @@ public sealed interface Statement {
    * The statements that follow replace the key's terms, and its pushed events from {@code fromMs}
    * until just before {@code untilMs}.
    *
-   * @param cutShort whether earlier events may be news too, and were left out for their number
+   * @param cutShort whether the reader must also drop the earlier events that it holds, as it may
+   *     lack some of them
    * @param changedFromMs the first window end that the reader may have missed news of
    */
   record Resend(

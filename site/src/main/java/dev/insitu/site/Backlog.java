@@ -34,11 +34,6 @@ final class Backlog {
     return number >= first && number <= next;
   }
 
-  /** Whether it holds every report that closed this beat or a later one. */
-  boolean reachesBeat(long beat) {
-    return first < next && get(first).closedBeat() < beat;
-  }
-
   Filed get(long number) {
     return ring[slot(number)];
   }

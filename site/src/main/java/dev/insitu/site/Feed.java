@@ -44,7 +44,6 @@ final class Feed {
   void seek(long report) {
     next = report;
     greeted = false;
-    restater.forgetFinished();
   }
 
   /** Sends what is due, for as long as the link takes it. */

@@ -76,10 +76,10 @@ final class Feeds {
   }
 
   /** Without a feed on this path, the gateway will subscribe and then ask again. */
-  void recover(Path path, Message.Recover recover) {
+  void scan(Path path, Message.Scan scan) {
     Feed feed = feeds.get(path);
     if (feed != null) {
-      feed.restater.add(recover);
+      feed.restater.add(scan);
     }
   }
 

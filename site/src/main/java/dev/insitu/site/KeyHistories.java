@@ -1,8 +1,11 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,12 +24,16 @@ final class KeyHistories {
   private static final int SWEEP_BEATS = 256;
 
   /** A history's objects, its key's header, its places in the collections, and typical terms. */
-  private static final int HISTORY_BYTES = 200;
+  private static final int HISTORY_BYTES = 232;
 
   private static final int SENT_BYTES = 24;
 
+  /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
+  static final int SLOTS_PER_BUCKET = 4096;
+
   private final EventStore store;
   private final Map<String, KeyHistory> histories = new Object2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<List<KeyHistory>> buckets = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
   private long historyBytes;
@@ -46,13 +53,19 @@ final class KeyHistories {
     return Collections.unmodifiableCollection(sweep);
   }
 
+  /** The histories in the bucket of this slot, in no order. */
+  List<KeyHistory> bucketOf(int slot) {
+    return buckets.getOrDefault(slot / SLOTS_PER_BUCKET, List.of());
+  }
+
   long heldBytes() {
     return historyBytes;
   }
 
-  void markPushed(String key, SavedEvent saved, Note.Pushed pushed) {
+  void markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
+    history.mention(nowMs, saved.event().time());
     history.markSent(
         saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
     if (history.load != null) {
@@ -95,6 +108,7 @@ final class KeyHistories {
       history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
       if (history.isBlank()) {
         histories.remove(history.key);
+        bucketOf(history.slot).remove(history);
       } else {
         sweep.add(history);
         sweptBytes +=
@@ -112,6 +126,9 @@ final class KeyHistories {
     if (history == null) {
       history = new KeyHistory(key, seenMs);
       histories.put(key, history);
+      buckets
+          .computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new ArrayList<>(2))
+          .add(history);
       historyBytes += HISTORY_BYTES + key.length();
       sweep.add(history);
     }

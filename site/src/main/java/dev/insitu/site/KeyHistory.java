@@ -3,6 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Projection;
+import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -15,7 +16,11 @@ final class KeyHistory {
   /** How an event was last pushed. The lane keeps one object for each different way. */
   record Sent(Projection columns, boolean exhibit) {}
 
+  /** A mention that bears on no window end older than this counts as prompt. */
+  static final long PROMPT_MS = 4 * Time.GRAIN_MS;
+
   final String key;
+  final int slot;
   Terms terms = Terms.SILENT;
 
   /** The time of the newest event, even one that has expired. */
@@ -31,9 +36,35 @@ final class KeyHistory {
 
   private @Nullable Long2ObjectMap<Sent> sent;
 
+  // When a report last mentioned the key, when one last did so late, and how late at most.
+  private long mentionedMs = Time.MIN_TIME;
+  private long mentionedLateMs = Time.MIN_TIME;
+  private long latenessMs;
+
   KeyHistory(String key, long seenMs) {
     this.key = key;
+    this.slot = Slots.of(key);
     this.lastSeenMs = seenMs;
+  }
+
+  /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
+  void mention(long nowMs, long fromMs) {
+    mentionedMs = Math.max(mentionedMs, nowMs);
+    if (nowMs - fromMs > PROMPT_MS) {
+      // Whoever asks about a time before an expired mention looks at all windows anyway.
+      latenessMs =
+          Math.max(nowMs - fromMs, nowMs - mentionedLateMs > Time.KEPT_MS ? 0 : latenessMs);
+      mentionedLateMs = nowMs;
+    }
+  }
+
+  /**
+   * No report since this instant bears on an earlier window end than the one returned. It is {@link
+   * Time#MAX_TIME} if none has mentioned the key.
+   */
+  long changedFromMs(long sinceMs) {
+    long fromMs = sinceMs - (mentionedLateMs >= sinceMs ? latenessMs : PROMPT_MS);
+    return mentionedMs < sinceMs ? Time.MAX_TIME : Time.floor(Math.max(Time.MIN_TIME, fromMs));
   }
 
   @Nullable Sent sent(long seq) {
@@ -76,6 +107,10 @@ final class KeyHistory {
   }
 
   boolean isBlank() {
-    return sent == null && load == null && terms.equals(Terms.SILENT);
+    return load == null && !hasSaidAnything();
+  }
+
+  boolean hasSaidAnything() {
+    return sent != null || !terms.equals(Terms.SILENT);
   }
 }

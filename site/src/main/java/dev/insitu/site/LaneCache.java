@@ -146,6 +146,11 @@ final class LaneCache {
     return unchecked;
   }
 
+  /** The histories whose slots lie in the same bucket as this one. */
+  List<KeyHistory> bucketOf(int slot) {
+    return histories.bucketOf(slot);
+  }
+
   @Nullable KeyHistory find(String key) {
     return histories.get(key);
   }
@@ -310,13 +315,24 @@ final class LaneCache {
     if (statement instanceof Statement.OfKey ofKey) {
       KeyHistory history = histories.open(ofKey.key(), nowMs);
       history.terms = history.terms.after(ofKey);
+      history.mention(nowMs, ofKey.raisesFromMs());
     } else if (statement instanceof Statement.Allowance given) {
-      Objects.requireNonNull(rules.get(given.rule())).allow(given.level());
+      Objects.requireNonNull(rules.get(given.rule())).allow(given.level(), nowMs);
     }
   }
 
-  void markPushed(SavedEvent saved, Note.Pushed pushed) {
-    histories.markPushed(lane.keyOf(saved.event()), saved, pushed);
+  /**
+   * Takes terms that were written again so that the log can be trimmed. They are no news, but a
+   * member that has not seen the log before {@code startMs} must take them to have been said then.
+   */
+  void carry(Statement.Restate carried, long startMs, long nowMs) {
+    KeyHistory history = histories.open(carried.key(), nowMs);
+    history.terms = carried.terms();
+    history.mention(startMs, Time.MAX_TIME);
+  }
+
+  void markPushed(SavedEvent saved, Note.Pushed pushed, long nowMs) {
+    histories.markPushed(lane.keyOf(saved.event()), saved, pushed, nowMs);
   }
 
   /** All that the site has said of a key: its pushed events from an instant on, then its terms. */

@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ final class RuleState {
   final long withinMs;
 
   private @Nullable Steps allowance;
+  private long openedMs = Time.MIN_TIME;
+  private long allowedMs = Time.MIN_TIME;
 
   RuleState(LaneRule rule) {
     this.rule = rule;
@@ -50,7 +53,17 @@ final class RuleState {
     return allowance == null ? Steps.NONE : allowance;
   }
 
-  void allow(Steps level) {
+  void allow(Steps level, long nowMs) {
+    openedMs = isOpen() ? openedMs : nowMs;
+    allowedMs = isOpen() ? nowMs : allowedMs;
     allowance = level;
+  }
+
+  /** The first window end that the allowances announced since this instant bear on, if any. */
+  long allowanceChangedFromMs(long sinceMs) {
+    if (openedMs >= sinceMs && rule.joinsRunningLane()) {
+      return rule.fromMs();
+    }
+    return allowedMs >= sinceMs ? Time.floor(sinceMs) : Time.MAX_TIME;
   }
 }

@@ -316,8 +316,8 @@ public final class Site {
         feeds.send(path, state.incarnation());
       }
       feeds.subscribe(state, path, subscription, nowMs);
-    } else if (content instanceof Message.Recover recover) {
-      feeds.recover(path, recover);
+    } else if (content instanceof Message.Scan scan) {
+      feeds.scan(path, scan);
     } else if (content instanceof Message.Requests requests) {
       List<Request> forFilter = feeds.takeFetches(path, requests.requests());
       if (!forFilter.isEmpty()) {

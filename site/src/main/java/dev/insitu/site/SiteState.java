@@ -38,6 +38,10 @@ final class SiteState {
   private final Map<String, Long> bookmarks;
   private Backlog backlog;
   private Message.Incarnation incarnation;
+
+  /** The beat from which this member has replayed the log. */
+  private final long startBeat;
+
   private Message.Catalog catalog;
   private long step;
   private long epoch;
@@ -64,6 +68,7 @@ final class SiteState {
     this.catalog = start.catalog();
     this.step = start.step();
     this.savedAtMs = start.savedAtMs();
+    this.startBeat = start.closedBeat();
     this.closedBeat = start.closedBeat();
     this.closedSeq = start.nextSeq();
     this.reportedBeat = start.closedBeat();
@@ -279,12 +284,15 @@ final class SiteState {
 
   private void file(Entry.Report report) {
     indexer.finish();
-    report.carried().forEach(this::apply);
+    for (Statement carried : report.carried()) {
+      Objects.requireNonNull(lanes.get(carried.lane()))
+          .carry((Statement.Restate) carried, topology.timeOf(startBeat), closedMs());
+    }
     for (Note note : report.notes()) {
       if (note instanceof Note.Pushed pushed) {
         SavedEvent saved = store.get(pushed.seq());
         if (saved != null) {
-          Objects.requireNonNull(lanes.get(pushed.lane())).markPushed(saved, pushed);
+          Objects.requireNonNull(lanes.get(pushed.lane())).markPushed(saved, pushed, closedMs());
         }
       } else {
         apply(((Note.Said) note).statement());

@@ -39,10 +39,17 @@ class SiteTest {
   private static final Message SUBSCRIBE =
       new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST);
   private static final Message RESTATE_ALL =
-      new Message.Recover(
-          1, Shards.ALL, Message.Recover.Scope.MISSED, Message.Recover.EVERYTHING, 0);
+      new Message.Scan(
+          1,
+          Message.Scan.Scope.MISSED,
+          Shards.ALL,
+          0,
+          Message.Scan.EVERYTHING,
+          0,
+          Message.Scan.URGENT,
+          List.of());
 
-  private static final Script SCRIPT =
+  static final Script SCRIPT =
       Script.parse(
           """
       CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN, callee INT);
@@ -50,7 +57,7 @@ class SiteTest {
       CREATE RULE wide ON calls PARTITION BY caller WITHIN 8 SECONDS HAVING COUNT(DISTINCT callee) >= 40 WITH PROBABILITY >= 1;
       CREATE RULE roams ON calls PARTITION BY caller WITHIN 3 MINUTES WHERE callee > 2 HAVING COUNT(DISTINCT site) >= 4 WITH PROBABILITY >= 1;
       CREATE RULE both ON calls PARTITION BY caller WITHIN 30 SECONDS WHERE premium HAVING COUNT(DISTINCT callee) >= 3 AND SUM(callee) > 9 WITH PROBABILITY >= 0.5;""");
-  private static final LaneSpec LANE = LaneSpec.of(0, Plan.ADAPTIVE, SCRIPT.rules().subList(0, 2));
+  static final LaneSpec LANE = LaneSpec.of(0, Plan.ADAPTIVE, SCRIPT.rules().subList(0, 2));
   private static final Topology TOPOLOGY =
       new Topology(
           IntStream.range(0, 8)
@@ -60,10 +67,11 @@ class SiteTest {
           500);
 
   /** A site that leads itself, with a log that commits whatever it is given. */
-  private static final class Harness implements Network {
+  static final class Harness implements Network {
     final List<byte[]> log = new ArrayList<>();
     final List<Statement> said = new ArrayList<>();
     int largestReportBytes;
+    final List<Message> sent = new ArrayList<>();
     final Site site =
         new Site(
             "s0a",
@@ -83,6 +91,17 @@ class SiteTest {
       offer(LANE);
       tell(SUBSCRIBE);
       tell(RESTATE_ALL);
+    }
+
+    /** A member that replays what is left of the leader's trimmed log, and then leads. */
+    Harness(Harness leader) {
+      log.addAll(leader.log);
+      applied = (int) leader.site.trimIndex();
+      nowMs = leader.nowMs;
+      commit();
+      site.onLeadership(true);
+      pass(0);
+      tell(SUBSCRIBE);
     }
 
     void pass(long spanMs) {
@@ -122,6 +141,7 @@ class SiteTest {
 
     @Override
     public void send(String node, Message message) {
+      sent.add(message);
       if (message instanceof Message.Reports reports) {
         said.addAll(reports.statements());
         largestReportBytes =
@@ -139,7 +159,7 @@ class SiteTest {
     }
   }
 
-  private static Event call(long timeMs, String caller, double chance) {
+  static Event call(long timeMs, String caller, double chance) {
     return new Event(
         timeMs,
         "s0",

@@ -5,6 +5,7 @@ import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.STATE;
 import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
@@ -61,6 +62,8 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Gap> lastGaps = map("gaps", Command.Gap.class);
   private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
+  private final CommandMap<Command.Checkpoint> checkpoints =
+      map("checkpoints", Command.Checkpoint.class);
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
   private final CommandMap<Command.Register> sites = map("sites", Command.Register.class);
@@ -176,6 +179,15 @@ public final class AlertLogStateMachine {
     return Optional.ofNullable(sites.get(site)).map(Command.Register::incarnation);
   }
 
+  /** Where the next owner of a shard starts. */
+  public Command.Checkpoint checkpointOf(int shard) {
+    return Objects.requireNonNullElseGet(
+        checkpoints.get(Integer.toString(shard)),
+        () ->
+            new Command.Checkpoint(
+                Shards.only(shard), Message.Scan.EVERYTHING, Map.of(), List.of()));
+  }
+
   /** The oldest window that is known to wait for the site. */
   public long owedFromMs(String site) {
     Command.Owed debt = owed.get(site);
@@ -287,6 +299,10 @@ public final class AlertLogStateMachine {
       register(batch, register);
     } else if (command instanceof Command.Known known) {
       knownEvents.add(batch, known);
+    } else if (command instanceof Command.Checkpoint checkpoint) {
+      Shards.forEach(
+          checkpoint.shards(),
+          shard -> checkpoints.put(batch, Integer.toString(shard), checkpoint.forShard(shard)));
     } else if (command instanceof Command.Posted progress) {
       if (progress.count() > posted()) {
         posted.put(batch, LATEST, progress);

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Shards;
  *
  * @param heard false while the site is unreachable, and until it has sent its backlog afterwards
  * @param recovering the {@link Shards} that have missed some of its reports
+ * @param loading the shards for which it has yet to restate all its keys
  * @param changedMs when it last became heard or unheard
  * @param reconnectedMs when it last had a new leader or path. Requests from before may be lost.
  * @param busyMs when it last sent something in bulk
@@ -15,6 +16,7 @@ public record SitePosition(
     boolean heard,
     long closedBeat,
     long recovering,
+    long loading,
     long changedMs,
     long reconnectedMs,
     long busyMs) {}

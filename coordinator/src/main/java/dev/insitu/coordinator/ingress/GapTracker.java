@@ -167,7 +167,7 @@ public final class GapTracker {
   }
 
   private static boolean isAway(SiteStream stream) {
-    return !stream.heard || !stream.isComplete();
+    return !stream.heard || !stream.isComplete() || !stream.replay.isDone();
   }
 
   private static boolean isTooOld(long timeMs, long nowMs) {

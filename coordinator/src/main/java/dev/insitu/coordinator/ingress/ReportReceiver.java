@@ -1,28 +1,24 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Message.Recover;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Restatements;
+import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
 
 /**
  * Takes in this coordinator's share of each site's reports, in order and once each.
  *
- * <p>There is one way to make up for anything that is missing, whether a shard is new here, a share
- * was lost, or the gateway had another owner in mind: the site restates the keys that it has spoken
- * of since a given beat. Until it has, those shards have no watermark.
+ * <p>If a share was lost, or the gateway had another owner in mind, the site restates the keys that
+ * it has mentioned since. Until it has, those shards have no watermark.
  */
 public final class ReportReceiver implements SiteGateway.Owner {
   private static final int MOST_EARLY = 256;
@@ -35,17 +31,19 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final OverloadDetector overload;
   private final SiteStreams streams;
 
-  /** The streams with early messages or a recovery, so that an idle poll looks at no others. */
+  private final RecoveryScheduler recovery;
+
+  /** The streams with early messages, so that an idle poll looks at no others. */
   private final Set<SiteStream> busy = new LinkedHashSet<>();
 
   private long nowMs;
-  private long nextId;
 
   public ReportReceiver(
       Topology topology,
       AlertLogStateMachine alertLog,
       SiteStreams streams,
       ShardDispatcher dispatcher,
+      RecoveryScheduler recovery,
       GapTracker gaps,
       FilterPlanner planner,
       OverloadDetector overload) {
@@ -53,6 +51,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
+    this.recovery = recovery;
     this.gaps = gaps;
     this.planner = planner;
     this.overload = overload;
@@ -81,29 +80,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
   }
 
-  /** Has the sites restate what a newly acquired shard lacks. */
-  public void onAcquired(int shard, ToLongFunction<SiteId> decidedBeat, boolean onlyDirectory) {
+  /** Forgets its place at every site, since no more reports will come. */
+  public void reset() {
     for (SiteStream stream : streams.all()) {
-      stream.missed.add(Shards.only(shard), decidedBeat.applyAsLong(stream.site));
-      stream.withoutRecent |= onlyDirectory ? Shards.only(shard) : Shards.NONE;
-      busy.add(stream);
-    }
-    dispatcher.onMoved();
-  }
-
-  /**
-   * Forgets the shards that are no longer owned, and all of the sites if no more reports will come.
-   */
-  public void retain(long owned, boolean active) {
-    for (SiteStream stream : streams.all()) {
-      stream.missed.retain(owned);
-      stream.allKeys.retain(owned);
-      stream.withoutRecent &= owned;
-      if (!active) {
-        stream.early.clear();
-        stream.cursor = Message.Subscribe.LATEST;
-        stream.closedBeat = Recover.EVERYTHING;
-      }
+      stream.early.clear();
+      stream.cursor = Message.Subscribe.LATEST;
+      stream.closedBeat = Scan.EVERYTHING;
     }
   }
 
@@ -111,44 +93,15 @@ public final class ReportReceiver implements SiteGateway.Owner {
   public void onReconnected(SiteId site) {
     SiteStream stream = streams.of(site);
     stream.reconnectedMs = nowMs;
-    stream.missed.onReconnected();
-    stream.allKeys.onReconnected();
+    stream.reconnections++;
     dispatcher.onMoved();
   }
 
-  public void requestAllKeys(int shard, long fromMs) {
-    for (SiteStream stream : streams.all()) {
-      stream.allKeys.add(Shards.only(shard) & dispatcher.owned(), fromMs);
-      busy.add(stream);
-    }
-  }
-
-  /** Takes in what was waiting for the log, and sends the recoveries that are due. */
-  public void poll(BiConsumer<SiteId, Message> send) {
-    for (SiteStream stream : busy.isEmpty() ? List.<SiteStream>of() : List.copyOf(busy)) {
-      drain(stream);
-      long settledBeat = alertLog.settledBeat(stream.site.name());
-      boolean answering =
-          stream.early.isEmpty()
-              && isCurrent(stream)
-              && Math.abs(nowMs - stream.busyMs) > 2 * Timeouts.ROUND_TRIP_MS;
-      for (SiteRecovery recovery : List.of(stream.missed, stream.allKeys)) {
-        Recover request = recovery.poll(answering, this::newId, settledBeat, nowMs);
-        if (request != null) {
-          send.accept(stream.site, request);
-        }
-      }
-      if (stream.isComplete() && stream.withoutRecent != Shards.NONE) {
-        send.accept(
-            stream.site,
-            new Recover(newId(), stream.withoutRecent, Recover.Scope.RECENT, 0, settledBeat));
-        stream.withoutRecent = Shards.NONE;
-      }
-      if (stream.early.isEmpty()
-          && (stream.missed.shards() | stream.allKeys.shards() | stream.withoutRecent)
-              == Shards.NONE) {
-        busy.remove(stream);
-      }
+  /** Takes in what was waiting for the log. */
+  public void poll() {
+    if (!busy.isEmpty()) {
+      List.copyOf(busy).forEach(this::drain);
+      busy.removeIf(stream -> stream.early.isEmpty());
     }
   }
 
@@ -180,13 +133,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   private boolean isCurrent(SiteStream stream) {
-    return stream.closedBeat >= topology.beatOf(nowMs) - 2;
-  }
-
-  /** Ids follow the clock, so that an answer to an earlier life of this process fits nothing. */
-  private long newId() {
-    nextId = Math.max(nextId + 1, Math.abs(nowMs) << 8);
-    return nextId;
+    return stream.isCurrent(topology.beatOf(nowMs));
   }
 
   private static long catalogOf(Message share) {
@@ -216,7 +163,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (reports.greeting()) {
       onReconnected(stream.site);
     }
-    boolean started = stream.cursor != Message.Subscribe.LATEST;
+    boolean started = stream.hasStarted();
     if (started
         && reports.first() < stream.cursor
         && reports.next() <= stream.cursor
@@ -226,18 +173,14 @@ public final class ReportReceiver implements SiteGateway.Owner {
     long lost =
         dispatcher.owned() & (reports.first() == stream.cursor ? ~reports.shards() : Shards.ALL);
     if (started && lost != Shards.NONE) {
-      stream.missed.add(lost, stream.closedBeat);
-      stream.missedAnswers = true;
-      stream.allKeys.add(stream.allKeys.shards(), stream.allKeys.from());
-      busy.add(stream);
-      dispatcher.onMoved();
+      stream.recent.add(lost, Scan.Scope.MISSED, stream.closedBeat);
+      onReconnected(stream.site);
     }
-    stream.missedAnswers |= reports.answers() && stream.missed.unbegun() != Shards.NONE;
-    // A shard that is recovering may already have these statements, and must not get them twice.
+    // What came before the stream's start is found by the replay.
     dispatch(
         stream.site,
         reports.statements(),
-        ~stream.missed.unbegun(),
+        started ? stream.closedBeat : Long.MAX_VALUE,
         reports.answers()
                 && reports.statements().size() < Reports.BULK
                 && reports.closedBeat() == stream.closedBeat
@@ -249,40 +192,70 @@ public final class ReportReceiver implements SiteGateway.Owner {
     dispatcher.onReports();
     gaps.note(stream, reports.lateMinutes(), nowMs);
     if (!isCurrent(stream) || reports.statements().size() >= Reports.BULK) {
-      stream.busyMs = nowMs;
+      stream.busyMs = Math.max(stream.busyMs, nowMs);
     }
   }
 
   private void take(SiteStream stream, Restatements restated) {
-    boolean inPlace = restated.next() == stream.cursor;
-    Recover.Part part = restated.part();
-    if (inPlace) {
-      dispatch(stream.site, restated.statements(), Shards.ALL, ShardBatch.Kind.RESTATED);
-      stream.busyMs =
-          part.id() != Recover.Part.NONE.id() || restated.statements().size() >= Reports.BULK / 4
-              ? nowMs
-              : stream.busyMs;
+    if (!stream.hasStarted()) {
+      stream.cursor = restated.next();
+      stream.closedBeat = restated.closedBeat();
+      dispatcher.onReports();
     }
-    long missed = stream.missed.shards();
-    long all = stream.allKeys.shards();
-    if (stream.missed.receive(part, inPlace, nowMs)) {
-      stream.reconnectedMs = stream.missedAnswers ? nowMs : stream.reconnectedMs;
-      stream.missedAnswers = false;
-      dispatcher.rescan(missed, part.allowancesChangedFromMs());
+    boolean inPlace = restated.next() == stream.cursor;
+    if (!restated.page().equals(Scan.Page.NONE)) {
+      recovery
+          .cursorOf(stream, restated.page())
+          .ifPresent(scan -> takePage(stream, scan, restated, inPlace));
+    } else if (inPlace) {
+      dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.RESTATED);
+      if (restated.statements().size() >= Reports.BULK / 4) {
+        stream.busyMs = Math.max(stream.busyMs, nowMs);
+      }
+    }
+  }
+
+  /**
+   * Lookups leave an unheard site out, so its snapshot must stand still until it is heard again.
+   */
+  private void takePage(
+      SiteStream stream, ScanCursor scan, Restatements restated, boolean inPlace) {
+    Scan.Page page = restated.page();
+    boolean recent = scan == stream.recent;
+    long sinceBeat = scan.sinceBeat();
+    if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
+      return;
+    }
+    if (scan.scope() == Scan.Scope.LOOKUP || scan.scope() == Scan.Scope.SNAPSHOT) {
+      dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.LOADED);
+    } else {
+      dispatch(
+          stream.site,
+          restated.statements(),
+          sinceBeat,
+          scan.scope() == Scan.Scope.MISSED
+              ? ShardBatch.Kind.RESTATED
+              : recent ? ShardBatch.Kind.RECENT : ShardBatch.Kind.REPLAYED);
+      dispatcher.rescan(page.shards(), page.allowancesChangedFromMs(), sinceBeat);
+    }
+    if (recent && scan.isDone()) {
       dispatcher.onMoved();
-      gaps.note(stream, part.lateMinutes(), nowMs);
-    } else if (stream.allKeys.receive(part, inPlace, nowMs)) {
-      dispatcher.onAllKeysOf(stream.site, all);
+    }
+    if (recent && page.firstSlot() == 0) {
+      gaps.note(stream, page.lateMinutes(), nowMs);
+    }
+    if (!page.last() && (recent || scan.scope() == Scan.Scope.LOOKUP)) {
+      stream.busyMs = Math.max(stream.busyMs, nowMs);
     }
   }
 
   private void dispatch(
-      SiteId site, List<Statement> statements, long shards, ShardBatch.Kind kind) {
+      SiteId site, List<Statement> statements, long sinceBeat, ShardBatch.Kind kind) {
     for (Statement statement : statements) {
       if (statement instanceof Statement.Survey survey) {
         planner.take(site, survey);
       }
     }
-    dispatcher.add(site, statements, shards, kind);
+    dispatcher.add(site, statements, sinceBeat, kind);
   }
 }

@@ -10,18 +10,21 @@ import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,14 +50,22 @@ public final class ShardDispatcher {
     }
   }
 
+  /** What waits for one shard's next batch. */
+  private static final class Gathered {
+    final List<ShardBatch.Statements> statements = new ArrayList<>(0);
+    final IntList lookedUp = new IntArrayList(0);
+    long rescanFromMs = Time.MAX_TIME;
+    long rescanSinceBeat = Long.MAX_VALUE;
+  }
+
   private final Topology topology;
 
   private final ShardEnvironment environment;
   private final SiteStreams sites;
   private final List<Shard> shards;
   private final Map<Integer, LaneEntry> lanes = new TreeMap<>();
-  private final List<List<ShardBatch.Statements>> gathered = new ArrayList<>();
-  private final long[] rescanFromMs = new long[Shards.COUNT];
+  private final List<Gathered> gathered = new ArrayList<>();
+  private long statements;
 
   private long catalogVersion;
   private long owned;
@@ -77,8 +88,7 @@ public final class ShardDispatcher {
     this.sites = sites;
     this.shards =
         IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
-    shards.forEach(shard -> gathered.add(new ArrayList<>()));
-    Arrays.fill(rescanFromMs, Time.MAX_TIME);
+    shards.forEach(shard -> gathered.add(new Gathered()));
   }
 
   public Shard shard(int id) {
@@ -87,6 +97,16 @@ public final class ShardDispatcher {
 
   public long owned() {
     return owned;
+  }
+
+  /** How many statements it has ever been given. */
+  long statements() {
+    return statements;
+  }
+
+  /** How many statements and keys wait for the shards. */
+  long backlog() {
+    return shards.stream().mapToLong(Shard::backlog).sum();
   }
 
   public List<ShardStats> stats() {
@@ -107,7 +127,10 @@ public final class ShardDispatcher {
 
   /** The lanes as they are now. */
   public List<EvaluationContext> contexts(long nowMs) {
-    List<SitePosition> positions = sites.positions();
+    return contexts(sites.positions(), nowMs);
+  }
+
+  private List<EvaluationContext> contexts(List<SitePosition> positions, long nowMs) {
     return lanes.values().stream()
         .map(
             entry ->
@@ -116,13 +139,17 @@ public final class ShardDispatcher {
         .toList();
   }
 
-  /**
-   * Starts to evaluate these shards. The {@link ReportReceiver} must already know what they lack.
-   */
-  public void acquire(long more, long nowMs) {
-    owned |= more;
-    ShardBatch first = new ShardBatch(List.of(), contexts(nowMs), false);
-    Shards.forEach(more, id -> shards.get(id).acquire(first));
+  /** Starts to evaluate shards, each from its own checkpoint. */
+  void acquire(List<Command.Checkpoint> starts, long nowMs) {
+    // A checkpoint may list keys of a lane that has only just been added.
+    followCatalog();
+    ShardBatch.Sites known = sites.forShards();
+    ShardBatch first =
+        new ShardBatch(List.of(), IntList.of(), known, contexts(known.positions(), nowMs), false);
+    for (Command.Checkpoint start : starts) {
+      owned |= start.shards();
+      Shards.forEach(start.shards(), id -> shards.get(id).acquire(start, first));
+    }
   }
 
   /** Drops all other shards, and the allowances too if no more reports will come. */
@@ -131,8 +158,7 @@ public final class ShardDispatcher {
         owned & ~kept,
         id -> {
           shards.get(id).release();
-          gathered.get(id).clear();
-          rescanFromMs[id] = Time.MAX_TIME;
+          gathered.set(id, new Gathered());
         });
     owned &= kept;
     if (!active) {
@@ -203,18 +229,23 @@ public final class ShardDispatcher {
   /** Brings these shards up to date at once. */
   public void dispatch(long wanted, long nowMs) {
     long due = wanted & owned;
-    List<EvaluationContext> contexts = due == Shards.NONE ? List.of() : contexts(nowMs);
-    Shards.forEach(
-        due,
-        id -> {
-          List<ShardBatch.Statements> statements =
-              gathered.get(id).isEmpty() ? List.of() : gathered.set(id, new ArrayList<>());
-          shards.get(id).deliver(new ShardBatch(statements, contexts, Shards.contains(moved, id)));
-          if (rescanFromMs[id] < Time.MAX_TIME) {
-            shards.get(id).rescan(rescanFromMs[id]);
-            rescanFromMs[id] = Time.MAX_TIME;
-          }
-        });
+    if (due != Shards.NONE) {
+      ShardBatch.Sites known = sites.forShards();
+      List<EvaluationContext> contexts = contexts(known.positions(), nowMs);
+      Shards.forEach(
+          due,
+          id -> {
+            Gathered own = gathered.set(id, new Gathered());
+            shards
+                .get(id)
+                .deliver(
+                    new ShardBatch(
+                        own.statements, own.lookedUp, known, contexts, Shards.contains(moved, id)));
+            if (own.rescanFromMs < Time.MAX_TIME) {
+              shards.get(id).rescan(own.rescanFromMs, own.rescanSinceBeat);
+            }
+          });
+    }
     withStatements &= owned & ~due;
     changed &= owned & ~due;
     withUnrevised &= ~(due & moved);
@@ -235,20 +266,25 @@ public final class ShardDispatcher {
                         .allMatch(rule -> entry.allowances.of(rule, site) != null));
   }
 
-  void add(SiteId site, List<Statement> statements, long wanted, ShardBatch.Kind kind) {
+  /** A replay from the given beat would reopen all that the statements open. */
+  void add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
+    statements += more.size();
     long begun = Shards.NONE;
-    boolean inBulk =
-        statements.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned);
-    for (Statement statement : statements) {
+    boolean inBulk = more.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned);
+    for (Statement statement : more) {
       if (statement instanceof Statement.Allowance allowance) {
-        take(site, allowance, kind == ShardBatch.Kind.RESTATED);
+        take(
+            site,
+            allowance,
+            kind != ShardBatch.Kind.NEWS && kind != ShardBatch.Kind.ANSWERS,
+            sinceBeat);
       } else if (statement instanceof Statement.OfKey ofKey
-          && Shards.contains(owned & wanted, Shards.of(ofKey.key()))) {
+          && Shards.contains(owned, Shards.of(ofKey.key()))) {
         int id = Shards.of(ofKey.key());
-        List<ShardBatch.Statements> list = gathered.get(id);
+        List<ShardBatch.Statements> list = gathered.get(id).statements;
         if (!Shards.contains(begun, id)) {
           begun |= Shards.only(id);
-          list.add(new ShardBatch.Statements(site, kind, inBulk, new ArrayList<>()));
+          list.add(new ShardBatch.Statements(site, kind, inBulk, sinceBeat, new ArrayList<>()));
         }
         list.get(list.size() - 1).list().add(ofKey);
       }
@@ -256,23 +292,22 @@ public final class ShardDispatcher {
     withStatements |= begun;
   }
 
-  void rescan(long some, long fromMs) {
+  void rescan(long some, long fromMs, long sinceBeat) {
     if (fromMs < Time.MAX_TIME) {
-      Shards.forEach(some & owned, id -> rescanFromMs[id] = Math.min(rescanFromMs[id], fromMs));
+      Shards.forEach(
+          some & owned,
+          id -> {
+            Gathered own = gathered.get(id);
+            own.rescanFromMs = Math.min(own.rescanFromMs, fromMs);
+            own.rescanSinceBeat = Math.min(own.rescanSinceBeat, sinceBeat);
+          });
       changed |= some & owned;
     }
   }
 
-  void onAllKeysOf(SiteId site, long some) {
-    Shards.forEach(
-        some & owned,
-        id ->
-            gathered
-                .get(id)
-                .add(
-                    new ShardBatch.Statements(
-                        site, ShardBatch.Kind.ALL_RESTATED, false, List.of())));
-    withStatements |= some;
+  void onLookedUp(int slot) {
+    gathered.get(Slots.shardOf(slot)).lookedUp.add(slot);
+    withStatements |= Shards.only(Slots.shardOf(slot));
   }
 
   void onReports() {
@@ -293,9 +328,10 @@ public final class ShardDispatcher {
 
   /**
    * A first allowance is no rise: until it is known, no key near a match is ruled out. But a rule
-   * that joins a running lane has yet to be tried on the claims that stood before it.
+   * that joins a running lane has yet to be tried on the claims that stood before it. A scan that
+   * restates an allowance says itself whether that is news.
    */
-  private void take(SiteId site, Statement.Allowance allowance, boolean restated) {
+  private void take(SiteId site, Statement.Allowance allowance, boolean restated, long sinceBeat) {
     LaneEntry entry = lanes.get(allowance.lane());
     LaneRule rule = entry == null ? null : entry.lane.member(allowance.rule());
     if (entry == null || rule == null || !entry.lane.covers(site.name())) {
@@ -304,9 +340,13 @@ public final class ShardDispatcher {
     Steps before = entry.allowances.of(rule, site);
     if (!Objects.equals(allowance.level(), before)) {
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.level());
-      boolean joins = !restated && rule.id() > 0 && rule.fromMs() > Time.MIN_TIME;
-      long openedFromMs = joins ? rule.fromMs() : Time.MAX_TIME;
-      rescan(Shards.ALL, before == null ? openedFromMs : allowance.level().firstAbove(before));
+      long openedFromMs = rule.joinsRunningLane() ? rule.fromMs() : Time.MAX_TIME;
+      if (!restated) {
+        rescan(
+            Shards.ALL,
+            before == null ? openedFromMs : allowance.level().firstAbove(before),
+            sinceBeat);
+      }
       onMoved();
     }
   }

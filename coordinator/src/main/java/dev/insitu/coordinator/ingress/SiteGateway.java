@@ -139,7 +139,7 @@ public final class SiteGateway {
       bootstrap.receive(site.name(), catalog, nowMs);
     } else if (message instanceof Message.Restatements restated
         && subscription.onRestatements(restated.next(), clock.awakeMs())) {
-      deal(site, member, restated.part().shards(), restated.statements(), restated::share);
+      deal(site, member, restated.page().shards(), restated.statements(), restated::share);
     }
   }
 
@@ -159,10 +159,7 @@ public final class SiteGateway {
       subscription.sendToAll(message);
     } else {
       subscription.send(
-          message,
-          message instanceof Message.Recover recover
-              && recover.scope() == Message.Recover.Scope.MISSED,
-          clock.awakeMs());
+          message, message instanceof Message.Scan scan && scan.isUrgent(), clock.awakeMs());
     }
   }
 
@@ -178,7 +175,7 @@ public final class SiteGateway {
       String site = subscription.site.name();
       if (subscription.isOverdue(slackMs / 2, awakeMs)) {
         subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
-        if (view.silent().contains(site) && !subscription.isInColdStart(awakeMs)) {
+        if (view.silent().contains(site)) {
           unreachable.add(site);
         } else if (!unreachable.contains(site)) {
           late.add(site);

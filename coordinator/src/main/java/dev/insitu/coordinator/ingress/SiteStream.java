@@ -3,52 +3,74 @@ package dev.insitu.coordinator.ingress;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 
-/** An owner's place in one site's reports. Only the {@link ReportReceiver} changes it. */
+/** An owner's place in one site's reports, and in the scans that make up for what came before. */
 final class SiteStream {
   final SiteId site;
 
   /** Messages that wait for the alert log to reach their catalog. */
   final ArrayDeque<Message> early = new ArrayDeque<>();
 
-  final SiteRecovery missed = new SiteRecovery(Message.Recover.Scope.MISSED);
-  final SiteRecovery allKeys = new SiteRecovery(Message.Recover.Scope.ALL);
+  /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
+  final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
+
+  final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
+  final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
 
   /** The next report wanted. */
   long cursor = Message.Subscribe.LATEST;
 
-  long closedBeat = Message.Recover.EVERYTHING;
+  long closedBeat = Scan.EVERYTHING;
   boolean heard = true;
   long changedMs = Time.MIN_TIME;
+  int reconnections;
   long reconnectedMs = Time.MIN_TIME;
   long busyMs = Time.MIN_TIME;
-
-  /** Whether answers may be among what was missed. A restatement does not stand in for them. */
-  boolean missedAnswers;
-
-  /** The shards that came with only a directory, whose recent events are yet to be asked for. */
-  long withoutRecent;
 
   SiteStream(SiteId site) {
     this.site = site;
   }
 
-  /**
-   * Whether this coordinator has all that the site has said of its shards, up to the closed beat.
-   */
-  boolean isComplete() {
-    return cursor != Message.Subscribe.LATEST && missed.shards() == Shards.NONE;
+  List<ScanCursor> scans() {
+    return List.of(recent, replay, snapshot);
   }
 
-  /** Every report that closed an earlier beat has been taken in for every shard. */
-  long completeBeat() {
-    return missed.shards() == Shards.NONE ? closedBeat : missed.from();
+  boolean hasUnfinishedScans() {
+    return (recent.shards() | replay.shards() | snapshot.shards()) != Shards.NONE;
+  }
+
+  /** The paced scan whose turn it is. */
+  ScanCursor bulk() {
+    return replay.isDone() ? snapshot : replay;
+  }
+
+  boolean hasStarted() {
+    return cursor != Message.Subscribe.LATEST;
+  }
+
+  /** Whether no report up to the closed beat is missing that verdicts would have to wait for. */
+  boolean isComplete() {
+    return hasStarted() && recent.isDone();
+  }
+
+  boolean isCurrent(long nowBeat) {
+    return closedBeat >= nowBeat - 2;
+  }
+
+  /** Every key that the site has mentioned before this beat has been passed to its shard. */
+  long receivedBeat() {
+    long beat = Math.min(recent.sinceBeat(), replay.sinceBeat());
+    return hasStarted() ? Math.min(beat, closedBeat) : beat;
   }
 
   SitePosition position() {
-    return new SitePosition(heard, closedBeat, missed.shards(), changedMs, reconnectedMs, busyMs);
+    return new SitePosition(
+        heard, closedBeat, recent.shards(), snapshot.shards(), changedMs, reconnectedMs, busyMs);
   }
 }

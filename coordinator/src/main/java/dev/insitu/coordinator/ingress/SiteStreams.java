@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +15,7 @@ public final class SiteStreams {
   private final List<SiteStream> all;
   private final @Nullable SiteStream[] bySeat;
 
+  private List<SiteId> unheardSites = List.of();
   private List<String> unheard = List.of();
 
   public SiteStreams(SiteIds sites) {
@@ -36,20 +37,17 @@ public final class SiteStreams {
     return beat;
   }
 
-  /** What a checkpoint that is taken now can say of the sites: a beat, and those that lag it. */
-  public Map.Entry<Long, List<Message.Checkpoint.Laggard>> completeBeats(long nowBeat) {
-    long beat =
-        all.stream()
-            .filter(stream -> stream.heard && stream.isComplete())
-            .mapToLong(SiteStream::completeBeat)
-            .reduce(nowBeat, Math::min);
-    return Map.entry(
-        beat,
-        all.stream()
-            .filter(stream -> stream.completeBeat() < beat)
-            .map(
-                stream -> new Message.Checkpoint.Laggard(stream.site.name(), stream.completeBeat()))
-            .toList());
+  /** The shards for which some heard site has yet to finish its snapshot. */
+  long loading() {
+    long shards = Shards.NONE;
+    for (SiteStream stream : all) {
+      shards |= stream.heard ? stream.snapshot.shards() : Shards.NONE;
+    }
+    return shards;
+  }
+
+  ShardBatch.Sites forShards() {
+    return new ShardBatch.Sites(positions(), unheardSites, loading());
   }
 
   List<SiteStream> all() {
@@ -70,6 +68,7 @@ public final class SiteStreams {
   void setHeard(SiteStream stream, boolean heard, long nowMs) {
     stream.heard = heard;
     stream.changedMs = nowMs;
-    unheard = all.stream().filter(one -> !one.heard).map(one -> one.site.name()).toList();
+    unheardSites = all.stream().filter(one -> !one.heard).map(one -> one.site).toList();
+    unheard = unheardSites.stream().map(SiteId::name).toList();
   }
 }

@@ -63,8 +63,8 @@ final class SiteSubscription {
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
 
-  /** When the site was first asked to restate everything. */
-  private long coldStartMs = Time.MAX_TIME;
+  /** Until when the line to the site may be taken up by lookups. */
+  private long sendingUntilMs = Time.MIN_TIME;
 
   SiteSubscription(
       String node,
@@ -100,12 +100,9 @@ final class SiteSubscription {
         > Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
   }
 
-  /**
-   * Whether the site's line may be full of everything that it knows, perhaps for an earlier
-   * gateway. Its answers to probes would wait behind that.
-   */
-  boolean isInColdStart(long nowMs) {
-    return coldStartMs <= nowMs && nowMs - coldStartMs < Timeouts.ALERT_DEADLINE_MS / 2;
+  /** How long the slowest line that is planned for takes for so many bytes. */
+  static long lineMs(int bytes) {
+    return bytes / LINE_BYTES_PER_MILLISECOND;
   }
 
   /** Subscribes by these carriers and directly, unless the last try may still be answered. */
@@ -183,8 +180,7 @@ final class SiteSubscription {
 
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
-    busyUntilMs =
-        nowMs + Math.min(bytes / LINE_BYTES_PER_MILLISECOND, 4 * Timeouts.ALERT_DEADLINE_MS);
+    busyUntilMs = nowMs + Math.min(lineMs(bytes), 4 * Timeouts.ALERT_DEADLINE_MS);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }
@@ -209,11 +205,12 @@ final class SiteSubscription {
 
   /** Sends a message to the leader, or to every member while the leader is not known. */
   void send(Message message, boolean needsAnswer, long nowMs) {
-    if (message instanceof Message.Recover recover
-        && recover.from() == Message.Recover.EVERYTHING) {
-      coldStartMs = Math.min(coldStartMs, nowMs);
+    if (message instanceof Message.Scan scan) {
+      sendingUntilMs = Math.max(sendingUntilMs, nowMs) + lineMs(scan.listBytes());
     }
-    askedMs = needsAnswer && askedMs == Time.MAX_TIME ? Math.max(nowMs, busyUntilMs) : askedMs;
+    if (needsAnswer && askedMs == Time.MAX_TIME) {
+      askedMs = Math.max(nowMs, Math.max(busyUntilMs, sendingUntilMs));
+    }
     (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
   }
 

@@ -2,18 +2,15 @@ package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Topology;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which location evaluates keys. The active one stays active for as long as it can serve.
- * When a majority of the locations no longer hear it, the standby starts a new epoch, and everyone
- * follows the highest epoch.
+ * When a majority of the locations no longer hear it, the next in line starts a new epoch, and
+ * everyone follows the highest epoch.
  */
 final class ActiveLocationElector {
-  private static final Comparator<Location> READINESS =
-      Comparator.comparing(Location::isSound).thenComparingInt(Location::warmShards);
 
   private final Topology topology;
   private final int own;
@@ -39,7 +36,7 @@ final class ActiveLocationElector {
 
   /**
    * Takes another coordinator's word. That this location is active is believed only from its own
-   * members: if all of them have just restarted, the standby is better placed.
+   * members: if all of them have just restarted, another location is better placed.
    */
   void follow(int from, MemberStatus status) {
     int named = status.activeLocation();
@@ -72,14 +69,14 @@ final class ActiveLocationElector {
         && (active == own || locations.get(active).isActiveIn(epoch));
   }
 
-  /** Of the other locations, the sound one with the most recent checkpoints. It is next in line. */
-  @Nullable Location standby(List<Location> locations) {
+  /** Of the other locations, the first that is sound, or else the first that is alive. */
+  @Nullable Location nextInLine(List<Location> locations) {
     Location best = null;
     for (int step = 1; step <= locations.size(); step++) {
       Location next = locations.get((last + step) % locations.size());
       if (next.position() != active
           && next.isAlive()
-          && (best == null || READINESS.compare(next, best) > 0)) {
+          && (best == null || next.isSound() && !best.isSound())) {
         best = next;
       }
     }
@@ -98,7 +95,7 @@ final class ActiveLocationElector {
                     location.position() == own
                         || location.isAlive() && !location.members().get(0).hearsActive())
             .count();
-    Location next = standby(locations);
+    Location next = nextInLine(locations);
     if (2 * votes > locations.size() && next != null && next.position() == own) {
       epoch = Math.max(epoch + 1, clusterMs);
       active = own;

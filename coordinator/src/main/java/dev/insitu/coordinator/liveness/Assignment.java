@@ -12,8 +12,6 @@ import java.util.Map;
  * @param owners by shard
  * @param shards the same by owner
  * @param owned the {@link Shards} of this coordinator
- * @param nearStandbys by shard, in the active location
- * @param distantStandbys by shard, in the standby location
  * @param gateways for each location, each site's gateway there, in the order of the topology
  * @param logVoter the voter of the alert log that this coordinator should follow if it has no vote
  */
@@ -25,8 +23,6 @@ public record Assignment(
     List<String> owners,
     Map<String, Long> shards,
     long owned,
-    List<String> nearStandbys,
-    List<String> distantStandbys,
     List<List<String>> gateways,
     String logVoter) {
 

@@ -39,11 +39,8 @@ final class ClusterViews {
 
   /** While no location serves, what was last known of the sites stands. */
   ClusterView next(
-      @Nullable ClusterView last,
-      List<Location> locations,
-      ActiveLocationElector elector,
-      long owned) {
-    Assignment assignment = assignment(locations, elector, owned);
+      @Nullable ClusterView last, List<Location> locations, ActiveLocationElector elector) {
+    Assignment assignment = assignment(locations, elector);
     long slackMs =
         locations.get(own).members().stream().mapToLong(MemberStatus::slackMs).max().orElse(0);
     if (last != null && last.assignment().equals(assignment)) {
@@ -64,32 +61,28 @@ final class ClusterViews {
           unreachable.add(site);
         }
       }
-      unheard.addAll(member.owned() == Shards.NONE ? List.of() : member.ingress().unheard());
+      unheard.addAll(
+          assignment.shardsOf(member.node()) == Shards.NONE
+              ? List.of()
+              : member.ingress().unheard());
       heardBeat = Math.min(heardBeat, member.ingress().heardBeat());
     }
     unheard.addAll(unreachable);
     return new ClusterView(assignment, silent(locations), unreachable, unheard, heardBeat, slackMs);
   }
 
-  private Assignment assignment(
-      List<Location> locations, ActiveLocationElector elector, long owned) {
+  /** A shard belongs to the live member of the active location whose seat is preferred for it. */
+  private Assignment assignment(List<Location> locations, ActiveLocationElector elector) {
     List<String> owners = new ArrayList<>(Collections.nCopies(Shards.COUNT, ""));
-    List<String> near = new ArrayList<>(owners);
-    List<String> distant = new ArrayList<>(owners);
     List<String> members = List.of();
     Map<String, Long> shards = new HashMap<>();
     if (elector.isServing(locations)) {
       Location active = locations.get(elector.active());
-      Location standby = elector.standby(locations);
+
       members = names(active);
       for (int shard = 0; shard < Shards.COUNT; shard++) {
-        MemberStatus owner = ShardAssignor.ownerOf(shard, active);
-        owners.set(shard, owner == null ? "" : owner.node());
+        owners.set(shard, active.firstFor(shard));
         shards.merge(owners.get(shard), Shards.only(shard), (one, other) -> one | other);
-        if (Shards.contains(owned, shard)) {
-          near.set(shard, ShardAssignor.standbyOf(shard, active, node));
-          distant.set(shard, standby == null ? "" : ShardAssignor.standbyOf(shard, standby, ""));
-        }
       }
     }
     return new Assignment(
@@ -99,9 +92,7 @@ final class ClusterViews {
         members,
         owners,
         shards,
-        owned,
-        near,
-        distant,
+        shards.getOrDefault(node, Shards.NONE),
         locations.stream().map(this::gatewaysIn).toList(),
         logVoter(locations));
   }
@@ -119,7 +110,7 @@ final class ClusterViews {
                         live,
                         topology.sites().stream()
                             .map(site -> topology.roster().seatOf(site.name()))
-                            .map(seat -> location.firstFor(seat, any -> true))
+                            .map(seat -> location.firstFor(seat))
                             .toList()))
         .getValue();
   }

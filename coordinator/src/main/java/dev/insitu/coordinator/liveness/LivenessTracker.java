@@ -70,7 +70,7 @@ public final class LivenessTracker {
     this.prober = new SiteProber(topology, network);
     this.views = new ClusterViews(node, topology);
     this.own = MemberStatus.blank(node);
-    this.view = views.next(null, locations(heard()), elector, Shards.NONE);
+    this.view = views.next(null, locations(heard()), elector);
   }
 
   /** Whether a message is for this class's thread. */
@@ -96,10 +96,10 @@ public final class LivenessTracker {
     return fit;
   }
 
-  /** Whether this coordinator is to be removed, and neither owns a shard nor stands by for one. */
+  /** Whether this coordinator is to be removed, and owns no shard. */
   public boolean isDrained() {
     return topology.membership().seatOf(node).draining()
-        && (view.assignment().owned() | ingress.warm()) == Shards.NONE;
+        && view.assignment().owned() == Shards.NONE;
   }
 
   public void report(MemberStatus.Ingress latest) {
@@ -147,10 +147,7 @@ public final class LivenessTracker {
       elector.resign();
       view =
           views.next(
-              null,
-              locations(Collections.nCopies(topology.teams().size(), List.of())),
-              elector,
-              Shards.NONE);
+              null, locations(Collections.nCopies(topology.teams().size(), List.of())), elector);
       own = MemberStatus.blank(node);
       known = List.of();
     }
@@ -168,7 +165,7 @@ public final class LivenessTracker {
     // or from a new active location of which it has only been told.
     boolean wasSettled = settled;
     settled = awakeMs - fitSinceMs > Timeouts.ROUND_TRIP_MS;
-    own = status(own.owned(), own.ownedSinceMs(), own.silent());
+    own = status(own.silent());
     List<List<MemberStatus>> heard = heard();
     if (!heard.equals(known) || settled != wasSettled) {
       decide(heard);
@@ -177,7 +174,7 @@ public final class LivenessTracker {
     suspectOverdue(awakeMs);
     List<String> silent = prober.poll(view.unreachable(), view.slackMs(), awakeMs);
     if (!silent.equals(own.silent())) {
-      own = status(own.owned(), own.ownedSinceMs(), silent);
+      own = status(silent);
       decide(heard());
     }
     sendHeartbeats(awakeMs);
@@ -189,23 +186,14 @@ public final class LivenessTracker {
     if (settled && here.isAlive() && here.members().get(0).node().equals(node)) {
       elector.takeOverIfDue(locations, clusterMs);
     }
-    boolean active = elector.active() == location && elector.isServing(locations);
-    long owned = active ? ShardAssignor.shardsOf(node, here) : Shards.NONE;
-    long sinceMs = own.ownedSinceMs();
-    if ((owned & ~own.owned()) != 0) {
-      sinceMs =
-          here.members().stream()
-              .mapToLong(member -> member.ownedSinceMs() + 1)
-              .reduce(clusterMs, Math::max);
-    }
-    own = status(owned, sinceMs, own.silent());
+    own = status(own.silent());
     // After a long outage of the coordinators, what was known of the sites says nothing.
     boolean stale =
         !view.assignment().isServing() && clock.awakeMs() - servedMs > Timeouts.ALERT_DEADLINE_MS;
-    view = views.next(stale ? null : view, locations(heard()), elector, owned);
+    view = views.next(stale ? null : view, locations(heard()), elector);
   }
 
-  private MemberStatus status(long owned, long ownedSinceMs, List<String> silent) {
+  private MemberStatus status(List<String> silent) {
     return new MemberStatus(
         node,
         topology.membership().seatOf(node),
@@ -215,8 +203,6 @@ public final class LivenessTracker {
         hearsActive(),
         fit,
         clock.slackMs(),
-        owned,
-        ownedSinceMs,
         silent,
         ingress);
   }

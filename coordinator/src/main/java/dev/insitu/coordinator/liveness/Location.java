@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Topology;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * One location's coordinators that are alive and fit, by seat, and with those that drain last. It
@@ -33,12 +33,11 @@ record Location(int position, List<MemberStatus> members) {
     return isAlive() && members.stream().noneMatch(MemberStatus::degraded);
   }
 
-  /** Of the eligible members, the one that is preferred for a shard or a site's seat; or empty. */
-  String firstFor(int item, Predicate<MemberStatus> eligible) {
+  /** The member that is preferred for a shard or a site's seat; or empty. */
+  String firstFor(int item) {
     MemberStatus first = null;
     for (MemberStatus member : members) {
-      if (eligible.test(member)
-          && (first == null || member.seat().rankFor(item) < first.seat().rankFor(item))) {
+      if (first == null || member.seat().rankFor(item) < first.seat().rankFor(item)) {
         first = member;
       }
     }
@@ -49,12 +48,5 @@ record Location(int position, List<MemberStatus> members) {
   boolean isActiveIn(long epoch) {
     return members.stream()
         .anyMatch(member -> member.epoch() == epoch && member.activeLocation() == position);
-  }
-
-  int warmShards() {
-    return Long.bitCount(
-        members.stream()
-            .mapToLong(member -> member.ingress().warm())
-            .reduce(0, (one, other) -> one | other));
   }
 }

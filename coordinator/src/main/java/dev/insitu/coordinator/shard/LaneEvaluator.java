@@ -106,6 +106,7 @@ final class LaneEvaluator {
       }
       boolean asked = key.fetch != null || !key.pulls.isEmpty();
       if (key.waiting != null
+          && !key.awaitsLookup
           && (key.needsWatermark
               ? context.hasWatermark() || asked && !key.isAsking(context)
               : key.needsBeat || !key.isAsking(context))) {
@@ -132,6 +133,11 @@ final class LaneEvaluator {
     Span fresh = key.fresh;
     key.background.values().forEach(costly -> costly.defer(fresh));
     Span ends = takeUndecided(key, context);
+    if (ends != null && !state.coverage().require(key.state.key, key.urgent)) {
+      key.waiting = ends;
+      awaitLookup(key);
+      return UNITS_PER_KEY;
+    }
     long units = UNITS_PER_KEY + UNITS_PER_RULE * state.lane().members().size();
     List<LaneRule> doubted = ends == null ? List.of() : state.rulesInDoubt(key.state, ends);
     key.pulls.keySet().removeIf(id -> doubted.stream().noneMatch(rule -> rule.id() == id));
@@ -153,6 +159,20 @@ final class LaneEvaluator {
     }
     closeIfDecided(key);
     return units;
+  }
+
+  private void awaitLookup(OpenKey key) {
+    if (!key.awaitsLookup) {
+      key.awaitsLookup = true;
+      state
+          .coverage()
+          .await(
+              key.state.key,
+              () -> {
+                key.awaitsLookup = false;
+                state.wake(key);
+              });
+    }
   }
 
   /** The fresh ends are those that new statements bear on. */

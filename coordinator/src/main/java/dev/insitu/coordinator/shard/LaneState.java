@@ -19,16 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane in one shard: what is known of each key, which keys are open, and which are due. */
 final class LaneState {
-  /** Hears of changes, for the standbys. */
-  interface Listener {
-    void onChange(int lane, String key);
-
-    void onContributor(int lane, String key, SiteId site);
-  }
 
   private final KeyStateStore store;
   private final RecoveredEvents recovered;
-  private final Collection<? extends Listener> listeners;
+  private final KeyCoverage coverage;
   private final Map<String, OpenKey> open = new LinkedHashMap<>();
 
   private final DueKeys due = new DueKeys();
@@ -44,11 +38,11 @@ final class LaneState {
       EvaluationContext context,
       KeyStateStore store,
       RecoveredEvents recovered,
-      Collection<? extends Listener> listeners) {
+      KeyCoverage coverage) {
     this.context = context;
     this.store = store;
     this.recovered = recovered;
-    this.listeners = listeners;
+    this.coverage = coverage;
   }
 
   int id() {
@@ -67,6 +61,10 @@ final class LaneState {
     context = later;
   }
 
+  KeyCoverage coverage() {
+    return coverage;
+  }
+
   int size() {
     return store.size();
   }
@@ -80,11 +78,7 @@ final class LaneState {
   }
 
   KeyState peek(String key) {
-    return store.peek(lane(), key);
-  }
-
-  byte[] copyOf(String key) {
-    return store.copyOf(key);
+    return store.peek(key);
   }
 
   List<String> keysOf(int part, KeyStateStore.Selection selection) {
@@ -95,22 +89,41 @@ final class LaneState {
     store.addHeldBytes(bySeat);
   }
 
-  void apply(SiteId site, Statement.OfKey statement, ShardBatch.Kind kind, boolean inBulk) {
-    OpenKey key = open.get(statement.key());
-    KeyState state = key != null ? key.state : store.open(lane(), statement.key());
-    boolean contributor = state.apply(lane(), site, statement);
-    for (Listener listener : listeners) {
-      listener.onChange(id(), statement.key());
-      if (contributor) {
-        listener.onContributor(id(), statement.key(), site);
-      }
+  /** Takes those of a site's statements that are on one key. */
+  void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    if (from.kind() != ShardBatch.Kind.LOADED) {
+      own.forEach(statement -> apply(from, statement));
+    } else if (own.get(0) instanceof Statement.Resend head && !coverage.wasLookedUp(head.key())) {
+      load(from.site(), head, own);
     }
+  }
+
+  /** Most of what lookups and snapshots bring was decided by the last owner, and is only stored. */
+  private void load(SiteId site, Statement.Resend head, List<Statement.OfKey> own) {
+    KeyState state = store.open(head.key());
+    own.forEach(statement -> state.apply(lane(), site, statement));
+    state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+    if (open.containsKey(head.key()) || head.changedFromMs() < Time.MAX_TIME) {
+      reopen(open(head.key()), Span.from(head.changedFromMs()));
+    } else {
+      store.close(state, evictBeforeMs());
+    }
+  }
+
+  private void apply(ShardBatch.Statements from, Statement.OfKey statement) {
+    SiteId site = from.site();
+    ShardBatch.Kind kind = from.kind();
+    OpenKey key = open.get(statement.key());
+    KeyState state = key != null ? key.state : store.open(statement.key());
+    state.apply(lane(), site, statement);
     if (key == null && statement instanceof Statement.Claim claim && isHarmless(state, claim)) {
       store.close(state, evictBeforeMs());
       return;
     }
     key = key != null ? key : open(statement.key());
-    key.onlyInBulk &= inBulk || kind != ShardBatch.Kind.NEWS;
+    key.onlyInBulk &= from.inBulk() || kind != ShardBatch.Kind.NEWS;
+    key.urgent |= kind != ShardBatch.Kind.REPLAYED;
+    key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
     if (statement instanceof Statement.Resend resend) {
       reopen(key, Span.from(resend.changedFromMs()));
       if (key.fetch != null) {
@@ -150,12 +163,16 @@ final class LaneState {
     Span ends = Span.from(claim.raisesFromMs()).within(context.horizonMs(), Time.MAX_TIME - 1);
     return state.parties().size() < ClaimRebalancer.CROWD
         && !ends.isEmpty()
+        && coverage.isComplete(state.key)
         && rulesInDoubt(state, ends).isEmpty();
   }
 
-  /** Has the key's windows with these ends evaluated. */
-  void reopen(String key, Span ends) {
-    reopen(open(key), ends);
+  /** Has the key's windows with these ends evaluated. A replay from the beat would do the same. */
+  OpenKey reopen(String name, Span ends, long sinceBeat) {
+    OpenKey key = open(name);
+    key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
+    reopen(key, ends);
+    return key;
   }
 
   Span endsHolding(long timeMs) {
@@ -213,7 +230,6 @@ final class LaneState {
     open.remove(decided.state.key);
     due.remove(decided);
     store.close(decided.state, evictBeforeMs());
-    listeners.forEach(listener -> listener.onChange(id(), decided.state.key));
   }
 
   /** Drops what no window that is still evaluated can hold. */
@@ -221,7 +237,6 @@ final class LaneState {
     if (!open.containsKey(key)) {
       store.expire(
           lane(), key, context.nowMs() - Time.KEPT_MS - lane().withinMs(), evictBeforeMs());
-      listeners.forEach(listener -> listener.onChange(id(), key));
     }
   }
 
@@ -246,7 +261,7 @@ final class LaneState {
   }
 
   private OpenKey open(String key) {
-    return open.computeIfAbsent(key, unused -> new OpenKey(store.open(lane(), key)));
+    return open.computeIfAbsent(key, unused -> new OpenKey(store.open(key)));
   }
 
   private void reopen(OpenKey key, Span ends) {

@@ -51,6 +51,8 @@ final class OpenKey {
     }
   }
 
+  static final long NO_BEAT = Long.MAX_VALUE;
+
   final KeyState state;
   final List<Proposed> proposed = new ArrayList<>(0);
 
@@ -73,6 +75,14 @@ final class OpenKey {
   @Nullable Span recheck;
 
   long recheckSinceMs;
+
+  /** A replay of the sites' mentions from this beat on would reopen all of its undecided ends. */
+  long sinceBeat = NO_BEAT;
+
+  /** False if only a replay or a rescan has opened it, so that no deadline depends on it. */
+  boolean urgent;
+
+  boolean awaitsLookup;
 
   /** When it last joined the queue of due keys. */
   long dueSinceMs;

@@ -44,7 +44,7 @@ final class PendingWindowScan {
 
   /**
    * Whether every key that waits for an unheard site is known as such. Just after a takeover, that
-   * takes a watermark, and the fetches that were under way then.
+   * takes a watermark, and the lookups and fetches that were under way then.
    */
   boolean isReady() {
     if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())) {
@@ -57,7 +57,10 @@ final class PendingWindowScan {
             lane.state.context().unheard().isEmpty() ? List.of() : lane.state.openKeys());
       }
     }
-    fetching.removeIf(key -> key.fetch == null || key.openFromMs() == Time.MAX_TIME);
+    fetching.removeIf(
+        key ->
+            key.fetch == null && !(key.awaitsLookup && key.urgent)
+                || key.openFromMs() == Time.MAX_TIME);
     return fetching.isEmpty();
   }
 

@@ -100,8 +100,8 @@ final class RequestRound {
    * that.
    */
   private boolean mayBeLost(SitePosition site, long nowMs) {
-    long sinceMs = Math.min(Math.max(askedMs, site.busyMs()), askedMs + Timeouts.ALERT_DEADLINE_MS);
-    timedOut |= Math.abs(nowMs - sinceMs) > timeoutMs;
+    long queuedMs = Math.min(Math.max(0, site.busyMs() - askedMs), Timeouts.ALERT_DEADLINE_MS);
+    timedOut |= Math.abs(nowMs - askedMs) > queuedMs + timeoutMs;
     return timedOut || site.reconnectedMs() > askedMs;
   }
 }

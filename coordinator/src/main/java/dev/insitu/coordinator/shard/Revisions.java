@@ -198,6 +198,7 @@ final class Revisions {
             .mapToLong(site -> context.positionOf(site).changedMs())
             .reduce(alert.asOfMs(), Math::max);
     if (back.isEmpty()
+        || !task.window.lookUp(false)
         || context.asOfMs() < returnedMs
         || alert.endMs() < context.horizonMs()
         || (task.ticket != null && !task.ticket.isDone())) {

@@ -1,13 +1,14 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.ShardUpdate;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,11 @@ public final class Shard {
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
-  private ShardReplica replica = new ShardReplica();
+  private final AtomicInteger unapplied = new AtomicInteger();
   private @Nullable ShardProcessor processor;
 
   private volatile Interest interest = Interest.STATEMENTS;
+  private volatile int dueKeys;
   private volatile ShardStats stats = ShardStats.NONE;
 
   /** When the shard wants a batch even if there are no statements for it. */
@@ -46,27 +48,19 @@ public final class Shard {
     return interest;
   }
 
-  /** As of the last checkpoint. */
+  /** As of the last {@link #tick}. */
   public ShardStats stats() {
     return stats;
   }
 
-  /** Takes the owner's changes, while this coordinator stands by. */
-  public void replicate(ShardUpdate update) {
-    post(() -> replica.apply(update));
+  /** How many statements and keys wait for a turn. */
+  public int backlog() {
+    return unapplied.get() + dueKeys;
   }
 
-  public void discardReplica() {
-    post(() -> replica = new ShardReplica());
-  }
-
-  /** Starts to evaluate, from the replica. The batch gives the lanes. */
-  public void acquire(ShardBatch first) {
-    post(
-        () -> {
-          processor = new ShardProcessor(id, environment, replica, first, this::post);
-          replica = new ShardReplica();
-        });
+  /** Starts to evaluate, with no state but the checkpoint. The batch gives the lanes. */
+  public void acquire(Command.Checkpoint start, ShardBatch first) {
+    post(() -> processor = new ShardProcessor(id, environment, start, first, this::post));
   }
 
   /** Drops all state, as another coordinator has taken the shard. */
@@ -80,30 +74,43 @@ public final class Shard {
   }
 
   public void deliver(ShardBatch batch) {
-    whileOwned(owned -> owned.apply(batch));
+    int statements = batch.statements().stream().mapToInt(some -> some.list().size()).sum();
+    unapplied.addAndGet(statements);
+    post(
+        () -> {
+          if (processor != null) {
+            processor.apply(batch);
+          }
+          unapplied.addAndGet(-statements);
+        });
   }
 
-  /** Has the notable keys evaluated again, because an allowance has risen. */
-  public void rescan(long fromMs) {
-    whileOwned(owned -> owned.rescan(fromMs));
+  /** Has the notable keys evaluated again, because an allowance has risen since a beat. */
+  public void rescan(long fromMs, long sinceBeat) {
+    whileOwned(owned -> owned.rescan(fromMs, sinceBeat));
   }
 
-  /** Asks for a {@link ShardOutput.Checkpointed} for each of the standbys that is ready for one. */
-  public void checkpoint(List<Standby> standbys, List<Standby> ready) {
+  /** Does the slow chores. Call it about once a second. */
+  public void tick() {
     whileOwned(
         owned -> {
-          owned.checkpoint(standbys, ready);
+          owned.tick();
           stats = owned.stats();
         });
   }
 
   /**
-   * A coordinator that stands by for a shard.
+   * Asks for a {@link ShardOutput.Checkpointed}.
    *
-   * @param near whether it is in this location, where bytes are free and it gets whole copies
-   * @param session changes whenever the standby must start from nothing
+   * @param received what would hold if all that the shard has been given were decided
    */
-  public record Standby(String node, boolean near, long session) {}
+  public void checkpoint(long number, Command.Checkpoint received) {
+    whileOwned(
+        owned ->
+            environment
+                .output()
+                .accept(new ShardOutput.Checkpointed(number, owned.checkpoint(received))));
+  }
 
   /**
    * The answer counts all that was saved before {@code askedMs}. It never comes if the shard moves.
@@ -148,6 +155,7 @@ public final class Shard {
     }
     boolean more = processor != null && processor.work();
     interest = processor == null ? Interest.STATEMENTS : processor.interest();
+    dueKeys = processor == null ? 0 : processor.dueKeys();
     scheduled.set(false);
     if (more || !mailbox.isEmpty()) {
       schedule();

@@ -1,9 +1,8 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Request;
-import dev.insitu.protocol.ShardUpdate;
-import org.jspecify.annotations.Nullable;
 
 /** What a shard has for the thread that talks to other nodes. */
 public sealed interface ShardOutput {
@@ -12,10 +11,15 @@ public sealed interface ShardOutput {
   /** Windows from this instant on wait for a site, and are owed a gap record if they expire. */
   record Owed(SiteId site, long fromMs) implements ShardOutput {}
 
-  /** The shard must look at every key again, and knows some of them only from the directory. */
-  record NeedsAllKeys(int shard, long fromMs) implements ShardOutput {}
+  /**
+   * Every heard site is to restate its keys in this slot. It is urgent if a deadline may depend on
+   * it.
+   */
+  record LookUp(int slot, boolean urgent) implements ShardOutput {}
 
-  /** The shard's part of a checkpoint to one standby, or null if nothing has changed. */
-  record Checkpointed(int shard, Shard.Standby standby, @Nullable ShardUpdate update)
-      implements ShardOutput {}
+  /** A site is back without which the keys that were mentioned since this beat were evaluated. */
+  record Replay(int shard, long sinceBeat) implements ShardOutput {}
+
+  /** The shard's part of the checkpoint with this number. */
+  record Checkpointed(long number, Command.Checkpoint part) implements ShardOutput {}
 }

@@ -1,14 +1,10 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import dev.insitu.coordinator.shard.ShardReplica.LaneKey;
-import dev.insitu.coordinator.state.KeyDirectory;
 import dev.insitu.coordinator.state.KeyStateStore;
-import dev.insitu.coordinator.state.PackedKeys;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
@@ -16,7 +12,6 @@ import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,11 +36,11 @@ final class ShardProcessor {
   /** A lost site's events are written to the log while fewer than so many are on their way. */
   private static final int MOST_UNLOGGED = 64;
 
-  /** Every key sheds what has expired once in so many checkpoints. */
+  /** Every key sheds what has expired once in so many ticks. */
   private static final int EXPIRY_ROUNDS = 600;
 
   /**
-   * A batch or a checkpoint looks at every open key, and earns the turn this much work for each.
+   * A batch or a tick looks at every open key, and earns the turn this much work for each.
    * Otherwise those chores would grow with a backlog until no time was left to work it off.
    */
   private static final long UNITS_PER_OPEN_KEY = 500;
@@ -53,11 +48,12 @@ final class ShardProcessor {
   private final int id;
   private final ShardEnvironment environment;
   private final Executor mailbox;
-  private final KeyDirectory directory;
+  private final KeyCoverage coverage;
+  private final ShardProgress progress;
   private final Map<Integer, LaneState> lanes = new TreeMap<>();
   private final Map<Integer, LaneEvaluator> evaluators = new TreeMap<>();
   private final Map<String, Long> workByRule = new HashMap<>();
-  private final List<CheckpointWriter> writers = new ArrayList<>();
+
   private final RecoveredEvents recovered;
   private final Revisions revisions;
   private final QueryExecutor queries;
@@ -69,6 +65,7 @@ final class ShardProcessor {
   /** Windows from this instant on must be evaluated again for every notable key. */
   private long rescanFromMs = Time.MAX_TIME;
 
+  private long rescanSinceBeat = OpenKey.NO_BEAT;
   private @Nullable KeyScan rescan;
   private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
@@ -78,27 +75,22 @@ final class ShardProcessor {
   ShardProcessor(
       int id,
       ShardEnvironment environment,
-      ShardReplica replica,
+      Command.Checkpoint start,
       ShardBatch first,
       Executor mailbox) {
     this.id = id;
     this.environment = environment;
     this.mailbox = mailbox;
-    this.directory = replica.directory;
+    this.coverage = new KeyCoverage(environment.output());
+    this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recovered = new RecoveredEvents(environment);
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
     this.queries = new QueryExecutor(lanes.values(), evaluators.values(), environment, mailbox);
-    directory.retain(environment.sites());
-    first
-        .contexts()
-        .forEach(
-            context ->
-                addLane(
-                    context, replica.copies.getOrDefault(context.lane().id(), new PackedKeys())));
-    replica.openFromMs.forEach(
-        (key, fromMs) -> reopen(key.lane(), key.key(), lane -> Span.from(fromMs)));
+    first.contexts().forEach(this::addLane);
+    for (Command.Checkpoint.OpenKey open : start.openKeys()) {
+      reopen(open.lane(), open.key(), open.sinceBeat(), lane -> Span.from(open.fromMs()));
+    }
     apply(first);
-    rescan(replica.rescanFromMs);
   }
 
   QueryExecutor queries() {
@@ -107,17 +99,18 @@ final class ShardProcessor {
 
   void apply(ShardBatch batch) {
     updateLanes(batch.contexts());
-    for (ShardBatch.Statements statements : batch.statements()) {
-      if (statements.kind() == ShardBatch.Kind.ALL_RESTATED) {
-        directory.drop(statements.site());
-      }
-      for (Statement.OfKey statement : statements.list()) {
-        LaneState lane = lanes.get(statement.lane());
-        if (lane != null && lane.lane().covers(statements.site().name())) {
-          lane.apply(statements.site(), statement, statements.kind(), statements.inBulk());
-        }
-      }
+    boolean returned = progress.update(batch.sites());
+    if (returned) {
+      coverage.forgetLookups();
     }
+    batch.statements().forEach(this::apply);
+    // Lookups that ended just before a site returned have left it out. Their keys ask again.
+    batch.lookedUp().forEach((int slot) -> coverage.onLookedUp(slot));
+    if (returned) {
+      coverage.forgetLookups();
+    }
+    coverage.setLoading(Shards.contains(batch.sites().loading(), id));
+    progress.onOpened(rescanSinceBeat);
     if (batch.moved()) {
       evaluators.values().forEach(LaneEvaluator::wakeWaiting);
       earnWork();
@@ -127,34 +120,39 @@ final class ShardProcessor {
     queries.wakeAll();
   }
 
-  /**
-   * A rule that has just joined is looked at from its start, as the last owner may not have done
-   * so.
-   */
-  void rescan(long changedFromMs) {
-    if (changedFromMs == Time.MAX_TIME) {
-      return;
+  private void apply(ShardBatch.Statements statements) {
+    progress.onOpened(statements.sinceBeat());
+    List<Statement.OfKey> list = statements.list();
+    for (int first = 0, end; first < list.size(); first = end) {
+      Statement.OfKey head = list.get(first);
+      end = first + 1;
+      while (end < list.size()
+          && list.get(end).lane() == head.lane()
+          && list.get(end).key().equals(head.key())) {
+        end++;
+      }
+      LaneState lane = lanes.get(head.lane());
+      if (lane != null && lane.lane().covers(statements.site().name())) {
+        lane.apply(statements, list.subList(first, end));
+      }
     }
-    List<LaneRule> joined =
+  }
+
+  /** The scan waits until all keys are loaded. */
+  void rescan(long fromMs, long sinceBeat) {
+    rescanFromMs = Math.min(rescanFromMs, fromMs);
+    rescanSinceBeat = Math.min(rescanSinceBeat, sinceBeat);
+    progress.onOpened(sinceBeat);
+    // Where being at a site is what counts, a few ordinary claims may be a hit of a rule that
+    // joins.
+    boolean anyKey =
         lanes.values().stream()
             .flatMap(lane -> lane.lane().members().stream())
-            .filter(
-                rule ->
-                    rule.fromMs()
-                        > Math.max(
-                            Time.MIN_TIME,
-                            Math.min(changedFromMs, rescanFromMs) - 10 * Time.EARLIEST_MS))
-            .toList();
-    long fromMs = joined.stream().mapToLong(LaneRule::fromMs).reduce(changedFromMs, Math::min);
-    // Where being at a site is what counts, a few ordinary claims may be a hit.
-    boolean anyKey =
-        joined.stream()
             .anyMatch(
-                rule -> rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM));
-    if (fromMs < rescanFromMs && !directory.isEmpty()) {
-      environment.output().accept(new ShardOutput.NeedsAllKeys(id, fromMs));
-    }
-    rescanFromMs = Math.min(rescanFromMs, fromMs);
+                rule ->
+                    rule.joinsRunningLane()
+                        && rule.fromMs() >= rescanFromMs
+                        && rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM));
     rescan = new KeyScan(anyKey ? KeyStateStore.Selection.ALL : KeyStateStore.Selection.NOTABLE);
   }
 
@@ -202,33 +200,17 @@ final class ShardProcessor {
     return waits ? Shard.Interest.BEATS : Shard.Interest.STATEMENTS;
   }
 
-  void checkpoint(List<Shard.Standby> standbys, List<Shard.Standby> ready) {
+  void tick() {
     expireSome();
     earnWork();
-    writers.removeIf(writer -> !standbys.contains(writer.standby));
-    for (Shard.Standby standby : standbys) {
-      if (writers.stream().noneMatch(writer -> writer.standby.equals(standby))) {
-        writers.add(new CheckpointWriter(id, standby, directory));
-      }
-    }
-    Map<LaneKey, Long> open = new LinkedHashMap<>();
-    for (LaneState lane : lanes.values()) {
-      for (OpenKey key : lane.openKeys()) {
-        if (key.openFromMs() < Time.MAX_TIME) {
-          open.put(new LaneKey(lane.id(), key.state.key), Time.floor(key.openFromMs()));
-        }
-      }
-    }
-    rescanFromMs = rescan == null && directory.isEmpty() ? Time.MAX_TIME : rescanFromMs;
-    for (CheckpointWriter writer : writers) {
-      if (ready.contains(writer.standby)) {
-        environment
-            .output()
-            .accept(
-                new ShardOutput.Checkpointed(
-                    id, writer.standby, writer.next(lanes, open, rescanFromMs)));
-      }
-    }
+  }
+
+  Command.Checkpoint checkpoint(Command.Checkpoint received) {
+    return progress.checkpoint(received, rescanSinceBeat);
+  }
+
+  int dueKeys() {
+    return lanes.values().stream().mapToInt(LaneState::dueKeys).sum();
   }
 
   ShardStats stats() {
@@ -270,7 +252,7 @@ final class ShardProcessor {
     Set<String> nowUnheard = new HashSet<>();
     for (EvaluationContext context : contexts) {
       LaneEvaluator known = evaluators.get(context.lane().id());
-      (known != null ? known : addLane(context, new PackedKeys())).update(context.forShard(id));
+      (known != null ? known : addLane(context)).update(context.forShard(id));
       context.unheard().forEach(site -> nowUnheard.add(site.name()));
       nowMs = context.nowMs();
     }
@@ -289,13 +271,10 @@ final class ShardProcessor {
     }
   }
 
-  private LaneEvaluator addLane(EvaluationContext context, PackedKeys keys) {
+  private LaneEvaluator addLane(EvaluationContext context) {
     LaneState state =
         new LaneState(
-            context.forShard(id),
-            new KeyStateStore(environment.sites(), keys, directory),
-            recovered,
-            writers);
+            context.forShard(id), new KeyStateStore(environment.sites()), recovered, coverage);
 
     LaneEvaluator evaluator =
         new LaneEvaluator(state, environment, mailbox, workByRule, evaluators.values());
@@ -316,24 +295,32 @@ final class ShardProcessor {
     for (Command.Known known :
         lost ? environment.alertLog().knownEvents().all() : List.<Command.Known>of()) {
       if (Shards.of(known.key()) == id && unheard.contains(known.event().site())) {
-        reopen(known.lane(), known.key(), lane -> lane.endsHolding(known.event().time()));
+        reopen(
+            known.lane(),
+            known.key(),
+            OpenKey.NO_BEAT,
+            lane -> lane.endsHolding(known.event().time()));
       }
     }
   }
 
-  private void reopen(int laneId, String key, Function<LaneState, Span> ends) {
+  private void reopen(int laneId, String key, long sinceBeat, Function<LaneState, Span> ends) {
     LaneState lane = lanes.get(laneId);
     if (lane != null) {
-      lane.reopen(key, ends.apply(lane));
+      lane.reopen(key, ends.apply(lane), sinceBeat).urgent = true;
     }
   }
 
   /** Goes on with the scans, and returns whether one could go further at once. */
   private boolean scan() {
-    if (rescan != null) {
+    if (rescan != null && !coverage.isLoading()) {
       if (rescan.advance(
-          lanes, SCANNED_PER_TURN, (lane, key) -> lane.reopen(key, Span.from(rescanFromMs)))) {
+          lanes,
+          SCANNED_PER_TURN,
+          (lane, key) -> lane.reopen(key, Span.from(rescanFromMs), rescanSinceBeat))) {
         rescan = null;
+        rescanFromMs = Time.MAX_TIME;
+        rescanSinceBeat = OpenKey.NO_BEAT;
       }
       return true;
     }

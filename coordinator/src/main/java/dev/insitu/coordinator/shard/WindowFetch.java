@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -116,7 +117,8 @@ final class WindowFetch {
 
   /** Whether the site has sent every event of the window that it had saved by its last report. */
   boolean hasAllOf(SiteId site) {
-    return !Shards.contains(lane.context().positionOf(site).recovering(), Shards.of(key))
+    SitePosition position = lane.context().positionOf(site);
+    return !Shards.contains(position.recovering() | position.loading(), Shards.of(key))
         && lane.context().allowances().of(member, site) != null
         && !ceilings().containsKey(site);
   }
@@ -142,8 +144,16 @@ final class WindowFetch {
     }
   }
 
+  /** Returns whether it is known which of the heard sites have spoken of the key. */
+  boolean lookUp(boolean urgent) {
+    return lane.coverage().require(key, urgent);
+  }
+
   /** Fetches what heard sites have already said of the window, and returns whether all is here. */
   boolean prefetch(boolean urgent) {
+    if (!lookUp(urgent)) {
+      return false;
+    }
     fetch =
         RequestRound.fetch(
             fetch, lane.peek(key), span.firstMs(), urgent, lane.context(), environment.output());

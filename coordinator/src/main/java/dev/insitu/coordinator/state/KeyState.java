@@ -31,16 +31,10 @@ public final class KeyState {
 
     Terms terms = Terms.SILENT;
 
-    /**
-     * The site's pushed events are known from this instant on. It is {@link Time#MAX_TIME} if the
-     * terms are not known either, because only the directory has told of the site.
-     */
+    /** The site's pushed events are known from this instant on. */
     long knownFromMs = Time.MIN_TIME;
 
-    /**
-     * Whether the site has pushed an event or raised its ceiling. Only then must a successor ask
-     * it.
-     */
+    /** Whether the site has pushed an event or raised its ceiling. */
     boolean contributes;
 
     Party(SiteId site) {
@@ -97,8 +91,8 @@ public final class KeyState {
     return events;
   }
 
-  /** Takes a site's statement. Returns whether the site has thereby begun to contribute. */
-  public boolean apply(Lane lane, SiteId site, Statement.OfKey statement) {
+  /** Takes a site's statement. */
+  public void apply(Lane lane, SiteId site, Statement.OfKey statement) {
     Party party = partyOf(site);
     if (statement instanceof Statement.Push push) {
       PushedEvent pushed =
@@ -117,12 +111,9 @@ public final class KeyState {
     } else {
       party.terms = party.terms.after(statement);
     }
-    boolean begins =
-        !party.contributes
-            && (statement.raisesFromMs() < Time.MAX_TIME
-                || statement instanceof Statement.Resend resend && resend.fromMs() > Time.MIN_TIME);
-    party.contributes |= begins;
-    return begins;
+    party.contributes |=
+        statement.raisesFromMs() < Time.MAX_TIME
+            || statement instanceof Statement.Resend resend && resend.fromMs() > Time.MIN_TIME;
   }
 
   /**
@@ -210,13 +201,6 @@ public final class KeyState {
     return part;
   }
 
-  /** Notes that a site has said something of the key which this coordinator has not seen. */
-  void markMissing(SiteId site) {
-    Party party = partyOf(site);
-    party.knownFromMs = Time.MAX_TIME;
-    party.contributes = true;
-  }
-
   /** Drops the events before an instant. Their sites still have them, and can be asked again. */
   void evictBefore(long timeMs) {
     List<PushedEvent> old = events().subList(0, PushedEvent.indexOf(events, timeMs));
@@ -243,20 +227,19 @@ public final class KeyState {
                 && !pushers.contains(party.site));
     if (notable) {
       notable = false;
-      noteSharedClaims(lane, timeMs);
-      for (int i = 0; i < lane.members().size() && !notable; i++) {
-        LaneRule rule = lane.members().get(i);
-        notable = partOfHit(rule, Span.from(timeMs)) + lane.allowances() >= WHOLE;
-      }
+      noteNearness(lane, timeMs);
     }
   }
 
-  /** The same key with nothing but the sites to fetch it from. */
-  KeyState stub() {
-    KeyState stub = new KeyState(key);
-    stub.notable = true;
-    parties.stream().filter(Party::contributes).forEach(party -> stub.markMissing(party.site));
-    return stub;
+  /**
+   * Notes whether a higher allowance or a new rule could make a hit of the events from this instant
+   * on.
+   */
+  public void noteNearness(Lane lane, long fromMs) {
+    noteSharedClaims(lane, fromMs);
+    for (int i = 0; i < lane.members().size() && !notable; i++) {
+      notable = partOfHit(lane.members().get(i), Span.from(fromMs)) + lane.allowances() >= WHOLE;
+    }
   }
 
   Party partyOf(SiteId site) {

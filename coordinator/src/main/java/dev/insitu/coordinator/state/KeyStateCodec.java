@@ -149,7 +149,7 @@ final class KeyStateCodec {
       out.writeByte(claim.level());
     } else {
       out.writeByte(party.contributes ? CONTRIBUTOR : BYSTANDER);
-      out.writeSignedLong(party.knownFromMs == Time.MIN_TIME ? 0 : party.knownFromMs | 1);
+      out.writeSignedLong(party.knownFromMs == Time.MIN_TIME ? 0 : 2 * party.knownFromMs + 1);
       Plain.writeTerms(out, party.terms);
     }
   }
@@ -162,9 +162,9 @@ final class KeyStateCodec {
           Terms.SILENT.after(
               new Statement.Claim(0, "", Statement.ALL_RULES, in.readSignedLong(), in.readByte()));
     } else {
-      // The instant is a multiple of the grain, so its lowest bit is free to tell 0 from the dawn.
+
       long known = in.readSignedLong();
-      party.knownFromMs = known == 0 ? Time.MIN_TIME : known & ~1;
+      party.knownFromMs = known == 0 ? Time.MIN_TIME : known >> 1;
       party.terms = Plain.readTerms(in);
     }
   }

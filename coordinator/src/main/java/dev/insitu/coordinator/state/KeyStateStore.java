@@ -6,13 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one lane in one shard. {@link #open} makes a key an object, and {@link #close} packs
- * it again. A key that is in neither form may still be listed in the directory that came with a
- * takeover; it then opens with those sites marked as missing.
+ * it again.
  */
 public final class KeyStateStore {
   /**
@@ -44,14 +42,11 @@ public final class KeyStateStore {
   }
 
   private final SiteIds sites;
-  private final PackedKeys packed;
-  private final KeyDirectory directory;
+  private final PackedKeys packed = new PackedKeys();
   private final Map<String, KeyState> objects = new HashMap<>();
 
-  public KeyStateStore(SiteIds sites, PackedKeys packed, KeyDirectory directory) {
+  public KeyStateStore(SiteIds sites) {
     this.sites = sites;
-    this.packed = packed;
-    this.directory = directory;
   }
 
   public int size() {
@@ -59,15 +54,15 @@ public final class KeyStateStore {
   }
 
   /** The key's state, to be changed and then closed. */
-  public KeyState open(Lane lane, String key) {
+  public KeyState open(String key) {
     return objects.computeIfAbsent(
-        key, unused -> read(lane, key, packed.remove(KeyStateCodec.prefix(key))));
+        key, unused -> read(key, packed.remove(KeyStateCodec.prefix(key))));
   }
 
   /** The key's state, to be read and not changed. */
-  public KeyState peek(Lane lane, String key) {
+  public KeyState peek(String key) {
     KeyState state = objects.get(key);
-    return state != null ? state : read(lane, key, packed.get(KeyStateCodec.prefix(key)));
+    return state != null ? state : read(key, packed.get(KeyStateCodec.prefix(key)));
   }
 
   /** Puts a key away. Its events before an instant may be evicted. */
@@ -83,19 +78,9 @@ public final class KeyStateStore {
 
   /** Drops what has expired of a key that is not open. */
   public void expire(Lane lane, String key, long beforeMs, long evictBeforeMs) {
-    KeyState state = open(lane, key);
+    KeyState state = open(key);
     state.expireBefore(lane, beforeMs);
     close(state, evictBeforeMs);
-  }
-
-  /** The key's state for a standby. Of a large key that is only the sites to fetch it from. */
-  public byte[] copyOf(String key) {
-    KeyState state = objects.get(key);
-    if (state != null) {
-      return KeyStateCodec.pack(isSmall(state) ? state : state.stub());
-    }
-    byte[] prefix = KeyStateCodec.prefix(key);
-    return Objects.requireNonNullElse(packed.get(prefix), prefix);
   }
 
   /** The selected keys of one of {@link PackedKeys#PARTS} parts. A key never changes its part. */
@@ -137,20 +122,7 @@ public final class KeyStateStore {
     return state.events.size() + state.parties.size() <= MOST_PACKED;
   }
 
-  private KeyState read(Lane lane, String key, byte @Nullable [] bytes) {
-    if (bytes != null) {
-      return KeyStateCodec.unpack(key, bytes, sites);
-    }
-    KeyState state = new KeyState(key);
-    directory.forEachSeat(
-        lane.id(),
-        key,
-        seat -> {
-          SiteId site = sites.atSeat(seat);
-          if (site != null && lane.covers(site.name())) {
-            state.markMissing(site);
-          }
-        });
-    return state;
+  private KeyState read(String key, byte @Nullable [] bytes) {
+    return bytes == null ? new KeyState(key) : KeyStateCodec.unpack(key, bytes, sites);
   }
 }

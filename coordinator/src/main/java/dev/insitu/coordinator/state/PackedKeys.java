@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set of keys' states, each as one byte array from {@link KeyStateCodec}. An owner keeps its idle
- * keys here, and a standby in the same location keeps all of them.
+ * keys here.
  */
 public final class PackedKeys {
   /** The set is cut into parts, so that growing or scanning one is never a noticeable pause. */
@@ -52,7 +52,7 @@ public final class PackedKeys {
   private int size;
 
   /** Stores a key's state in place of any other. A blank one removes the key. */
-  public void put(byte[] packed) {
+  void put(byte[] packed) {
     remove(packed);
     if (!KeyStateCodec.isBlank(packed)) {
       parts

@@ -5,7 +5,6 @@ import static dev.insitu.protocol.MemberStatus.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,10 +21,9 @@ class ActiveLocationElectorTest {
               .map(name -> new Topology.Group(name, List.of(name + 0)))
               .toList(),
           500);
-  private static final MemberStatus CONTENT = speaker(5, 0, true, false, Shards.NONE);
-  private static final MemberStatus VOTING = speaker(5, 0, false, false, Shards.NONE);
-  private static final MemberStatus WARM = speaker(5, 0, false, false, Shards.ALL);
-  private static final MemberStatus DEGRADED = speaker(5, 0, false, true, Shards.ALL);
+  private static final MemberStatus CONTENT = speaker(5, 0, true, false);
+  private static final MemberStatus VOTING = speaker(5, 0, false, false);
+  private static final MemberStatus DEGRADED = speaker(5, 0, false, true);
   private static final MemberStatus DEAD = MemberStatus.blank("dead");
 
   private final ActiveLocationElector elector = new ActiveLocationElector(TOPOLOGY, 1);
@@ -36,16 +34,16 @@ class ActiveLocationElectorTest {
   }
 
   @Test
-  void theStandbyTakesOverOnlyWithAMajority() {
-    assertThat(activeAfter(CONTENT, WARM, VOTING)).isZero();
-    assertThat(activeAfter(DEAD, WARM, CONTENT)).isZero();
-    assertThat(activeAfter(DEAD, WARM, DEAD)).isZero();
-    assertThat(activeAfter(DEAD, WARM, VOTING)).isEqualTo(1);
+  void theNextInLineTakesOverOnlyWithAMajority() {
+    assertThat(activeAfter(CONTENT, VOTING, VOTING)).isZero();
+    assertThat(activeAfter(DEAD, VOTING, CONTENT)).isZero();
+    assertThat(activeAfter(DEAD, VOTING, DEAD)).isZero();
+    assertThat(activeAfter(DEAD, VOTING, VOTING)).isEqualTo(1);
   }
 
   @Test
-  void theWarmerLocationIsNextInLineUnlessItIsDegraded() {
-    assertThat(activeAfter(DEAD, VOTING, WARM)).isZero();
+  void aDegradedLocationYieldsItsPlaceInLineToASoundOne() {
+    assertThat(activeAfter(DEAD, DEGRADED, VOTING)).isZero();
     assertThat(activeAfter(DEAD, VOTING, DEGRADED)).isEqualTo(1);
   }
 
@@ -53,29 +51,29 @@ class ActiveLocationElectorTest {
   void aDegradedLocationServesOnlyIfNoneIsSound() {
     assertThat(activeAfter(DEGRADED, DEGRADED, DEGRADED)).isZero();
     assertThat(elector.isServing(locations(DEGRADED, DEGRADED, DEAD))).isTrue();
-    assertThat(activeAfter(DEGRADED, WARM, DEGRADED)).isEqualTo(1);
+    assertThat(activeAfter(DEGRADED, VOTING, DEGRADED)).isEqualTo(1);
   }
 
   @Test
   void anEpochRisesEvenIfTheClockHasGoneBack() {
-    activeAfter(DEAD, WARM, VOTING);
+    activeAfter(DEAD, VOTING, VOTING);
     assertThat(elector.epoch()).isEqualTo(6);
   }
 
   @Test
   void theHighestEpochPrevailsAndThenTheFirstLocation() {
-    elector.follow(2, speaker(4, 2, true, false, Shards.NONE));
-    elector.follow(2, speaker(5, 2, true, false, Shards.NONE));
+    elector.follow(2, speaker(4, 2, true, false));
+    elector.follow(2, speaker(5, 2, true, false));
     assertThat(elector.active()).isZero();
-    elector.follow(2, speaker(6, 2, true, false, Shards.NONE));
+    elector.follow(2, speaker(6, 2, true, false));
     assertThat(elector.active()).isEqualTo(2);
-    elector.follow(0, speaker(6, 0, true, false, Shards.NONE));
+    elector.follow(0, speaker(6, 0, true, false));
     assertThat(elector.active()).isZero();
   }
 
   @Test
   void onlyItsOwnMembersCanTellALocationThatItIsActive() {
-    MemberStatus namesUs = speaker(6, 1, true, false, Shards.NONE);
+    MemberStatus namesUs = speaker(6, 1, true, false);
     elector.follow(2, namesUs);
     assertThat(elector.active()).isEqualTo(NONE);
     elector.follow(1, namesUs);
@@ -84,8 +82,8 @@ class ActiveLocationElectorTest {
 
   @Test
   void anActiveLocationThatHasRestartedIsReplaced() {
-    MemberStatus restarted = speaker(5, NONE, false, false, Shards.NONE);
-    assertThat(activeAfter(restarted, WARM, CONTENT)).isEqualTo(1);
+    MemberStatus restarted = speaker(5, NONE, false, false);
+    assertThat(activeAfter(restarted, VOTING, CONTENT)).isEqualTo(1);
   }
 
   private int activeAfter(MemberStatus... speakers) {

@@ -10,6 +10,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
@@ -22,9 +23,11 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,7 +75,7 @@ class ColdStartTest implements Workers {
 
   @Test
   void anAllowanceThatHasSinceBeenGivenUpReopensTheWindowsThatItCovered() {
-    shard.acquire(
+    acquire(
         batch(
             false,
             IntStream.range(1, NEED)
@@ -89,17 +92,15 @@ class ColdStartTest implements Workers {
         allowances.with(LANE, RULE, SECOND, Steps.NONE.raise(Time.MIN_TIME, NOW_MS / 2, level));
     shard.deliver(batch(true, List.of()));
     takeTurns();
-
     assertThat(asked).contains(SECOND);
   }
 
   @Test
   void harmlessClaimsWaitForNoEvaluation() {
     allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
-    shard.acquire(batch(true, List.of()));
+    acquire(batch(true, List.of()));
     takeTurns();
-    shard.deliver(
-        new ShardBatch(List.of(news(claims(Lane.STANDARD_CLAIM))), contexts(true), false));
+    shard.deliver(batch(true, claims(Lane.STANDARD_CLAIM), false));
 
     assertThat(takeTurns()).isEqualTo(1);
   }
@@ -109,7 +110,7 @@ class ColdStartTest implements Workers {
   void aBacklogShrinksByAFixedPartWithEachBeat() {
     allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
     List<Statement.OfKey> claims = claims(Level.WHOLE + 1);
-    shard.acquire(batch(true, claims));
+    acquire(batch(true, claims));
     for (int beat = 0; beat < 20; beat++) {
       shard.deliver(batch(true, List.of()));
       turns.remove().run();
@@ -134,22 +135,36 @@ class ColdStartTest implements Workers {
   }
 
   private ShardBatch batch(boolean hearsSecond, List<Statement.OfKey> fromFirst) {
-    return new ShardBatch(List.of(news(fromFirst)), contexts(hearsSecond), true);
+    return batch(hearsSecond, fromFirst, true);
+  }
+
+  private ShardBatch batch(boolean hearsSecond, List<Statement.OfKey> fromFirst, boolean moved) {
+    List<SitePosition> positions = List.of(position(true), position(hearsSecond));
+    return new ShardBatch(
+        List.of(news(fromFirst)),
+        IntList.of(),
+        new ShardBatch.Sites(positions, hearsSecond ? List.of() : List.of(SECOND), Shards.NONE),
+        List.of(EvaluationContext.of(NOW_MS, TOPOLOGY, LANE, SITES.all(), allowances, positions)),
+        moved);
+  }
+
+  private void acquire(ShardBatch first) {
+    shard.acquire(new Command.Checkpoint(Shards.only(0), 0, Map.of(), List.of()), first);
   }
 
   private static ShardBatch.Statements news(List<Statement.OfKey> statements) {
-    return new ShardBatch.Statements(FIRST, ShardBatch.Kind.NEWS, false, statements);
-  }
-
-  private List<EvaluationContext> contexts(boolean hearsSecond) {
-    List<SitePosition> positions = List.of(position(true), position(hearsSecond));
-    return List.of(
-        EvaluationContext.of(NOW_MS, TOPOLOGY, LANE, SITES.all(), allowances, positions));
+    return new ShardBatch.Statements(FIRST, ShardBatch.Kind.NEWS, false, 0, statements);
   }
 
   private static SitePosition position(boolean heard) {
     return new SitePosition(
-        heard, TOPOLOGY.beatOf(NOW_MS), Shards.NONE, Time.MIN_TIME, Time.MIN_TIME, Time.MIN_TIME);
+        heard,
+        TOPOLOGY.beatOf(NOW_MS),
+        Shards.NONE,
+        Shards.NONE,
+        Time.MIN_TIME,
+        Time.MIN_TIME,
+        Time.MIN_TIME);
   }
 
   @Override

@@ -61,6 +61,19 @@ class KeyStateCodecTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {Time.MIN_TIME, -3, -1, 0, 1, 2, 1_800_000_000_001L, Time.MAX_TIME})
+  void theInstantFromWhichEventsAreKnownIsKeptToTheMillisecond(long knownFromMs) {
+    SiteId site = SITES.all().get(0);
+    KeyState state = new KeyState("k");
+    state.apply(LANE, site, new Statement.Limit(0, "k", 0, 0, instant(5), 1));
+    state.partyOf(site).knownFromMs = knownFromMs;
+
+    KeyState unpacked = KeyStateCodec.unpack("k", KeyStateCodec.pack(state), SITES);
+
+    assertThat(unpacked.partyOf(site).knownFromMs).isEqualTo(knownFromMs);
+  }
+
   private Consumer<KeyState> change(String key) {
     SiteId site = SITES.all().get(random.nextInt(3));
     long timeMs = instant(random.nextInt(-3, 4));
@@ -81,7 +94,7 @@ class KeyStateCodecTest {
                   List.of(Value.ABSENT, new Value.Chance(random.nextDouble())));
         };
     return switch (random.nextInt(10)) {
-      case 0 -> state -> state.markMissing(site);
+      case 0 -> state -> state.partyOf(site).knownFromMs = timeMs + 1;
       case 1 -> state -> state.evictBefore(timeMs);
       case 2 -> state -> state.notable |= !state.parties().isEmpty();
       default -> state -> state.apply(LANE, site, statement);

@@ -39,8 +39,7 @@ class KeyStateStoreTest {
               List.of(),
               Topology.DEFAULT_BEAT_MS));
 
-  private final KeyStateStore store =
-      new KeyStateStore(SITES, new PackedKeys(), new KeyDirectory());
+  private final KeyStateStore store = new KeyStateStore(SITES);
 
   @Test
   void termsComeBackAsTheyWentIn() {
@@ -54,7 +53,7 @@ class KeyStateStoreTest {
     }
 
     assertThat(store.size()).isEqualTo(5_000);
-    assertThat(store.peek(LANE, "+38é4321").parties())
+    assertThat(store.peek("+38é4321").parties())
         .extracting(KeyState.Party::terms)
         .containsExactly(
             Terms.SILENT.after(recent),
@@ -112,7 +111,7 @@ class KeyStateStoreTest {
   }
 
   private void take(String key, int site, Statement.OfKey statement) {
-    KeyState state = store.open(LANE, key);
+    KeyState state = store.open(key);
     state.apply(LANE, SITES.all().get(site), statement);
     store.close(state, Time.MIN_TIME);
   }

@@ -19,10 +19,6 @@ public record Metrics(List<String> lines) {
     return sum("insitu_coordinator_active") > 0;
   }
 
-  public long warmShards() {
-    return sum("insitu_coordinator_warm_shards");
-  }
-
   public long recordBytesSent() {
     return sum("insitu_link_record_bytes_total{reach=\"distant\"}");
   }

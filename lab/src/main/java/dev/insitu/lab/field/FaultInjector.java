@@ -8,7 +8,6 @@ import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -79,11 +78,7 @@ record FaultInjector(Host host, long startMs, Outage outage, Client client, Jour
       case ACTIVE_FIRST -> all.stream().filter(isActive).limit(1);
       case ACTIVE_LAST -> all.stream().filter(isActive).reduce((earlier, later) -> later).stream();
       case ACTIVE_LOCATION -> all.stream().filter(isActive);
-      case STANDBY ->
-          all.stream()
-              .filter(isActive.negate())
-              .max(Comparator.comparingLong(it -> it.metrics().warmShards()))
-              .stream();
+      case STANDBY -> all.stream().filter(isActive.negate()).limit(1);
     };
   }
 }

@@ -139,15 +139,6 @@ final class QueuedNetwork extends SimulatedNetwork {
     }
   }
 
-  /** Whether a coordinator's link to another of its location is far behind. */
-  boolean doNeighboursLag(Machine machine) {
-    return machine instanceof CoordinatorMachine
-        && machine.topology.teamOf(machine.name).members().stream()
-            .map(machine.world::machine)
-            .filter(other -> other != machine && other.isUp())
-            .anyMatch(other -> link(machine, other, TrafficClass.DATA).outbox().lags());
-  }
-
   /**
    * The connection between two machines, which is dialed if need be, or null if that fails. The
    * usual peers have dialed each other as soon as they could.

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * while too much waits for the core, and the sender then runs into a full buffer.
  */
 final class TcpReceiver {
-  private static final long LAGGING_POLL_MS = 5;
 
   record Frame(Message message, int wireBytes, Processor.Contents contents) {}
 
@@ -21,18 +20,16 @@ final class TcpReceiver {
   /** The bytes that have been sent and not read. The sender adds to it, in its own turn. */
   long unreadBytes;
 
-  private final QueuedNetwork network;
   private final QueuedNetwork.Socket socket;
   private final Machine from;
   private final Machine to;
   private final SimulatedThreads codec;
   private final ArrayDeque<Piece> buffer = new ArrayDeque<>();
-  private final ArrayDeque<Frame> held = new ArrayDeque<>();
-  private int waitingBytes;
-  private boolean holding;
 
-  TcpReceiver(QueuedNetwork network, QueuedNetwork.Socket socket, Machine from, Machine to) {
-    this.network = network;
+  private int waitingBytes;
+
+  TcpReceiver(QueuedNetwork.Socket socket, Machine from, Machine to) {
+
     this.socket = socket;
     this.from = from;
     this.to = to;
@@ -67,8 +64,7 @@ final class TcpReceiver {
       to.receive(from.name, frame.message());
     } else {
       waitingBytes += Outbox.guessBytes(frame.message());
-      held.add(frame);
-      handOn();
+      QueuedNetwork.processorOf(to).receive(frame.contents(), () -> deliver(frame.message()));
     }
     read();
   }
@@ -81,31 +77,9 @@ final class TcpReceiver {
         || message instanceof Message.Pong;
   }
 
-  private void handOn() {
-    while (!holding && !held.isEmpty()) {
-      boolean paced = Inbox.waitsForNeighbours(held.element().message());
-      holding = paced;
-      if (paced && network.doNeighboursLag(to)) {
-        to.after(LAGGING_POLL_MS, this::resume);
-      } else {
-        Frame frame = held.remove();
-        QueuedNetwork.processorOf(to)
-            .receive(frame.contents(), () -> deliver(frame.message(), paced));
-      }
-    }
-  }
-
-  private void deliver(Message message, boolean paced) {
+  private void deliver(Message message) {
     waitingBytes -= Outbox.guessBytes(message);
     to.receive(from.name, message);
-    if (paced) {
-      resume();
-    }
     read();
-  }
-
-  private void resume() {
-    holding = false;
-    handOn();
   }
 }

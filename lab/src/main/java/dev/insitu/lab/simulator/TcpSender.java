@@ -89,7 +89,7 @@ final class TcpSender {
     decoder = new LinkDecoder(from.topology.beatMs(), socket.contextOf(to));
     wireCost = new WireCostModel(from.partition.timeline);
     codec = new SimulatedThreads(from, 1);
-    receiver = new TcpReceiver(network, socket, from, to);
+    receiver = new TcpReceiver(socket, from, to);
   }
 
   /** Takes over a message from the outbox, with its share of the backlog. */

@@ -14,10 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Matches that need what a coordinator has evicted, or has never had because it took over from a
- * directory.
- */
+/** Matches that need what a coordinator has evicted, or has never had because it took over. */
 class ForgottenStateTest {
   private static final long MINUTE_MS = 60_000;
   private static final String RULES =
@@ -92,7 +89,7 @@ class ForgottenStateTest {
 
   /** The call that completes the match is so light that its site has no reason to speak of it. */
   @Test
-  void anAllowanceThatRisesAfterATakeoverReopensKeysThatOnlyTheDirectoryLists() {
+  void anAllowanceThatRisesAfterATakeoverReopensKeysOfTheSnapshots() {
     Stage stage = watched(new Stage(RULES.formatted(10)));
     bringNearAMatch(stage);
     stage.pass(5_000);
@@ -111,11 +108,6 @@ class ForgottenStateTest {
     stage.call("s1", 1, 0.002);
     stage.pass(2_000);
 
-    assertThat(sent)
-        .anyMatch(
-            it ->
-                it instanceof Message.Recover recover
-                    && recover.scope() == Message.Recover.Scope.ALL);
     assertThat(stage.alerts()).hasSize(1);
   }
 
@@ -136,8 +128,6 @@ class ForgottenStateTest {
             sent.addAll(requests.requests());
           } else if (message instanceof Message.Reports reports) {
             sent.addAll(reports.statements());
-          } else if (message instanceof Message.Recover) {
-            sent.add(message);
           }
         });
     return stage;

@@ -27,17 +27,17 @@ class MembershipTest {
   }
 
   @Test
-  void aNewMemberTakesItsShareWarmAndNoOtherShardMoves() {
+  void aNewMemberTakesItsShareAndNoOtherShardMoves() {
     List<String> before = owners();
     CoordinatorMachine added = changes.add(stage.active().location, any -> true);
     match(15_000);
     assertThat(Long.bitCount(added.coordinator().ownedShards())).isBetween(21, 22);
     assertOnlyMoved(before, owners(), added.name);
-    assertAllWarmAndOnTime();
+    assertOnTimeFromACheckpoint();
   }
 
   @Test
-  void aDrainedMemberHandsOverWarmAndItsSeatIsUsedAgain() {
+  void aDrainedMemberHandsOverAndItsSeatIsUsedAgain() {
     changes.add(stage.active().location, any -> true);
     match(15_000);
     List<String> before = owners();
@@ -51,7 +51,7 @@ class MembershipTest {
     match(15_000);
     assertThat(owners())
         .isEqualTo(before.stream().map(it -> it.replace(leaving, next.name)).toList());
-    assertAllWarmAndOnTime();
+    assertOnTimeFromACheckpoint();
   }
 
   @Test
@@ -62,7 +62,7 @@ class MembershipTest {
     changes.add(stage.active().location, CoordinatorMachine.class::isInstance);
     match(15_000);
     assertThat(wideArea).anyMatch(Message.Relay.class::isInstance);
-    assertAllWarmAndOnTime();
+    assertOnTimeFromACheckpoint();
   }
 
   @Test
@@ -71,7 +71,7 @@ class MembershipTest {
     changes.add(
         active, machine -> machine instanceof SiteMachine || machine.location.equals(active));
     match(30_000);
-    assertAllWarmAndOnTime();
+    assertOnTimeFromACheckpoint();
   }
 
   @Test
@@ -95,7 +95,7 @@ class MembershipTest {
     }
     match(10_000);
     assertThat(stage.active().location).isEqualTo(active);
-    assertAllWarmAndOnTime();
+    assertOnTimeFromACheckpoint();
   }
 
   @Test
@@ -112,11 +112,11 @@ class MembershipTest {
 
     stage.save("s1", List.of("halfway"), 1, stage.active().nowMs());
     phones++;
-    assertAllWarmAndOnTime();
+    assertOnTimeFromACheckpoint();
   }
 
   @Test
-  void aLocationThatLosesTwoMembersAtOnceYieldsToTheStandby() {
+  void aLocationThatLosesTwoMembersAtOnceYieldsToAnother() {
     String active = stage.active().location;
     changes.add(active, any -> true);
     match(20_000);
@@ -148,13 +148,12 @@ class MembershipTest {
     }
   }
 
-  private void assertAllWarmAndOnTime() {
+  private void assertOnTimeFromACheckpoint() {
     assertOnTime();
     for (Message sent : wideArea) {
       Message message = sent instanceof Message.Relay relay ? relay.message() : sent;
-      if (message instanceof Message.Recover recover) {
-        assertThat(recover.scope()).isEqualTo(Message.Recover.Scope.MISSED);
-        assertThat(recover.from()).isNotEqualTo(Message.Recover.EVERYTHING);
+      if (message instanceof Message.Scan scan) {
+        assertThat(scan.sinceBeat()).isNotEqualTo(Message.Scan.EVERYTHING);
       } else if (message instanceof Message.Heartbeat heartbeat) {
         assertThat(heartbeat.members().get(0).fit())
             .as("a member speaks before it is fit")

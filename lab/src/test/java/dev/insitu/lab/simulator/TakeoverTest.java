@@ -26,7 +26,7 @@ class TakeoverTest {
   }
 
   @Test
-  void theStandbyKnowsTheClaim() {
+  void anotherLocationLearnsTheClaim() {
     stage.world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
         .forEach(Machine::kill);

@@ -16,9 +16,9 @@ final class ShardMetrics {
         "Shards that it owns, of " + Shards.COUNT,
         () -> Long.bitCount(coordinator.ownedShards()));
     metrics.coreGauge(
-        "insitu_coordinator_warm_shards",
-        "Shards that it could take over at once",
-        () -> Long.bitCount(coordinator.warmShards()));
+        "insitu_coordinator_loading_shards",
+        "Those for which some site has yet to restate all its keys",
+        () -> Long.bitCount(coordinator.loadingShards()));
     metrics.coreGauge(
         "insitu_coordinator_drained",
         "1 once it can be removed at no cost",

@@ -45,7 +45,6 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   /** Whether a message is of a kind that comes in a steady flow, and is missed if it does not. */
   public static boolean isRoutine(Message message) {
     return message instanceof Message.Heartbeat
-        || message instanceof Message.Checkpoint
         || message instanceof Message.Requests
         || message instanceof Message.Reports reports
             && !reports.greeting()

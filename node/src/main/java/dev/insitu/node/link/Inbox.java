@@ -1,52 +1,33 @@
 package dev.insitu.node.link;
 
-import dev.insitu.node.Timers;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import io.netty.channel.Channel;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/**
- * Hands the messages of one connection on, and stops reading it while the receiver lags.
- *
- * <p>A gateway passes most restatements on to its neighbours, and sites can send them faster than
- * those links take them. One that is dropped there starts its site's recovery anew, so they wait
- * here until there is room.
- */
+/** Hands the messages of one connection on, and stops reading it while the receiver lags. */
 public final class Inbox {
   public static final int LIMIT_BYTES = 32 * 1024;
-  private static final int LINGERS_PER_LOOK = 5;
-
-  private record Delivery(String from, Message message, int bytes) {}
 
   private final Supplier<Topology> topology;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
   private final BiPredicate<String, Message> interceptor;
-  private final BooleanSupplier neighboursLag;
-  private final Channel channel;
-  private final Queue<Delivery> held = new ArrayDeque<>();
-  private final AtomicInteger waitingBytes = new AtomicInteger();
 
-  /** Whether a restatement is with the receiver, or waits for the next look at the neighbours. */
-  private boolean waiting;
+  private final Channel channel;
+
+  private final AtomicInteger waitingBytes = new AtomicInteger();
 
   Inbox(
       Supplier<Topology> topology,
       Executor executor,
       BiConsumer<String, Message> receiver,
       BiPredicate<String, Message> interceptor,
-      BooleanSupplier neighboursLag,
       Channel channel) {
-    this.neighboursLag = neighboursLag;
     this.topology = topology;
     this.executor = executor;
     this.receiver = receiver;
@@ -70,41 +51,15 @@ public final class Inbox {
     if (waitingBytes.addAndGet(bytes) >= LIMIT_BYTES) {
       throttle();
     }
-    held.add(new Delivery(from, message, bytes));
-    handOn();
+    executor.execute(() -> receive(from, message, bytes));
   }
 
-  private void handOn() {
-    while (!waiting && !held.isEmpty()) {
-      boolean paced = waitsForNeighbours(held.element().message());
-      waiting = paced;
-      if (paced && neighboursLag.getAsBoolean()) {
-        Timers.schedule(
-            channel.eventLoop(),
-            this::resume,
-            Peer.LINGER_MICROS * LINGERS_PER_LOOK,
-            TimeUnit.MICROSECONDS);
-      } else {
-        Delivery next = held.remove();
-        executor.execute(() -> receive(next, paced));
-      }
-    }
-  }
-
-  private void resume() {
-    waiting = false;
-    handOn();
-  }
-
-  private void receive(Delivery delivery, boolean paced) {
-    int before = waitingBytes.getAndAdd(-delivery.bytes());
-    if (before >= LIMIT_BYTES && before - delivery.bytes() < LIMIT_BYTES && channel.isActive()) {
+  private void receive(String from, Message message, int bytes) {
+    int before = waitingBytes.getAndAdd(-bytes);
+    if (before >= LIMIT_BYTES && before - bytes < LIMIT_BYTES && channel.isActive()) {
       channel.eventLoop().execute(this::throttle);
     }
-    receiver.accept(delivery.from(), delivery.message());
-    if (paced && !channel.eventLoop().isShuttingDown()) {
-      channel.eventLoop().execute(this::resume);
-    }
+    receiver.accept(from, message);
   }
 
   /** Counts bytes that wait to be decoded. Only the event loop may call it. */

@@ -220,14 +220,6 @@ public final class Links implements Network, AutoCloseable {
             });
   }
 
-  /** Whether a link to another coordinator of this location is far behind. */
-  private boolean doNeighboursLag() {
-    return config.isCoordinator()
-        && topology.teamOf(config.name()).members().stream()
-            .map(member -> peers.get(new PeerId(member, TrafficClass.DATA)))
-            .anyMatch(peer -> peer != null && peer.isLive() && peer.outbox.lags());
-  }
-
   private boolean admit(Channel channel) {
     accepted++;
     channel.closeFuture().addListener(closed -> accepted--);
@@ -242,14 +234,8 @@ public final class Links implements Network, AutoCloseable {
           channel.close();
           return;
         }
-        Inbox inbox =
-            new Inbox(
-                () -> topology,
-                executor,
-                receiver,
-                interceptor,
-                Links.this::doNeighboursLag,
-                channel);
+        Inbox inbox = new Inbox(() -> topology, executor, receiver, interceptor, channel);
+
         Connection connection =
             new Connection(
                 channel,

@@ -2,7 +2,6 @@ package dev.insitu.node.link;
 
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
-import dev.insitu.protocol.ShardUpdate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,15 +17,12 @@ public final class Outbox {
   static final int CONGESTED_BYTES = 16 * 1024;
 
   /**
-   * A new standby gets every key, and a sender that looks every few milliseconds must keep its link
-   * busy.
+   * A mirror of the alert log may need all of it, and a sender that looks every few milliseconds
+   * must keep its link busy.
    */
   private static final int NEAR_CONGESTED_BYTES = 10 * CONGESTED_BYTES;
 
   static final int FULL_BYTES = 4 * 1024 * 1024;
-
-  /** Checkpoints alone never fill an outbox so far, as they wait while it is congested. */
-  private static final int LAGGING_BYTES = FULL_BYTES / 8;
 
   private static final int BATCH_BYTES = 64 * 1024;
   private static final int MESSAGE_GUESS_BYTES = 32;
@@ -84,10 +80,6 @@ public final class Outbox {
     return backlogBytes >= congestedBytes;
   }
 
-  public synchronized boolean lags() {
-    return backlogBytes >= LAGGING_BYTES;
-  }
-
   public static int guessBytes(Message message) {
     if (message instanceof Message.Relay relay) {
       return guessBytes(relay.message());
@@ -109,9 +101,8 @@ public final class Outbox {
     if (message instanceof Message.Append append) {
       return MESSAGE_GUESS_BYTES + append.entry().limit();
     }
-    if (message instanceof Message.Checkpoint checkpoint) {
-      return MESSAGE_GUESS_BYTES
-          + checkpoint.updates().stream().mapToInt(ShardUpdate::guessBytes).sum();
+    if (message instanceof Message.Scan scan) {
+      return MESSAGE_GUESS_BYTES + scan.listBytes();
     }
     int records = 0;
     if (message instanceof Message.Reports reports) {

@@ -6,8 +6,8 @@ import java.util.Locale;
 
 /**
  * Two coordinators keep a connection for each of these. On a single one, heartbeats would wait
- * behind a backlog of reports and checkpoints, and a busy coordinator would be taken for dead.
- * Messages keep their order only within a class.
+ * behind a backlog of reports, and a busy coordinator would be taken for dead. Messages keep their
+ * order only within a class.
  */
 public enum TrafficClass {
   DATA,

@@ -36,6 +36,7 @@ public final class CommandCodec {
   private static final int POSTED = 9;
   private static final int KNOWN = 10;
   private static final int REGISTER = 15;
+  private static final int CHECKPOINT = 16;
   private static final int TRIM = 20;
   private static final int PUT_STREAM = 30;
   private static final int RECOVER = 31;
@@ -135,9 +136,14 @@ public final class CommandCodec {
       } else if (command instanceof Command.Trim trim) {
         out.writeByte(TRIM);
         out.writeVarLong(trim.firstOffset());
+      } else if (command instanceof Command.Checkpoint checkpoint) {
+        out.writeByte(CHECKPOINT);
+        checkpoint(checkpoint);
       } else {
+        Command.Settled settled = (Command.Settled) command;
         out.writeByte(SETTLED);
-        settled((Command.Settled) command);
+        out.writeSignedLong(settled.beat());
+        laggards(settled.beat(), settled.laggards());
       }
     }
 
@@ -170,12 +176,25 @@ public final class CommandCodec {
       out.writeSignedLong(keyColumn);
     }
 
-    private void settled(Command.Settled settled) {
-      out.writeSignedLong(settled.beat());
-      out.writeVarLong(settled.laggards().size());
-      for (Map.Entry<String, Long> laggard : new TreeMap<>(settled.laggards()).entrySet()) {
+    private void checkpoint(Command.Checkpoint checkpoint) {
+      out.writeSignedLong(checkpoint.beat());
+      out.writeSignedLong(checkpoint.shards());
+      laggards(checkpoint.beat(), checkpoint.laggards());
+      out.writeList(
+          checkpoint.openKeys(),
+          open -> {
+            out.writeVarLong(open.lane());
+            out.writeKey(open.key());
+            time(open.fromMs());
+            out.writeSignedLong(checkpoint.beat() - open.sinceBeat());
+          });
+    }
+
+    private void laggards(long beat, Map<String, Long> laggards) {
+      out.writeVarLong(laggards.size());
+      for (Map.Entry<String, Long> laggard : new TreeMap<>(laggards).entrySet()) {
         name(laggard.getKey());
-        out.writeSignedLong(settled.beat() - laggard.getValue());
+        out.writeSignedLong(beat - laggard.getValue());
       }
     }
 
@@ -226,6 +245,7 @@ public final class CommandCodec {
         case POSTED -> new Command.Posted(in.readVarLong());
         case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();
+        case CHECKPOINT -> checkpoint();
         case OWED -> new Command.Owed(name(), time());
         case REGISTER ->
             new Command.Register(name(), new Message.Incarnation(time(), time()), time());
@@ -273,11 +293,27 @@ public final class CommandCodec {
 
     private Command.Settled settled() {
       long beat = in.readSignedLong();
+      return new Command.Settled(beat, laggards(beat));
+    }
+
+    private Command.Checkpoint checkpoint() {
+      long beat = in.readSignedLong();
+      return new Command.Checkpoint(
+          in.readSignedLong(),
+          beat,
+          laggards(beat),
+          in.readList(
+              () ->
+                  new Command.Checkpoint.OpenKey(
+                      in.readVarInt(), in.readKey(), time(), beat - in.readSignedLong())));
+    }
+
+    private Map<String, Long> laggards(long beat) {
       Map<String, Long> laggards = new TreeMap<>();
       for (int left = in.readCount(); left > 0; left--) {
         laggards.put(name(), beat - in.readSignedLong());
       }
-      return new Command.Settled(beat, Collections.unmodifiableMap(laggards));
+      return Collections.unmodifiableMap(laggards);
     }
 
     private String name() {

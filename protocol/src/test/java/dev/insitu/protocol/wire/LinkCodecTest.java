@@ -226,7 +226,7 @@ class LinkCodecTest {
               : reports.statements().stream().sorted(order).toList());
     } else if (message instanceof Message.Restatements restated) {
       return restated.share(
-          restated.part().shards(), restated.statements().stream().sorted(order).toList());
+          restated.page().shards(), restated.statements().stream().sorted(order).toList());
     }
     return message;
   }
@@ -280,14 +280,6 @@ class LinkCodecTest {
       return batch.requests().stream().filter(one -> !(one instanceof Request.Tally)).count();
     } else if (message instanceof Message.Restatements restated) {
       return restated.statements().stream().filter(Statement.OfKey.class::isInstance).count();
-    } else if (message instanceof Message.Checkpoint checkpoint) {
-      return checkpoint.updates().stream()
-          .mapToLong(
-              update ->
-                  update.copies().size()
-                      + update.openKeys().size()
-                      + update.directory().stream().mapToInt(block -> block.entries().size()).sum())
-          .sum();
     } else if (message instanceof Message.PendingAnswer answer) {
       return answer.windows().size();
     }

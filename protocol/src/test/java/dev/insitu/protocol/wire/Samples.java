@@ -13,8 +13,7 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Seat;
-import dev.insitu.protocol.ShardUpdate;
-import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SlotSet;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
@@ -24,7 +23,6 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -105,13 +103,9 @@ final class Samples {
       case 1 ->
           flag()
               ? new Message.Subscribe(oneOf(Message.Subscribe.Action.values()), number(), number())
-              : new Message.Recover(
-                  number(), number(), oneOf(Message.Recover.Scope.values()), number(), number());
+              : scan();
       case 2 -> catalog();
-      case 3 ->
-          flag()
-              ? new Message.Heartbeat(few(this::status))
-              : flag() ? checkpoint() : new Message.CheckpointRequest(number());
+      case 3 -> new Message.Heartbeat(few(this::status));
       case 4 -> new Message.KeyQuery(number(), text(), text());
       case 5 ->
           new Message.KeyAnswer(
@@ -139,15 +133,16 @@ final class Samples {
   }
 
   private Message restatements() {
-    Message.Recover.Part part =
+    Message.Scan.Page page =
         flag()
-            ? Message.Recover.Part.NONE
-            : new Message.Recover.Part(
-                number() | 1, number(), integer(), flag(), integer(), time());
+            ? Message.Scan.Page.NONE
+            : new Message.Scan.Page(
+                number() | 1, number(), integer(), integer(), flag(), integer(), time());
     return new Message.Restatements(
         number(),
         number(),
-        part,
+        number(),
+        page,
         batch(
             () ->
                 flag()
@@ -165,39 +160,20 @@ final class Samples {
         flag(),
         flag(),
         number(),
-        number(),
-        time(),
         texts(),
-        new MemberStatus.Ingress(number(), number(), texts(), texts(), texts()));
+        new MemberStatus.Ingress(number(), texts(), texts(), texts()));
   }
 
-  private Message checkpoint() {
-    return new Message.Checkpoint(
+  private Message scan() {
+    return new Message.Scan(
         number(),
-        flag(),
+        oneOf(Message.Scan.Scope.values()),
         number(),
         integer(),
         number(),
-        few(() -> new Message.Checkpoint.Laggard(text(), number())),
-        few(this::shardUpdate));
-  }
-
-  private ShardUpdate shardUpdate() {
-    Supplier<ShardUpdate.DirectoryEntries> entries =
-        () ->
-            new ShardUpdate.DirectoryEntries(
-                20, few(() -> number() >>> 28).stream().sorted().toList());
-    return new ShardUpdate(
-        integer() & Shards.COUNT - 1,
-        oneOf(ShardUpdate.Kind.values()),
-        flag(),
-        time(),
-        few(entries),
-        few(
-            () ->
-                new ShardUpdate.KeyCopy(
-                    integer(), ByteBuffer.wrap(text().getBytes(StandardCharsets.UTF_8)))),
-        few(() -> new ShardUpdate.OpenKey(integer(), text(), time())));
+        number(),
+        integer(),
+        few(() -> new SlotSet(entry())));
   }
 
   Message.Catalog catalog() {
@@ -264,7 +240,13 @@ final class Samples {
   }
 
   Command command() {
-    return switch (random.nextInt(13)) {
+    return switch (random.nextInt(14)) {
+      case 13 ->
+          new Command.Checkpoint(
+              number(),
+              number(),
+              laggards(),
+              few(() -> new Command.Checkpoint.OpenKey(lane(), text(), time(), number())));
       case 12 -> new Command.Restored(random.nextInt(1 << 30), time());
       case 10 -> new Command.PutStream(stream(), time());
       case 11 -> new Command.Recover(catalog(), time(), time());
@@ -275,15 +257,13 @@ final class Samples {
       case 2 -> new Command.PutRule(text(), time());
       case 3 -> new Command.DeleteRule(text(), time());
       case 4 -> new Command.Refilter(lane(), lane(), integer(), time());
-      case 5 -> {
-        Map<String, Long> laggards = new HashMap<>();
-        texts().forEach(site -> laggards.put(site, number()));
-        yield new Command.Settled(number(), laggards);
-      }
+
       case 6 ->
           flag()
               ? new Command.Owed(text(), time())
               : new Command.Register(text(), new Message.Incarnation(time(), time()), time());
+      case 5 -> new Command.Settled(number(), laggards());
+
       case 7 ->
           new Command.Known(
               lane(), text(), new Event(time(), text(), values()), Projection.of(values()));
@@ -301,6 +281,12 @@ final class Samples {
               texts(),
               few(() -> new Command.Exhibit(number(), new Event(time(), text(), values()))));
     };
+  }
+
+  private Map<String, Long> laggards() {
+    Map<String, Long> laggards = new HashMap<>();
+    texts().forEach(site -> laggards.put(site, number()));
+    return laggards;
   }
 
   private PendingWindow window() {

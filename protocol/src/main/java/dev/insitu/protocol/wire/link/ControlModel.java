@@ -3,14 +3,14 @@ package dev.insitu.protocol.wire.link;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message.Announcement;
 import dev.insitu.protocol.Message.Catalog;
-import dev.insitu.protocol.Message.CheckpointRequest;
 import dev.insitu.protocol.Message.Incarnation;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Pong;
 import dev.insitu.protocol.Message.ProbeAck;
-import dev.insitu.protocol.Message.Recover;
+import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Message.Subscribe;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.SlotSet;
 import dev.insitu.protocol.wire.Plain;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.NumberModel;
@@ -24,6 +24,7 @@ final class ControlModel {
   private static final LaneSpec BLANK_LANE = new LaneSpec(0, Plan.ADAPTIVE, List.of());
   private static final LaneSpec.Member BLANK_MEMBER = new LaneSpec.Member(0, "", 0, 0, 0, 0);
 
+  private static final SlotSet BLANK_SLOTS = SlotSet.of();
   private static final Schema BLANK_STREAM = new Schema("", List.of());
 
   private enum Field {
@@ -32,10 +33,12 @@ final class ControlModel {
     EPOCH,
     ANNOUNCED_BYTES,
     INCARNATION,
-    RECOVERY,
+
+    SCAN,
     SHARDS,
-    RECOVER_FROM,
-    CHECKPOINT,
+    SLOT,
+    SINCE_BEAT,
+    MOST_BYTES,
     PING_TIME,
     ECHOED_TIME,
     CLUSTER_TIME,
@@ -60,6 +63,7 @@ final class ControlModel {
 
   private final Lazy<TimeModel> bounds;
   private final Lazy<TextModel> texts;
+  private final Lazy<MirrorModel> bytes;
 
   ControlModel(Coder coder) {
     this.numbers = new NumberModel(coder, last.length);
@@ -68,6 +72,7 @@ final class ControlModel {
 
     this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
+    this.bytes = new Lazy<>(() -> new MirrorModel(coder));
   }
 
   Subscribe code(Subscribe given) {
@@ -77,13 +82,17 @@ final class ControlModel {
         number(Field.NEXT_REPORT, given.next()));
   }
 
-  Recover code(Recover given) {
-    return new Recover(
-        number(Field.RECOVERY, given.id()),
+  Scan code(Scan given) {
+    return new Scan(
+        number(Field.SCAN, given.id()),
+        constants.code(SCOPE, given.scope(), Scan.Scope.values()),
         number(Field.SHARDS, given.shards()),
-        constants.code(SCOPE, given.scope(), Recover.Scope.values()),
-        number(Field.RECOVER_FROM, given.from()),
-        number(Field.SETTLED_BEAT, given.settledBeat()));
+        (int) number(Field.SLOT, given.fromSlot()),
+        number(Field.SINCE_BEAT, given.sinceBeat()),
+        number(Field.SETTLED_BEAT, given.settledBeat()),
+        (int) number(Field.MOST_BYTES, given.mostBytes()),
+        counts.list(
+            0, given.slots(), BLANK_SLOTS, set -> new SlotSet(bytes.get().entry(set.bytes()))));
   }
 
   Announcement code(Announcement given) {
@@ -96,10 +105,6 @@ final class ControlModel {
 
   ProbeAck code(ProbeAck given) {
     return new ProbeAck(constants.code(STATE, given.state(), ProbeAck.State.values()));
-  }
-
-  CheckpointRequest code(CheckpointRequest given) {
-    return new CheckpointRequest(number(Field.CHECKPOINT, given.number()));
   }
 
   Ping code(Ping given) {

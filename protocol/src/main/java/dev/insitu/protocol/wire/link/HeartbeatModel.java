@@ -18,9 +18,7 @@ final class HeartbeatModel {
     EPOCH,
     ACTIVE_LOCATION,
     SLACK,
-    OWNED,
-    OWNED_SINCE,
-    WARM,
+
     HEARD_BEAT
   }
 
@@ -76,15 +74,12 @@ final class HeartbeatModel {
         flag(Flag.HEARS_ACTIVE, given.hearsActive()),
         flag(Flag.FIT, given.fit()),
         number(Field.SLACK, before.slackMs(), given.slackMs()),
-        number(Field.OWNED, before.owned(), given.owned()),
-        number(Field.OWNED_SINCE, before.ownedSinceMs(), given.ownedSinceMs()),
         sites(before.silent(), given.silent()),
         ingress(before.ingress(), given.ingress()));
   }
 
   private MemberStatus.Ingress ingress(MemberStatus.Ingress before, MemberStatus.Ingress given) {
     return new MemberStatus.Ingress(
-        number(Field.WARM, before.warm(), given.warm()),
         number(Field.HEARD_BEAT, before.heardBeat(), given.heardBeat()),
         sites(before.overdue(), given.overdue()),
         sites(before.unreachable(), given.unreachable()),

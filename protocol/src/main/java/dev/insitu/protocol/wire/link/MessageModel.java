@@ -21,17 +21,15 @@ final class MessageModel {
   private static final List<Message> BLANKS =
       List.of(
           new Message.Reports(0, false, 0, 0, 0, 0, 0, false, List.of()),
-          new Message.Restatements(0, 0, Message.Recover.Part.NONE, List.of()),
+          new Message.Restatements(0, 0, 0, Message.Scan.Page.NONE, List.of()),
           new Message.Requests(false, List.of()),
           new Message.Ping(0),
           new Message.Pong(0, 0, 0),
           new Message.Heartbeat(List.of()),
-          new Message.Checkpoint(0, false, 0, 0, 0, List.of(), List.of()),
-          new Message.CheckpointRequest(0),
           new Message.Probe(),
           new Message.Announcement(0),
           new Message.ProbeAck(Message.ProbeAck.State.FOLLOWING),
-          new Message.Recover(0, 0, Message.Recover.Scope.MISSED, 0, 0),
+          new Message.Scan(0, Message.Scan.Scope.MISSED, 0, 0, 0, 0, 0, List.of()),
           new Message.Subscribe(Message.Subscribe.Action.STOP, 0, 0),
           Message.Catalog.NONE,
           new Message.CatalogRequest(),
@@ -65,7 +63,7 @@ final class MessageModel {
   private final Lazy<RequestModel> requests;
   private final Lazy<ControlModel> control;
   private final Lazy<HeartbeatModel> heartbeats;
-  private final Lazy<CheckpointModel> checkpoints;
+
   private final Lazy<QueryModel> queries;
   private final Lazy<OverviewModel> overviews;
   private final Lazy<MirrorModel> mirroring;
@@ -87,7 +85,7 @@ final class MessageModel {
     this.requests = new Lazy<>(() -> new RequestModel(coder, meter, sameWay));
     this.control = new Lazy<>(() -> new ControlModel(coder));
     this.heartbeats = new Lazy<>(() -> new HeartbeatModel(coder));
-    this.checkpoints = new Lazy<>(() -> new CheckpointModel(coder, meter, beatMs));
+
     this.queries = new Lazy<>(() -> new QueryModel(coder, meter));
     this.overviews = new Lazy<>(() -> new OverviewModel(coder));
     this.mirroring = new Lazy<>(() -> new MirrorModel(coder));
@@ -120,12 +118,8 @@ final class MessageModel {
       return heartbeats.get().code(heartbeat);
     } else if (given instanceof Message.Restatements restatements) {
       return reports.get().code(restatements);
-    } else if (given instanceof Message.Checkpoint checkpoint) {
-      return checkpoints.get().code(checkpoint);
-    } else if (given instanceof Message.CheckpointRequest request) {
-      return control.get().code(request);
-    } else if (given instanceof Message.Recover recover) {
-      return control.get().code(recover);
+    } else if (given instanceof Message.Scan scan) {
+      return control.get().code(scan);
     } else if (given instanceof Message.Announcement large) {
       return control.get().code(large);
     } else if (given instanceof Message.ProbeAck ack) {

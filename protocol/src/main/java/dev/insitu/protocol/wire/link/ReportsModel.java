@@ -1,8 +1,8 @@
 package dev.insitu.protocol.wire.link;
 
-import dev.insitu.protocol.Message.Recover;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Restatements;
+import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
@@ -22,9 +22,10 @@ final class ReportsModel {
     ANSWERING_BEAT,
     LATE_MINUTES,
     CATALOG,
-    RECOVERY,
-    RECOVERY_SHARDS,
-    PART,
+    SCAN,
+    SCAN_SHARDS,
+    FIRST_SLOT,
+    SLOTS,
     ALLOWANCES_ROSE
   }
 
@@ -45,7 +46,7 @@ final class ReportsModel {
 
   private long next;
   private long closedBeat;
-  private long part;
+  private int nextSlot;
 
   ReportsModel(Coder coder, RecordMeter meter, int beatMs, List<Request.OfKey> unanswered) {
     this.flags = new FlagModel(coder, Flag.values().length);
@@ -87,21 +88,24 @@ final class ReportsModel {
   Restatements code(Restatements given) {
     return new Restatements(
         firsts.near(0, next, given.next()),
+        fields.near(Field.ANSWERING_BEAT.ordinal(), closedBeat, given.closedBeat()),
         field(Field.CATALOG, given.catalog()),
-        part(given.part()),
+        page(given.page()),
         restated.get().code(closedBeat, true, given.statements()));
   }
 
-  private Recover.Part part(Recover.Part given) {
-    long id = field(Field.RECOVERY, given.id());
-    if (id == Recover.Part.NONE.id()) {
-      return Recover.Part.NONE;
+  private Scan.Page page(Scan.Page given) {
+    long id = field(Field.SCAN, given.id());
+    if (id == Scan.Page.NONE.id()) {
+      return Scan.Page.NONE;
     }
-    part = fields.near(Field.PART.ordinal(), part, given.number());
-    return new Recover.Part(
+    int firstSlot = (int) fields.near(Field.FIRST_SLOT.ordinal(), nextSlot, given.firstSlot());
+    nextSlot = (int) fields.near(Field.SLOTS.ordinal(), firstSlot, given.nextSlot());
+    return new Scan.Page(
         id,
-        field(Field.RECOVERY_SHARDS, given.shards()),
-        (int) part,
+        field(Field.SCAN_SHARDS, given.shards()),
+        firstSlot,
+        nextSlot,
         flags.code(Flag.LAST.ordinal(), given.last()),
         (int) field(Field.LATE_MINUTES, given.lateMinutes()),
         field(Field.ALLOWANCES_ROSE, given.allowancesChangedFromMs()));

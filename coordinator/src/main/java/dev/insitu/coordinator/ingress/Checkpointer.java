@@ -1,0 +1,97 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.protocol.Command.Checkpoint;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link Checkpoint} of this coordinator's shards to the log every few seconds. Its age
+ * decides only how much the next owner replays, and never a deadline.
+ */
+public final class Checkpointer {
+  private static final long INTERVAL_MS = 10_000;
+
+  /** After so many statements, a replay would cost more than an early checkpoint does. */
+  private static final int MANY_STATEMENTS = 8192;
+
+  private static final long LEAST_INTERVAL_MS = 4_000;
+
+  /**
+   * A checkpoint stays so many beats behind. Nearly all keys are decided by then, and need no
+   * listing.
+   */
+  private static final int LAG_BEATS = 4;
+
+  private final Topology topology;
+  private final AlertProposer proposer;
+  private final SiteStreams streams;
+  private final ShardDispatcher dispatcher;
+  private long number;
+  private long begunMs;
+  private long statementsBefore;
+
+  /** The shards whose parts are yet to come. */
+  private long awaited;
+
+  private @Nullable Checkpoint gathered;
+  private AlertProposer.@Nullable Ticket ticket;
+
+  public Checkpointer(
+      Topology topology, AlertProposer proposer, SiteStreams streams, ShardDispatcher dispatcher) {
+    this.topology = topology;
+    this.proposer = proposer;
+    this.streams = streams;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Call it about once a second, when the shards have just been given all that was received. */
+  public void poll(long nowMs) {
+    boolean busy = dispatcher.statements() - statementsBefore >= MANY_STATEMENTS;
+    if (dispatcher.owned() == Shards.NONE
+        || awaited != Shards.NONE
+        || ticket != null && !ticket.isDone()
+        || Math.abs(nowMs - begunMs) < (busy ? LEAST_INTERVAL_MS : INTERVAL_MS)) {
+      return;
+    }
+    number++;
+    begunMs = nowMs;
+    statementsBefore = dispatcher.statements();
+    awaited = dispatcher.owned();
+    gathered = null;
+    Checkpoint received = received(topology.beatOf(nowMs) - LAG_BEATS);
+    Shards.forEach(awaited, shard -> dispatcher.shard(shard).checkpoint(number, received));
+  }
+
+  public void take(ShardOutput.Checkpointed answer) {
+    if (answer.number() == number) {
+      gathered = gathered == null ? answer.part() : gathered.and(answer.part());
+      awaited &= ~answer.part().shards();
+      ticket = awaited == Shards.NONE ? proposer.propose(gathered) : ticket;
+    }
+  }
+
+  /** Drops the checkpoint that is being gathered, as shards have moved or a replay has begun. */
+  public void abandon() {
+    number++;
+    awaited = Shards.NONE;
+  }
+
+  private Checkpoint received(long latestBeat) {
+    long beat = latestBeat;
+    Map<String, Long> laggards = new TreeMap<>();
+    for (SiteStream stream : streams.all()) {
+      if (stream.heard) {
+        beat = Math.min(beat, stream.receivedBeat());
+      } else {
+        laggards.put(stream.site.name(), stream.receivedBeat());
+      }
+    }
+    return new Checkpoint(dispatcher.owned(), beat, laggards, List.of());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SlotSet;
+import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Gathers the slots that shards want looked up into rounds. A round goes to every site whose
+ * snapshot is unfinished, and is done when all the heard ones have answered. A window bounds the
+ * slots in flight, and so what other messages wait behind on a site's line.
+ */
+final class LookupQueue {
+  /** Rounds begin at least so far apart, since each is a message to every site. */
+  private static final long GATHER_MS = 25;
+
+  private record Round(IntList slots, Map<SiteStream, ScanCursor> cursors) {}
+
+  private final int windowPerShard;
+  private final List<IntSortedSet> waiting =
+      Stream.<IntSortedSet>generate(IntLinkedOpenHashSet::new).limit(Shards.COUNT).toList();
+  private final int[] inFlight = new int[Shards.COUNT];
+  private final List<Round> rounds = new ArrayList<>();
+  private long withWaiting;
+  private long begunMs = Time.MIN_TIME;
+
+  LookupQueue(int windowPerShard) {
+    this.windowPerShard = windowPerShard;
+  }
+
+  void add(int slot) {
+    waiting.get(Slots.shardOf(slot)).add(slot);
+    withWaiting |= Shards.only(Slots.shardOf(slot));
+  }
+
+  /** Forgets the shards that are no longer owned, as their answers are no longer taken. */
+  void retain(long owned) {
+    withWaiting &= owned;
+    Shards.forEach(
+        ~owned,
+        shard -> {
+          waiting.get(shard).clear();
+          inFlight[shard] = 0;
+        });
+    for (Round round : rounds) {
+      round.slots().removeIf((int slot) -> !Shards.contains(owned, Slots.shardOf(slot)));
+      round.cursors().values().forEach(cursor -> cursor.retain(owned));
+    }
+  }
+
+  /** Begins a round, if slots wait and the window has room. */
+  void beginRound(List<SiteStream> streams, long nowMs) {
+    if (withWaiting == Shards.NONE || Math.abs(nowMs - begunMs) < GATHER_MS) {
+      return;
+    }
+    IntList slots = new IntArrayList();
+    Map<Integer, SlotSet> sets = new HashMap<>();
+    Shards.forEach(withWaiting, shard -> takeWaiting(shard, slots, sets));
+    long shards = sets.keySet().stream().mapToLong(Shards::only).sum();
+    Map<SiteStream, ScanCursor> cursors = new LinkedHashMap<>();
+    for (SiteStream stream : sets.isEmpty() ? List.<SiteStream>of() : streams) {
+      ScanCursor cursor = new ScanCursor(stream, Message.Scan.Scope.LOOKUP, sets);
+      cursor.add(shards & stream.snapshot.shards(), Message.Scan.Scope.LOOKUP, 0);
+      cursors.put(stream, cursor);
+    }
+    if (!sets.isEmpty()) {
+      rounds.add(new Round(slots, cursors));
+      begunMs = nowMs;
+    }
+  }
+
+  private void takeWaiting(int shard, IntList slots, Map<Integer, SlotSet> sets) {
+    IntSortedSet queue = waiting.get(shard);
+    int[] taken = new int[Math.min(queue.size(), windowPerShard - inFlight[shard])];
+    for (int i = 0; i < taken.length; i++) {
+      taken[i] = queue.firstInt();
+      queue.remove(taken[i]);
+    }
+    if (taken.length > 0) {
+      slots.addElements(slots.size(), taken);
+      sets.put(shard, SlotSet.of(taken));
+      inFlight[shard] += taken.length;
+    }
+    withWaiting &= queue.isEmpty() ? ~Shards.only(shard) : Shards.ALL;
+  }
+
+  /** Ends the rounds that no heard site has yet to answer. A snapshot is as good as an answer. */
+  void endRounds(IntConsumer lookedUp) {
+    for (Iterator<Round> each = rounds.iterator(); each.hasNext(); ) {
+      Round round = each.next();
+      round.cursors().forEach((stream, cursor) -> cursor.retain(stream.snapshot.shards()));
+      round.cursors().values().removeIf(ScanCursor::isDone);
+      if (round.cursors().keySet().stream().noneMatch(stream -> stream.heard)) {
+        each.remove();
+        round.slots().forEach((int slot) -> inFlight[Slots.shardOf(slot)]--);
+        round.slots().forEach(lookedUp);
+      }
+    }
+  }
+
+  void forEachCursor(BiConsumer<SiteStream, ScanCursor> action) {
+    rounds.forEach(round -> round.cursors().forEach(action));
+  }
+
+  Stream<ScanCursor> cursorsOf(SiteStream stream) {
+    return rounds.stream().map(round -> round.cursors().get(stream)).filter(Objects::nonNull);
+  }
+}

@@ -1,0 +1,215 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Scan;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Has the sites say again what the shards lack. An owner starts with nothing but the checkpoint in
+ * the log, whether it follows a dead coordinator, a dead location or a restart of all.
+ *
+ * <ol>
+ *   <li>Each site names the keys of its last few beats, whose alerts can still be on time.
+ *   <li>A key is <em>looked up</em> at all sites when it is first to be evaluated.
+ *   <li>Each site <em>replays</em> its mentions since the checkpoint.
+ *   <li>Each site sends a <em>snapshot</em> of all its keys, which ends the need for lookups there.
+ * </ol>
+ *
+ * <p>Verdicts wait only for the first two, which grow with the live traffic and not with the number
+ * of keys. The other two are asked for a few kilobytes at a time, while the shards have time for
+ * them.
+ */
+public final class RecoveryScheduler {
+  /** A key that was last mentioned before so many beats is decided, or else its alert is late. */
+  private static final int RECENT_BEATS = 3;
+
+  /** These take about 640 ms of a 1 Mbit/s line, for all shards together. */
+  private static final int URGENT_SLOTS_PER_SHARD = 1024;
+
+  /** These take about 80 ms. */
+  private static final int SLOW_SLOTS_PER_SHARD = 96;
+
+  /**
+   * What all owners together ask of a site at once, by its own guess. On the line it is a fifth of
+   * that, or 40 ms.
+   */
+  private static final int PART_BYTES = 24 << 10;
+
+  /** Between two parts of a replay or a snapshot. They then take at most half of a site's line. */
+  private static final long PAUSE_MS = 100;
+
+  /** What this owner lets be on its way from all sites, or wait for its shards. */
+  private static final int WINDOW_BYTES = 1 << 20;
+
+  private static final int BYTES_PER_STATEMENT = 16;
+
+  private final Topology topology;
+  private final AlertLogStateMachine alertLog;
+  private final SiteStreams streams;
+  private final ShardDispatcher dispatcher;
+  private final LookupQueue urgentLookups = new LookupQueue(URGENT_SLOTS_PER_SHARD);
+  private final LookupQueue slowLookups = new LookupQueue(SLOW_SLOTS_PER_SHARD);
+
+  /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
+  private long replayBeat;
+
+  private long loading;
+  private long nowMs;
+  private long lastId;
+
+  public RecoveryScheduler(
+      Topology topology,
+      AlertLogStateMachine alertLog,
+      SiteStreams streams,
+      ShardDispatcher dispatcher) {
+    this.topology = topology;
+    this.alertLog = alertLog;
+    this.streams = streams;
+    this.dispatcher = dispatcher;
+  }
+
+  /** The shards for which some heard site has yet to finish its snapshot. */
+  public long loading() {
+    return loading;
+  }
+
+  /** Drops the shards that are no longer owned, and starts the new ones from their checkpoints. */
+  public void assign(long owned, long nowMs) {
+    for (SiteStream stream : streams.all()) {
+      stream.scans().forEach(cursor -> cursor.retain(owned));
+    }
+    urgentLookups.retain(owned);
+    slowLookups.retain(owned);
+    List<Command.Checkpoint> starts = new ArrayList<>();
+    long acquired = owned & ~dispatcher.owned();
+    Shards.forEach(acquired, shard -> starts.add(alertLog.checkpointOf(shard)));
+    starts.forEach(start -> replay(start.shards(), start.beat()));
+    for (SiteStream stream : streams.all()) {
+      stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs) - RECENT_BEATS);
+      stream.snapshot.add(acquired, Scan.Scope.SNAPSHOT, 0);
+    }
+
+    dispatcher.acquire(starts, nowMs);
+  }
+
+  /** Reopens the keys that any site has mentioned since this beat. */
+  public void replay(long shards, long sinceBeat) {
+    replayBeat = loading == Shards.NONE ? sinceBeat : Math.min(replayBeat, sinceBeat);
+    loading |= shards;
+    streams.all().forEach(stream -> stream.replay.add(shards, Scan.Scope.MENTIONS, sinceBeat));
+  }
+
+  public void lookUp(int slot, boolean urgent) {
+    if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
+      (urgent ? urgentLookups : slowLookups).add(slot);
+    }
+  }
+
+  /** Tells the shards which keys have become complete. */
+  public void passOnProgress() {
+    urgentLookups.endRounds(dispatcher::onLookedUp);
+    slowLookups.endRounds(dispatcher::onLookedUp);
+    long stillLoading = dispatcher.owned() == Shards.NONE ? Shards.NONE : streams.loading();
+    if (stillLoading != loading) {
+      loading = stillLoading;
+      dispatcher.onChanged();
+    }
+  }
+
+  /** Sends the requests that are due, the most urgent first. */
+  public void poll(BiConsumer<SiteId, Message> send, long clusterMs) {
+    nowMs = clusterMs;
+    if (dispatcher.owned() == Shards.NONE) {
+      return;
+    }
+    List<SiteStream> unfinished =
+        streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
+    unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
+    urgentLookups.beginRound(streams.all(), nowMs);
+    urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
+    int partBytes = PART_BYTES * Math.max(8, Long.bitCount(dispatcher.owned())) / Shards.COUNT;
+    slowLookups.beginRound(streams.all(), nowMs);
+    slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, partBytes, send));
+    if (!unfinished.isEmpty()) {
+      askForBulk(unfinished, partBytes, send);
+    }
+  }
+
+  /** One request is let out however busy the shards are, so that a recovery always ends. */
+  private void askForBulk(List<SiteStream> sites, int partBytes, BiConsumer<SiteId, Message> send) {
+    long underWay = sites.stream().filter(stream -> stream.bulk().isUnderWay()).count();
+    long room = (WINDOW_BYTES - BYTES_PER_STATEMENT * dispatcher.backlog()) / partBytes;
+    List<SiteStream> replaysFirst = new ArrayList<>(sites);
+    replaysFirst.sort(Comparator.comparing(stream -> stream.replay.isDone()));
+    for (SiteStream stream : replaysFirst) {
+      ScanCursor cursor = stream.bulk();
+      boolean begins = !cursor.isUnderWay();
+      if (stream.isComplete() && (!begins || underWay < Math.max(1, room))) {
+        askIfHeard(stream, cursor, partBytes, send);
+        underWay += begins && cursor.isUnderWay() ? 1 : 0;
+      }
+    }
+  }
+
+  private void askIfHeard(
+      SiteStream stream, ScanCursor cursor, int mostBytes, BiConsumer<SiteId, Message> send) {
+    if (stream.heard) {
+      ask(stream, cursor, mostBytes, send);
+    }
+  }
+
+  private void ask(
+      SiteStream stream, ScanCursor cursor, int mostBytes, BiConsumer<SiteId, Message> send) {
+    long nowBeat = topology.beatOf(nowMs);
+    if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : PAUSE_MS, nowMs)
+        && !cursor.needsRepeat(stream.early.isEmpty() && stream.isCurrent(nowBeat), nowMs)) {
+      return;
+    }
+    long sinceBeat =
+        switch (cursor.scope()) {
+          // A site that was away for long must not hold itself up with all that it has said since.
+          case MENTIONS -> cursor == stream.recent ? nowBeat - RECENT_BEATS : cursor.sinceBeat();
+          case MISSED -> cursor.sinceBeat();
+          case LOOKUP -> replayBeat;
+          case SNAPSHOT -> nowBeat - RECENT_BEATS;
+        };
+    Scan scan =
+        cursor.request(
+            this::newId, sinceBeat, alertLog.settledBeat(stream.site.name()), mostBytes, nowMs);
+    // The other owners' lists share the line, and later requests wait behind them all.
+    long lineMs =
+        SiteSubscription.lineMs(
+            scan.listBytes() * Shards.COUNT / Long.bitCount(dispatcher.owned()));
+    if (lineMs > Timeouts.HEARTBEAT_INTERVAL_MS / 2) {
+      stream.busyMs = Math.max(stream.busyMs, nowMs) + lineMs;
+    }
+    send.accept(stream.site, scan);
+  }
+
+  /** The scan that a page belongs to, unless that has ended. */
+  Optional<ScanCursor> cursorOf(SiteStream stream, Scan.Page page) {
+    return Stream.of(
+            stream.scans().stream(), urgentLookups.cursorsOf(stream), slowLookups.cursorsOf(stream))
+        .flatMap(cursors -> cursors)
+        .filter(cursor -> cursor.isFor(page))
+        .findAny();
+  }
+
+  /** Ids follow the clock, so that an answer to an earlier life of this process fits nothing. */
+  private long newId() {
+    lastId = Math.max(lastId + 1, Math.abs(nowMs) << 12);
+    return lastId;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.Message.Scan;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SlotSet;
+import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * An owner's place in one {@link Scan} of one site's keys. Whatever is lost, it asks again from
+ * there, so no scan starts anew and none needs state at the site.
+ */
+final class ScanCursor {
+  private static final int MOST_DOUBLINGS = 2;
+
+  private final SiteStream stream;
+
+  /** For a lookup, the wanted slots by shard. */
+  private final Map<Integer, SlotSet> slots;
+
+  private Scan.Scope scope;
+
+  /** The shards that are not finished. */
+  private long shards;
+
+  private int nextSlot;
+  private long sinceBeat;
+
+  /** Answers with another id are ignored. It is 0 until the next request gets a new one. */
+  private long id;
+
+  private boolean asked;
+  private long askedMs = Time.MIN_TIME;
+  private long progressMs;
+  private int reconnections;
+  private int tries;
+
+  ScanCursor(SiteStream stream, Scan.Scope scope, Map<Integer, SlotSet> slots) {
+    this.stream = stream;
+    this.scope = scope;
+    this.slots = slots;
+  }
+
+  Scan.Scope scope() {
+    return scope;
+  }
+
+  long shards() {
+    return shards;
+  }
+
+  boolean isDone() {
+    return shards == Shards.NONE;
+  }
+
+  /** The beat that an unfinished scan goes back to. */
+  long sinceBeat() {
+    return isDone() ? Long.MAX_VALUE : sinceBeat;
+  }
+
+  /** Has these shards scanned from their start, and the unfinished ones in the same way. */
+  void add(long more, Scan.Scope wanted, long beat) {
+    if (more != Shards.NONE) {
+      // Restating a key mentions it too.
+      scope = !isDone() && scope == Scan.Scope.MISSED ? scope : wanted;
+      sinceBeat = Math.min(sinceBeat(), beat);
+      shards |= more;
+      nextSlot = 0;
+      askAnew();
+    }
+  }
+
+  void retain(long kept) {
+    shards &= kept;
+    asked &= !isDone();
+  }
+
+  /** Whether a request is out, and its site may be expected to answer. */
+  boolean isUnderWay() {
+    return asked && stream.heard;
+  }
+
+  /** Whether the next part is to be asked for, with at least this pause since the last. */
+  boolean wantsMore(long pauseMs, long nowMs) {
+    return !isDone() && !asked && Math.abs(nowMs - askedMs) >= pauseMs;
+  }
+
+  /** Whether the request or its answer may be lost. A site that is silent will reconnect first. */
+  boolean needsRepeat(boolean siteIsReporting, long nowMs) {
+    long timeoutMs = 2 * Timeouts.ROUND_TRIP_MS << Math.min(tries, MOST_DOUBLINGS);
+    long queuedMs = Math.max(0, stream.busyMs - progressMs);
+    return asked
+        && (reconnections != stream.reconnections
+            || siteIsReporting && Math.abs(nowMs - progressMs) > queuedMs + timeoutMs);
+  }
+
+  Scan request(LongSupplier ids, long askedBeat, long settledBeat, int mostBytes, long nowMs) {
+    tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
+    id = id == 0 ? ids.getAsLong() : id;
+    asked = true;
+    askedMs = nowMs;
+    progressMs = nowMs;
+    reconnections = stream.reconnections;
+    List<SlotSet> wanted = new ArrayList<>();
+    Shards.forEach(slots.isEmpty() ? Shards.NONE : shards, shard -> wanted.add(slots.get(shard)));
+    return new Scan(id, scope, shards, nextSlot, askedBeat, settledBeat, mostBytes, wanted);
+  }
+
+  boolean isFor(Scan.Page page) {
+    return !isDone() && page.id() == id;
+  }
+
+  /**
+   * Moves on past a page of this scan, and returns whether its statements are to be taken.
+   *
+   * @param usable false if the page is out of its place in the site's reports
+   */
+  boolean receive(Scan.Page page, boolean usable, long nowMs) {
+    if (!usable || page.firstSlot() > nextSlot || (shards & ~page.shards()) != Shards.NONE) {
+      askAnew();
+      return false;
+    }
+    if (page.nextSlot() <= nextSlot) {
+      return false;
+    }
+    nextSlot = page.nextSlot();
+    progressMs = nowMs;
+    asked &= !page.last();
+    retain(Slots.shardsFrom(nextSlot));
+    return true;
+  }
+
+  private void askAnew() {
+    id = 0;
+    asked = false;
+  }
+}

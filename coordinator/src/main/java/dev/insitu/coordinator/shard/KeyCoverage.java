@@ -1,0 +1,88 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.protocol.Slots;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Tells which of a shard's keys may be evaluated: those of which every heard site has restated what
+ * it said before this coordinator took the shard. Once their snapshots are in, that is all keys.
+ * Until then a key is looked up first.
+ */
+final class KeyCoverage {
+  private static final class Lookup {
+    final List<Runnable> waiters = new ArrayList<>(1);
+    boolean urgent;
+  }
+
+  private final Consumer<ShardOutput> output;
+  private Map<Integer, Lookup> underWay = new LinkedHashMap<>();
+  private IntSet lookedUp = new IntOpenHashSet();
+  private boolean loading = true;
+
+  KeyCoverage(Consumer<ShardOutput> output) {
+    this.output = output;
+  }
+
+  /** Whether some heard site has yet to finish its snapshot. */
+  boolean isLoading() {
+    return loading;
+  }
+
+  boolean isComplete(String key) {
+    return !loading || wasLookedUp(key);
+  }
+
+  boolean wasLookedUp(String key) {
+    return !lookedUp.isEmpty() && lookedUp.contains(Slots.of(key));
+  }
+
+  /** Has the key looked up, unless it is complete. Returns whether it is. */
+  boolean require(String key, boolean urgent) {
+    if (isComplete(key)) {
+      return true;
+    }
+    int slot = Slots.of(key);
+    Lookup lookup = underWay.get(slot);
+    if (lookup == null || urgent && !lookup.urgent) {
+      underWay.computeIfAbsent(slot, unused -> new Lookup()).urgent = urgent;
+      output.accept(new ShardOutput.LookUp(slot, urgent));
+    }
+    return false;
+  }
+
+  /** Runs a step when the key's lookup, which must be under way, is done or has to start anew. */
+  void await(String key, Runnable waiter) {
+    Objects.requireNonNull(underWay.get(Slots.of(key))).waiters.add(waiter);
+  }
+
+  void onLookedUp(int slot) {
+    lookedUp.add(slot);
+    Lookup lookup = underWay.remove(slot);
+    if (lookup != null) {
+      lookup.waiters.forEach(Runnable::run);
+    }
+  }
+
+  void setLoading(boolean stillLoading) {
+    loading = stillLoading;
+    if (!loading && !(lookedUp.isEmpty() && underWay.isEmpty())) {
+      forgetLookups();
+    }
+  }
+
+  /** The lookups so far are of no more use, or have left out a site that is now heard. */
+  void forgetLookups() {
+    Collection<Lookup> ended = underWay.values();
+    underWay = new LinkedHashMap<>();
+    lookedUp = new IntOpenHashSet();
+    ended.forEach(lookup -> lookup.waiters.forEach(Runnable::run));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Command.Checkpoint;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps track of what a shard has yet to decide, in terms that a replay can reopen. That is what
+ * its checkpoints say.
+ *
+ * <p>A site is <em>absent</em> while it is unheard and its snapshot is unfinished. A key that is
+ * evaluated then may be ruled out only for lack of what that site had said. So the site is owed a
+ * replay of all sites' mentions, from the oldest that was evaluated without it.
+ */
+final class ShardProgress {
+  /** The keys in a shard's checkpoint take about so many bytes. More would hold its beat back. */
+  private static final int LISTED_BYTES = 1024;
+
+  private static final int BYTES_PER_KEY = 8;
+
+  private final int shard;
+  private final ShardEnvironment environment;
+  private final Collection<LaneState> lanes;
+  private final Map<SiteId, Long> owedSinceBeat = new LinkedHashMap<>();
+  private List<SiteId> absent = List.of();
+
+  ShardProgress(
+      int shard, ShardEnvironment environment, Collection<LaneState> lanes, Checkpoint start) {
+    this.shard = shard;
+    this.environment = environment;
+    this.lanes = lanes;
+    start
+        .laggards()
+        .forEach(
+            (name, beat) -> {
+              SiteId site = environment.sites().named(name);
+              if (site != null) {
+                owedSinceBeat.put(site, beat);
+              }
+            });
+  }
+
+  /** Asks for the replays that are due, and returns whether an absent site is heard again. */
+  boolean update(ShardBatch.Sites sites) {
+    List<SiteId> before = absent;
+    absent =
+        sites.unheard().stream()
+            .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
+            .toList();
+    if (!before.containsAll(absent)) {
+      lanes.forEach(lane -> lane.openKeys().forEach(key -> onOpened(key.sinceBeat)));
+    }
+    for (var each = owedSinceBeat.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<SiteId, Long> owed = each.next();
+      SitePosition position = sites.positions().get(owed.getKey().seat());
+      if (position.heard() && !Shards.contains(position.recovering(), shard)) {
+        environment.output().accept(new ShardOutput.Replay(shard, owed.getValue()));
+        each.remove();
+      }
+    }
+    return !absent.containsAll(before);
+  }
+
+  /** Notes that windows are to be evaluated which a replay from this beat would reopen. */
+  void onOpened(long sinceBeat) {
+    if (sinceBeat != OpenKey.NO_BEAT) {
+      absent.forEach(site -> owedSinceBeat.merge(site, sinceBeat, Math::min));
+    }
+  }
+
+  /**
+   * The shard's checkpoint.
+   *
+   * @param received what would hold if all that the shard has been given were decided
+   * @param rescanSinceBeat the beat of the allowance that calls for a rescan, if one is unfinished
+   */
+  Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat) {
+    long beat = Math.min(received.beat(), rescanSinceBeat);
+    List<Checkpoint.OpenKey> listed = new ArrayList<>();
+    int bytes = 0;
+    for (Checkpoint.OpenKey key : openedBefore(beat)) {
+      bytes += BYTES_PER_KEY + key.key().length();
+      if (bytes > LISTED_BYTES) {
+        beat = key.sinceBeat();
+        break;
+      }
+      listed.add(key);
+    }
+    Map<String, Long> laggards = new TreeMap<>(received.laggards());
+    owedSinceBeat.forEach((site, since) -> laggards.merge(site.name(), since, Math::min));
+    return new Checkpoint(Shards.only(shard), beat, laggards, listed);
+  }
+
+  /** The oldest first. */
+  private List<Checkpoint.OpenKey> openedBefore(long beat) {
+    List<Checkpoint.OpenKey> keys = new ArrayList<>();
+    for (LaneState lane : lanes) {
+      for (OpenKey key : lane.openKeys()) {
+        if (key.sinceBeat < beat && key.openFromMs() < Time.MAX_TIME) {
+          keys.add(
+              new Checkpoint.OpenKey(
+                  lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat));
+        }
+      }
+    }
+    keys.sort(Comparator.comparingLong(Checkpoint.OpenKey::sinceBeat));
+    return keys;
+  }
+}

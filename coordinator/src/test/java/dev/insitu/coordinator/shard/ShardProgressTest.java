@@ -1,0 +1,150 @@
+package dev.insitu.coordinator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Command.Checkpoint;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 has been given all that its only site has said before beat 1,000. */
+class ShardProgressTest {
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT);
+          CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTE
+          HAVING COUNT(*) >= 200 WITH PROBABILITY >= 0.6;""");
+  private static final Topology TOPOLOGY =
+      new Topology(List.of(new Topology.Group("s0", List.of("s0a"))), List.of(), 500);
+  private static final SiteIds SITES = new SiteIds(TOPOLOGY);
+  private static final Checkpoint RECEIVED = new Checkpoint(Shards.ALL, 1000, Map.of(), List.of());
+  private static final ShardBatch.Sites HEARD = sites(true, Shards.ALL);
+  private static final ShardBatch.Sites ABSENT = sites(false, Shards.ALL);
+
+  private final List<ShardOutput> output = new ArrayList<>();
+  private final ShardEnvironment environment = newEnvironment();
+  private final LaneState lane = newLane();
+  private ShardProgress progress = startFrom(RECEIVED);
+
+  @Test
+  void onlyTheKeysThatAReplayWouldMissAreListed() {
+    lane.reopen("old", Span.from(Time.GRAIN_MS + 1), 999);
+    lane.reopen("new", Span.from(0), 1000);
+
+    assertThat(checkpoint().beat()).isEqualTo(1000);
+    assertThat(checkpoint().openKeys())
+        .containsExactly(new Checkpoint.OpenKey(lane.id(), "old", Time.GRAIN_MS, 999));
+  }
+
+  @Test
+  void theKeysThatDoNotFitHoldTheBeatBack() {
+    IntStream.range(0, 500).forEach(i -> lane.reopen("k" + (499 - i), Span.from(0), 499 - i));
+
+    Checkpoint checkpoint = checkpoint();
+    assertThat(checkpoint.beat()).isBetween(1L, 499L);
+    assertThat(checkpoint.openKeys().stream().map(Checkpoint.OpenKey::key).toList())
+        .isEqualTo(IntStream.range(0, (int) checkpoint.beat()).mapToObj(i -> "k" + i).toList());
+  }
+
+  @Test
+  void anUnfinishedRescanHoldsTheBeatBack() {
+    assertThat(progress.checkpoint(RECEIVED, 30).beat()).isEqualTo(30);
+  }
+
+  @Test
+  void anAbsentSiteIsOwedOneReplayFromTheOldestKeyThatWasEvaluatedWithoutIt() {
+    progress.update(ABSENT);
+    progress.onOpened(40);
+    progress.onOpened(50);
+    assertThat(progress.update(ABSENT)).isFalse();
+    assertThat(output).isEmpty();
+
+    assertThat(progress.update(HEARD)).isTrue();
+    assertThat(progress.update(HEARD)).isFalse();
+    assertThat(output).containsExactly(new ShardOutput.Replay(0, 40));
+  }
+
+  @Test
+  void keysThatWereOpenWhenASiteLeftAreOwedTooEvenByTheNextOwner() {
+    lane.reopen("k", Span.from(0), 40);
+    progress.update(ABSENT);
+    assertThat(checkpoint().laggards()).isEqualTo(Map.of("s0", 40L));
+
+    progress = startFrom(checkpoint());
+    progress.update(HEARD);
+    assertThat(output).containsExactly(new ShardOutput.Replay(0, 40));
+  }
+
+  @Test
+  void aSiteThatLeftAfterItsSnapshotIsOwedNothing() {
+    progress.update(sites(false, Shards.NONE));
+    progress.onOpened(40);
+
+    assertThat(progress.update(sites(true, Shards.NONE))).isFalse();
+    assertThat(output).isEmpty();
+  }
+
+  private Checkpoint checkpoint() {
+    return progress.checkpoint(RECEIVED, OpenKey.NO_BEAT);
+  }
+
+  private ShardProgress startFrom(Checkpoint start) {
+    return new ShardProgress(0, environment, List.of(lane), start);
+  }
+
+  private static ShardBatch.Sites sites(boolean heard, long loading) {
+    return new ShardBatch.Sites(
+        List.of(new SitePosition(heard, 1000, Shards.NONE, loading, 0, 0, 0)),
+        heard ? List.of() : SITES.all(),
+        heard ? loading : Shards.NONE);
+  }
+
+  private LaneState newLane() {
+    ShardDispatcher dispatcher = new ShardDispatcher(TOPOLOGY, environment, new SiteStreams(SITES));
+    dispatcher.followCatalog();
+    return new LaneState(
+        dispatcher.contexts(0).get(0),
+        new KeyStateStore(SITES),
+        new RecoveredEvents(environment),
+        new KeyCoverage(output::add));
+  }
+
+  private ShardEnvironment newEnvironment() {
+    AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    List<String> rules = List.of(SCRIPT.rules().get(0).text());
+    log.apply(
+        0,
+        CommandCodec.encode(
+            List.of(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0))));
+    Workers idle =
+        new Workers() {
+          @Override
+          public void execute(Runnable turn) {}
+
+          @Override
+          public void executeCostly(int level, String rule, CostlyTask task) {}
+        };
+    return new ShardEnvironment(
+        SITES, log, new AlertProposer(entry -> new CompletableFuture<>()), idle, output::add);
+  }
+}

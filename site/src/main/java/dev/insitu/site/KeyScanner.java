@@ -1,0 +1,179 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Message.Scan;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SlotSet;
+import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Answers one {@link Scan}, a page at a time. Each page shows its keys as they are then. */
+final class KeyScanner {
+  /** By {@link Notes#guessBytes}. Reports and urgent answers wait behind a page, so it is short. */
+  private static final int PAGE_BYTES = 8 << 10;
+
+  /**
+   * A key comes with the pushed events of so many windows. A pull's answer reaches back one, and
+   * the windows that its events end reach back another. Older events are fetched if they are
+   * needed.
+   */
+  private static final int WINDOWS = Integer.getInteger("windows", 2);
+
+  private record Found(LaneCache cache, KeyHistory history) {}
+
+  private final SiteState state;
+  private final Scan scan;
+  private final long sinceMs;
+
+  /** For a lookup, the wanted slots in rising order. */
+  private final int[] wanted;
+
+  private int nextSlot;
+  private int bytesLeft;
+
+  KeyScanner(SiteState state, Scan scan) {
+    this.state = state;
+    this.scan = scan;
+    this.sinceMs =
+        scan.sinceBeat() <= Scan.EVERYTHING
+            ? Time.MIN_TIME
+            : state.topology().timeOf(scan.sinceBeat());
+    this.nextSlot = Math.min(Math.max(0, scan.fromSlot()), Slots.END);
+    this.bytesLeft = scan.mostBytes();
+    IntStream.Builder slots = IntStream.builder();
+    Iterator<SlotSet> sets = scan.slots().iterator();
+    Shards.forEach(
+        scan.shards(),
+        shard -> (sets.hasNext() ? sets.next() : SlotSet.of()).slotsIn(shard).forEach(slots));
+    this.wanted = slots.build().toArray();
+  }
+
+  /** Adds the statements of the next page. */
+  Scan.Page addPage(List<Statement> statements) {
+    int firstSlot = nextSlot;
+    int room = Math.min(PAGE_BYTES, bytesLeft);
+    int bytes = 0;
+    for (skipUnwanted(); nextSlot < Slots.END && bytes < room; skipUnwanted()) {
+      bytes += addFromBucket(statements, room - bytes);
+    }
+    bytesLeft -= scan.isUrgent() ? 0 : bytes;
+    boolean ofNews = scan.scope() == Scan.Scope.MENTIONS || scan.scope() == Scan.Scope.MISSED;
+    boolean sumsUp = ofNews && firstSlot == 0;
+    if (sumsUp) {
+      statements.addAll(state.allowances());
+    }
+    return new Scan.Page(
+        scan.id(),
+        scan.shards(),
+        firstSlot,
+        nextSlot,
+        nextSlot == Slots.END || bytesLeft <= 0,
+        sumsUp ? lateMinutes() : 0,
+        sumsUp ? allowancesChangedFromMs() : Time.MAX_TIME);
+  }
+
+  private void skipUnwanted() {
+    if (scan.scope() == Scan.Scope.LOOKUP) {
+      int next = indexOfWanted(nextSlot);
+      nextSlot = next < wanted.length ? wanted[next] : Slots.END;
+    } else {
+      int shard = Long.numberOfTrailingZeros(scan.shards() & Slots.shardsFrom(nextSlot));
+      nextSlot = Math.max(nextSlot, Slots.firstOf(shard));
+    }
+  }
+
+  /**
+   * Goes on until the next slot's bucket ends or the room is taken, and returns the bytes added.
+   */
+  private int addFromBucket(List<Statement> statements, int room) {
+    int endSlot = (nextSlot | KeyHistories.SLOTS_PER_BUCKET - 1) + 1;
+    int bytes = 0;
+    int lastSlot = -1;
+    for (Found key : select(endSlot)) {
+      if (bytes >= room && key.history().slot != lastSlot) {
+        endSlot = key.history().slot;
+        break;
+      }
+      List<Statement> own = statementsOn(key.cache(), key.history());
+      statements.addAll(own);
+      bytes += Notes.guessBytes(own);
+      lastSlot = key.history().slot;
+    }
+    nextSlot = endSlot;
+    return bytes;
+  }
+
+  /** The wanted keys of all lanes from the next slot until the end of its bucket, in order. */
+  private List<Found> select(int endSlot) {
+    int first = indexOfWanted(nextSlot);
+    int end = indexOfWanted(endSlot);
+    List<Found> found = new ArrayList<>();
+    for (LaneCache cache : state.lanes()) {
+      for (KeyHistory history : cache.bucketOf(nextSlot)) {
+        boolean selected =
+            switch (scan.scope()) {
+              case MENTIONS, MISSED -> history.changedFromMs(sinceMs) < Time.MAX_TIME;
+              case LOOKUP -> Arrays.binarySearch(wanted, first, end, history.slot) >= 0;
+              case SNAPSHOT -> true;
+            };
+        if (selected
+            && history.slot >= nextSlot
+            && (history.hasSaidAnything() || scan.scope() == Scan.Scope.MISSED)) {
+          found.add(new Found(cache, history));
+        }
+      }
+    }
+    found.sort(Comparator.comparingInt(key -> key.history().slot));
+    return found;
+  }
+
+  private int indexOfWanted(int slot) {
+    int found = Arrays.binarySearch(wanted, slot);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  private List<Statement> statementsOn(LaneCache cache, KeyHistory history) {
+    Lane lane = cache.lane();
+    long changedFromMs =
+        scan.scope() == Scan.Scope.SNAPSHOT ? Time.MAX_TIME : history.changedFromMs(sinceMs);
+    if (scan.scope() == Scan.Scope.MENTIONS) {
+      return List.of(
+          new Statement.Claim(
+              lane.id(), history.key, Statement.ALL_RULES, changedFromMs, Level.NONE));
+    }
+    long fromMs =
+        Math.min(
+            changedFromMs - lane.withinMs(),
+            sinceMs - KeyHistory.PROMPT_MS - WINDOWS * lane.withinMs());
+    return KeyRestatement.forScan(
+        state, cache, history, Time.floor(Math.max(Time.MIN_TIME, fromMs)), changedFromMs);
+  }
+
+  private int lateMinutes() {
+    Topology topology = state.topology();
+    long oldestMs =
+        state
+            .store()
+            .oldestSavedIn(
+                topology.timeOf(scan.settledBeat()), topology.timeOf(state.reportedBeat()));
+    return Notes.lateMinutes(state, state.reportedBeat(), oldestMs);
+  }
+
+  /** If all keys are mentioned, an allowance can open no window that they don't. */
+  private long allowancesChangedFromMs() {
+    return state.lanes().stream()
+        .flatMap(cache -> cache.rules().stream())
+        .filter(rule -> sinceMs > Time.MIN_TIME)
+        .mapToLong(rule -> rule.allowanceChangedFromMs(sinceMs))
+        .reduce(Time.MAX_TIME, Math::min);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.insitu.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Scan;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Compares a site's answers to scans with what its reports have said. */
+class ScanTest {
+  private static final Lane LANE = new Lane(SiteTest.LANE, SiteTest.SCRIPT.streams());
+
+  /** A statement, and the last beat that was closed before its report. */
+  private record Mention(long beat, Statement.OfKey statement) {}
+
+  private record KeyView(Terms terms, Set<Long> pushedTimes) {}
+
+  private long lastId = 1;
+
+  @Property(tries = 30)
+  void aSnapshotInAnyPartsSaysExactlyWhatTheReportsHave(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SiteTest.Harness site = live(random, 100, 500);
+    long shards = random.nextLong();
+
+    List<Statement.OfKey> restated =
+        scan(site, random, Scan.Scope.SNAPSHOT, shards, Scan.EVERYTHING);
+
+    assertThat(viewOf(restated.stream()))
+        .isNotEmpty()
+        .isEqualTo(
+            viewOf(
+                mentions(site).stream()
+                    .map(Mention::statement)
+                    .filter(said -> Shards.contains(shards, Shards.of(said.key())))));
+  }
+
+  @Property(tries = 30)
+  void everyMentionedKeyIsNamedWithAllTheWindowsThatItsMentionsBearOn(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SiteTest.Harness site = live(random, 100, 500);
+
+    checkMentions(site, mentions(site), random);
+  }
+
+  @Property(tries = 3)
+  void aMemberThatHasReplayedATrimmedLogNamesThemToo(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SiteTest.Harness leader = live(random, 500, 20_000);
+    assertThat(leader.site.trimIndex()).isGreaterThan(leader.log.size() / 4L);
+
+    checkMentions(new SiteTest.Harness(leader), mentions(leader), random);
+  }
+
+  /** Windows that end before the horizon are no longer evaluated. */
+  private void checkMentions(
+      SiteTest.Harness site, List<Mention> mentions, SplittableRandom random) {
+    long horizonMs = site.nowMs - Time.EVALUATED_MS;
+    for (int round = 0; round < 10; round++) {
+      long sinceBeat = mentions.get(random.nextInt(mentions.size())).beat();
+      Map<String, Long> named = new HashMap<>();
+      for (Statement.OfKey name : scan(site, random, Scan.Scope.MENTIONS, Shards.ALL, sinceBeat)) {
+        named.put(name.key(), ((Statement.Claim) name).fromMs());
+      }
+      for (Mention mention : mentions) {
+        Statement.OfKey said = mention.statement();
+        long fromMs = said instanceof Statement.Push push ? push.timeMs() : said.raisesFromMs();
+        if (mention.beat() >= sinceBeat && fromMs + LANE.withinMs() > horizonMs) {
+          assertThat(named.getOrDefault(said.key(), Time.MAX_TIME))
+              .as("%s since %s", mention, sinceBeat)
+              .isLessThanOrEqualTo(Math.max(fromMs, horizonMs));
+        }
+      }
+    }
+  }
+
+  /** Some events are late, and some are pulled. */
+  private static SiteTest.Harness live(SplittableRandom random, int steps, long stepMs) {
+    SiteTest.Harness site = new SiteTest.Harness();
+    for (int step = 0; step < steps; step++) {
+      for (int count = random.nextInt(6); count > 0; count--) {
+        long timeMs = site.nowMs - random.nextLong(random.nextInt(5) == 0 ? 200_000 : 400);
+        site.append(
+            site.entry(
+                null,
+                SiteTest.call(
+                    timeMs, "k" + random.nextInt(80), Math.pow(random.nextDouble(0.3, 1), 4))));
+      }
+      Request pull =
+          new Request.Pull(
+              0, "k" + random.nextInt(80), 0, site.nowMs - 60_000, site.nowMs, Level.NONE, 0);
+      site.tell(new Message.Requests(true, List.of(pull)));
+      site.pass(stepMs);
+    }
+    return site;
+  }
+
+  private static List<Mention> mentions(SiteTest.Harness site) {
+    List<Mention> mentions = new ArrayList<>();
+    long beat = Scan.EVERYTHING;
+    for (Message message : site.sent) {
+      if (message instanceof Message.Reports reports) {
+        for (Statement.OfKey statement : ofKeys(reports.statements())) {
+          mentions.add(new Mention(beat, statement));
+        }
+        beat = reports.closedBeat();
+      }
+    }
+    return mentions;
+  }
+
+  /** Asks with random budgets, and now and then loses the rest of an answer. */
+  private List<Statement.OfKey> scan(
+      SiteTest.Harness site,
+      SplittableRandom random,
+      Scan.Scope scope,
+      long shards,
+      long sinceBeat) {
+    List<Statement.OfKey> taken = new ArrayList<>();
+    for (int slot = 0; slot < Slots.END; ) {
+      int before = site.sent.size();
+      int budget = random.nextInt(20) == 0 ? Scan.URGENT : 1 << random.nextInt(12);
+      site.tell(new Scan(++lastId, scope, shards, slot, sinceBeat, 0, budget, List.of()));
+      assertThat(site.sent.size()).isGreaterThan(before);
+      for (Message message : site.sent.subList(before, site.sent.size())) {
+        if (random.nextInt(4) == 0) {
+          break;
+        }
+        if (message instanceof Message.Restatements answer) {
+          assertThat(answer.page().firstSlot()).isEqualTo(slot);
+          assertThat(answer.page().nextSlot()).isGreaterThan(slot);
+          slot = answer.page().nextSlot();
+          taken.addAll(ofKeys(answer.statements()));
+        }
+      }
+    }
+    return taken;
+  }
+
+  private static List<Statement.OfKey> ofKeys(List<Statement> statements) {
+    return statements.stream()
+        .filter(Statement.OfKey.class::isInstance)
+        .map(Statement.OfKey.class::cast)
+        .toList();
+  }
+
+  private static Map<String, KeyView> viewOf(Stream<Statement.OfKey> statements) {
+    KeyView silent = new KeyView(Terms.SILENT, Set.of());
+    Map<String, KeyView> views = new HashMap<>();
+    statements.forEach(
+        statement -> {
+          KeyView view = views.getOrDefault(statement.key(), silent);
+          Set<Long> times = new TreeSet<>(view.pushedTimes());
+          if (statement instanceof Statement.Push push) {
+            times.add(push.timeMs());
+          }
+          views.put(
+              statement.key(),
+              new KeyView(
+                  view.terms().after(statement).forgetBefore(-Time.EVALUATED_MS, LANE), times));
+        });
+    views.values().removeIf(silent::equals);
+    return views;
+  }
+}
