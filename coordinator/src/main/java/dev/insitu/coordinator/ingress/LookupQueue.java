@@ -31,7 +31,6 @@ final class LookupQueue {
 
   private record Round(IntList slots, Map<SiteStream, ScanCursor> cursors) {}
 
-  private final int windowPerShard;
   private final List<IntSortedSet> waiting =
       Stream.<IntSortedSet>generate(IntLinkedOpenHashSet::new).limit(Shards.COUNT).toList();
   private final int[] inFlight = new int[Shards.COUNT];
@@ -39,8 +38,8 @@ final class LookupQueue {
   private long withWaiting;
   private long begunMs = Time.MIN_TIME;
 
-  LookupQueue(int windowPerShard) {
-    this.windowPerShard = windowPerShard;
+  boolean hasWaiting() {
+    return withWaiting != Shards.NONE;
   }
 
   void add(int slot) {
@@ -64,13 +63,14 @@ final class LookupQueue {
   }
 
   /** Begins a round, if slots wait and the window has room. */
-  void beginRound(List<SiteStream> streams, long nowMs) {
+  void beginRound(List<SiteStream> streams, int windowPerShard, long nowMs) {
     if (withWaiting == Shards.NONE || Math.abs(nowMs - begunMs) < GATHER_MS) {
       return;
     }
     IntList slots = new IntArrayList();
     Map<Integer, SlotSet> sets = new HashMap<>();
-    Shards.forEach(withWaiting, shard -> takeWaiting(shard, slots, sets));
+    Shards.forEach(
+        withWaiting, shard -> takeWaiting(shard, windowPerShard - inFlight[shard], slots, sets));
     long shards = sets.keySet().stream().mapToLong(Shards::only).sum();
     Map<SiteStream, ScanCursor> cursors = new LinkedHashMap<>();
     for (SiteStream stream : sets.isEmpty() ? List.<SiteStream>of() : streams) {
@@ -84,9 +84,9 @@ final class LookupQueue {
     }
   }
 
-  private void takeWaiting(int shard, IntList slots, Map<Integer, SlotSet> sets) {
+  private void takeWaiting(int shard, int room, IntList slots, Map<Integer, SlotSet> sets) {
     IntSortedSet queue = waiting.get(shard);
-    int[] taken = new int[Math.min(queue.size(), windowPerShard - inFlight[shard])];
+    int[] taken = new int[Math.min(queue.size(), Math.max(0, room))];
     for (int i = 0; i < taken.length; i++) {
       taken[i] = queue.firstInt();
       queue.remove(taken[i]);

@@ -50,17 +50,21 @@ public final class RecoveryScheduler {
   /** Between two parts of a replay or a snapshot. They then take at most half of a site's line. */
   private static final long PAUSE_MS = 100;
 
-  /** What this owner lets be on its way from all sites, or wait for its shards. */
-  private static final int WINDOW_BYTES = 1 << 20;
+  /** What all sites' answers for one slot count for in the {@link BulkWindow}. */
+  private static final int BYTES_PER_SLOT = 128;
 
-  private static final int BYTES_PER_STATEMENT = 16;
+  /** Replays come before snapshots, and among either the site that has waited longest. */
+  private static final Comparator<SiteStream> TURNS =
+      Comparator.comparing((SiteStream site) -> site.replay.isDone())
+          .thenComparingLong(site -> site.bulk().askedMs());
 
   private final Topology topology;
   private final AlertLogStateMachine alertLog;
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
-  private final LookupQueue urgentLookups = new LookupQueue(URGENT_SLOTS_PER_SHARD);
-  private final LookupQueue slowLookups = new LookupQueue(SLOW_SLOTS_PER_SHARD);
+  private final LookupQueue urgentLookups = new LookupQueue();
+  private final LookupQueue slowLookups = new LookupQueue();
+  private final BulkWindow window = new BulkWindow();
 
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
   private long replayBeat;
@@ -100,7 +104,9 @@ public final class RecoveryScheduler {
       stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs) - RECENT_BEATS);
       stream.snapshot.add(acquired, Scan.Scope.SNAPSHOT, 0);
     }
-
+    if (acquired != Shards.NONE) {
+      window.restart();
+    }
     dispatcher.acquire(starts, nowMs);
   }
 
@@ -108,6 +114,7 @@ public final class RecoveryScheduler {
   public void replay(long shards, long sinceBeat) {
     replayBeat = loading == Shards.NONE ? sinceBeat : Math.min(replayBeat, sinceBeat);
     loading |= shards;
+
     streams.all().forEach(stream -> stream.replay.add(shards, Scan.Scope.MENTIONS, sinceBeat));
   }
 
@@ -137,29 +144,37 @@ public final class RecoveryScheduler {
     List<SiteStream> unfinished =
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
     unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
-    urgentLookups.beginRound(streams.all(), nowMs);
+    urgentLookups.beginRound(streams.all(), URGENT_SLOTS_PER_SHARD, nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
-    int partBytes = PART_BYTES * Math.max(8, Long.bitCount(dispatcher.owned())) / Shards.COUNT;
-    slowLookups.beginRound(streams.all(), nowMs);
-    slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, partBytes, send));
-    if (!unfinished.isEmpty()) {
-      askForBulk(unfinished, partBytes, send);
+    if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {
+      askForBulk(unfinished, send);
     }
   }
 
-  /** One request is let out however busy the shards are, so that a recovery always ends. */
-  private void askForBulk(List<SiteStream> sites, int partBytes, BiConsumer<SiteId, Message> send) {
-    long underWay = sites.stream().filter(stream -> stream.bulk().isUnderWay()).count();
-    long room = (WINDOW_BYTES - BYTES_PER_STATEMENT * dispatcher.backlog()) / partBytes;
-    List<SiteStream> replaysFirst = new ArrayList<>(sites);
-    replaysFirst.sort(Comparator.comparing(stream -> stream.replay.isDone()));
-    for (SiteStream stream : replaysFirst) {
+  private void askForBulk(List<SiteStream> sites, BiConsumer<SiteId, Message> send) {
+    window.poll(() -> dispatcher.delayMs(nowMs), nowMs);
+    int shards = Long.bitCount(dispatcher.owned());
+    int partBytes = Math.min(window.bytes(), PART_BYTES * Math.max(8, shards) / Shards.COUNT);
+    int slotsPerShard = window.bytes() / BYTES_PER_SLOT / shards;
+    slowLookups.beginRound(streams.all(), Math.min(SLOW_SLOTS_PER_SHARD, 1 + slotsPerShard), nowMs);
+    slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, partBytes, send));
+    if (slowLookups.hasWaiting() && slotsPerShard < SLOW_SLOTS_PER_SHARD) {
+      window.onFull();
+    }
+
+    long room =
+        window.bytes() - sites.stream().mapToLong(site -> site.bulk().bytesUnderWay()).sum();
+    for (SiteStream stream :
+        sites.stream().filter(site -> site.heard && site.isComplete()).sorted(TURNS).toList()) {
       ScanCursor cursor = stream.bulk();
-      boolean begins = !cursor.isUnderWay();
-      if (stream.isComplete() && (!begins || underWay < Math.max(1, room))) {
-        askIfHeard(stream, cursor, partBytes, send);
-        underWay += begins && cursor.isUnderWay() ? 1 : 0;
+      if (cursor.wantsMore(PAUSE_MS, nowMs)) {
+        room -= partBytes;
+        if (room < 0) {
+          window.onFull();
+          continue;
+        }
       }
+      ask(stream, cursor, partBytes, send);
     }
   }
 
@@ -196,6 +211,12 @@ public final class RecoveryScheduler {
       stream.busyMs = Math.max(stream.busyMs, nowMs) + lineMs;
     }
     send.accept(stream.site, scan);
+  }
+
+  /** Notes that a site has begun to answer a request, so long after it was sent. */
+  void onAnswer(SiteStream stream, long tookMs) {
+    stream.leastRoundTripMs = Math.min(stream.leastRoundTripMs, tookMs);
+    window.onAnswer(tookMs - stream.leastRoundTripMs);
   }
 
   /** The scan that a page belongs to, unless that has ended. */

@@ -223,6 +223,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
     Scan.Page page = restated.page();
     boolean recent = scan == stream.recent;
     long sinceBeat = scan.sinceBeat();
+    if (scan.awaitsFirstPage()) {
+      recovery.onAnswer(stream, Math.max(0, nowMs - scan.askedMs()));
+    }
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
       return;
     }

@@ -39,6 +39,7 @@ final class ScanCursor {
   private long progressMs;
   private int reconnections;
   private int tries;
+  private int askedBytes;
 
   ScanCursor(SiteStream stream, Scan.Scope scope, Map<Integer, SlotSet> slots) {
     this.stream = stream;
@@ -80,9 +81,18 @@ final class ScanCursor {
     asked &= !isDone();
   }
 
-  /** Whether a request is out, and its site may be expected to answer. */
-  boolean isUnderWay() {
-    return asked && stream.heard;
+  /** What its site may still be expected to send. */
+  int bytesUnderWay() {
+    return asked && stream.heard ? askedBytes : 0;
+  }
+
+  long askedMs() {
+    return askedMs;
+  }
+
+  /** Whether no page has come yet since the last request. */
+  boolean awaitsFirstPage() {
+    return asked && progressMs == askedMs;
   }
 
   /** Whether the next part is to be asked for, with at least this pause since the last. */
@@ -103,6 +113,7 @@ final class ScanCursor {
     tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
     id = id == 0 ? ids.getAsLong() : id;
     asked = true;
+    askedBytes = mostBytes;
     askedMs = nowMs;
     progressMs = nowMs;
     reconnections = stream.reconnections;

@@ -104,9 +104,9 @@ public final class ShardDispatcher {
     return statements;
   }
 
-  /** How many statements and keys wait for the shards. */
-  long backlog() {
-    return shards.stream().mapToLong(Shard::backlog).sum();
+  /** For how long a batch or an urgent key has been waiting for its shard. */
+  long delayMs(long nowMs) {
+    return nowMs - shards.stream().mapToLong(Shard::waitingSinceMs).reduce(nowMs, Math::min);
   }
 
   public List<ShardStats> stats() {
@@ -240,7 +240,8 @@ public final class ShardDispatcher {
                 .get(id)
                 .deliver(
                     new ShardBatch(
-                        own.statements, own.lookedUp, known, contexts, Shards.contains(moved, id)));
+                        own.statements, own.lookedUp, known, contexts, Shards.contains(moved, id)),
+                    nowMs);
             if (own.rescanFromMs < Time.MAX_TIME) {
               shards.get(id).rescan(own.rescanFromMs, own.rescanSinceBeat);
             }

@@ -29,6 +29,10 @@ final class SiteStream {
   long closedBeat = Scan.EVERYTHING;
   boolean heard = true;
   long changedMs = Time.MIN_TIME;
+
+  /** The least time that the site has taken to begin an answer to a scan. */
+  long leastRoundTripMs = Long.MAX_VALUE;
+
   int reconnections;
   long reconnectedMs = Time.MIN_TIME;
   long busyMs = Time.MIN_TIME;

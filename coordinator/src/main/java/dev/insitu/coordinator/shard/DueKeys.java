@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.protocol.Time;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,11 @@ final class DueKeys {
     OpenKey next = queues.get(turn).iterator().next();
     queues.get(turn).remove(next);
     return next;
+  }
+
+  /** Since when the first key has waited that did not come in bulk, or {@link Time#MAX_TIME}. */
+  long urgentSinceMs() {
+    return queues.get(0).isEmpty() ? Time.MAX_TIME : queues.get(0).iterator().next().dueSinceMs;
   }
 
   long delayMs(long nowMs) {

@@ -121,7 +121,8 @@ final class LaneState {
       return;
     }
     key = key != null ? key : open(statement.key());
-    key.onlyInBulk &= from.inBulk() || kind != ShardBatch.Kind.NEWS;
+    key.onlyInBulk &=
+        kind != ShardBatch.Kind.RECENT && (from.inBulk() || kind != ShardBatch.Kind.NEWS);
     key.urgent |= kind != ShardBatch.Kind.REPLAYED;
     key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
     if (statement instanceof Statement.Resend resend) {
@@ -210,6 +211,10 @@ final class LaneState {
 
   int dueKeys() {
     return due.size();
+  }
+
+  long urgentSinceMs() {
+    return due.urgentSinceMs();
   }
 
   long delayMs() {

@@ -3,12 +3,13 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Time;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +23,13 @@ public final class Shard {
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
-  private final AtomicInteger unapplied = new AtomicInteger();
+  /** When each batch in the mailbox was delivered. */
+  private final Queue<Long> deliveredMs = new ConcurrentLinkedQueue<>();
+
   private @Nullable ShardProcessor processor;
 
   private volatile Interest interest = Interest.STATEMENTS;
-  private volatile int dueKeys;
+  private volatile long dueSinceMs = Time.MAX_TIME;
   private volatile ShardStats stats = ShardStats.NONE;
 
   /** When the shard wants a batch even if there are no statements for it. */
@@ -53,9 +56,9 @@ public final class Shard {
     return stats;
   }
 
-  /** How many statements and keys wait for a turn. */
-  public int backlog() {
-    return unapplied.get() + dueKeys;
+  /** Since when a batch or an urgent key has been waiting, or {@link Time#MAX_TIME}. */
+  public long waitingSinceMs() {
+    return Math.min(dueSinceMs, Objects.requireNonNullElse(deliveredMs.peek(), Time.MAX_TIME));
   }
 
   /** Starts to evaluate, with no state but the checkpoint. The batch gives the lanes. */
@@ -73,15 +76,14 @@ public final class Shard {
         });
   }
 
-  public void deliver(ShardBatch batch) {
-    int statements = batch.statements().stream().mapToInt(some -> some.list().size()).sum();
-    unapplied.addAndGet(statements);
+  public void deliver(ShardBatch batch, long nowMs) {
+    deliveredMs.add(nowMs);
     post(
         () -> {
           if (processor != null) {
             processor.apply(batch);
           }
-          unapplied.addAndGet(-statements);
+          deliveredMs.remove();
         });
   }
 
@@ -155,7 +157,7 @@ public final class Shard {
     }
     boolean more = processor != null && processor.work();
     interest = processor == null ? Interest.STATEMENTS : processor.interest();
-    dueKeys = processor == null ? 0 : processor.dueKeys();
+    dueSinceMs = processor == null ? Time.MAX_TIME : processor.urgentSinceMs();
     scheduled.set(false);
     if (more || !mailbox.isEmpty()) {
       schedule();

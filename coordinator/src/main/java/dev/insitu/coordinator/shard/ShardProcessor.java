@@ -102,6 +102,7 @@ final class ShardProcessor {
     boolean returned = progress.update(batch.sites());
     if (returned) {
       coverage.forgetLookups();
+      coverage.setLoading(true);
     }
     batch.statements().forEach(this::apply);
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
@@ -209,8 +210,12 @@ final class ShardProcessor {
     return progress.checkpoint(received, rescanSinceBeat);
   }
 
-  int dueKeys() {
-    return lanes.values().stream().mapToInt(LaneState::dueKeys).sum();
+  long urgentSinceMs() {
+    long sinceMs = Time.MAX_TIME;
+    for (LaneState lane : lanes.values()) {
+      sinceMs = Math.min(sinceMs, lane.urgentSinceMs());
+    }
+    return sinceMs;
   }
 
   ShardStats stats() {

@@ -19,7 +19,7 @@ class LookupQueueTest {
 
   private final SiteStream one = new SiteStream(new SiteId(0, "s0"));
   private final SiteStream other = new SiteStream(new SiteId(1, "s1"));
-  private final LookupQueue queue = new LookupQueue(2);
+  private final LookupQueue queue = new LookupQueue();
   private long nowMs;
 
   LookupQueueTest() {
@@ -87,7 +87,7 @@ class LookupQueueTest {
   private void begin(int... slots) {
     IntStream.of(slots).forEach(queue::add);
     nowMs += 1000;
-    queue.beginRound(List.of(one, other), nowMs);
+    queue.beginRound(List.of(one, other), 2, nowMs);
   }
 
   private void answer(SiteStream... sites) {

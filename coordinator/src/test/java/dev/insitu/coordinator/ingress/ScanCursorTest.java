@@ -83,7 +83,7 @@ class ScanCursorTest {
 
     cursor.retain(Shards.only(0));
     assertThat(cursor.isDone()).isTrue();
-    assertThat(cursor.isUnderWay()).isFalse();
+    assertThat(cursor.bytesUnderWay()).isZero();
     assertThat(cursor.sinceBeat()).isEqualTo(Long.MAX_VALUE);
   }
 

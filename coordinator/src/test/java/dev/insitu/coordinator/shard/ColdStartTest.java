@@ -90,7 +90,7 @@ class ColdStartTest implements Workers {
     int level = LANE.allowance(RULE, TOPOLOGY.roster(), SECOND.name());
     allowances =
         allowances.with(LANE, RULE, SECOND, Steps.NONE.raise(Time.MIN_TIME, NOW_MS / 2, level));
-    shard.deliver(batch(true, List.of()));
+    shard.deliver(batch(true, List.of()), NOW_MS);
     takeTurns();
     assertThat(asked).contains(SECOND);
   }
@@ -100,7 +100,7 @@ class ColdStartTest implements Workers {
     allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
     acquire(batch(true, List.of()));
     takeTurns();
-    shard.deliver(batch(true, claims(Lane.STANDARD_CLAIM), false));
+    shard.deliver(batch(true, claims(Lane.STANDARD_CLAIM), false), NOW_MS);
 
     assertThat(takeTurns()).isEqualTo(1);
   }
@@ -112,7 +112,7 @@ class ColdStartTest implements Workers {
     List<Statement.OfKey> claims = claims(Level.WHOLE + 1);
     acquire(batch(true, claims));
     for (int beat = 0; beat < 20; beat++) {
-      shard.deliver(batch(true, List.of()));
+      shard.deliver(batch(true, List.of()), NOW_MS);
       turns.remove().run();
     }
 
