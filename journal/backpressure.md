@@ -70,6 +70,22 @@ a giant key, a huge sum, a wide predicate, forty new rules, a flood of matches, 
 Up to five clusters ran side by side on 32 cores, at a load average of 14 to 33.
 That build accepted events up to 5 s over the hour, which the first attack needs at twice its size. We took that back, since the promise is to refuse them.
 
+## Memory is not a rate
+
+A coordinator that was over its memory budget at first only cut the site's rate, to 25 pushes a second, and to none at 1.5 times the budget. The 25 were meant for
+light sources. But a fair queue gives a flood all that the others leave, and what it pushes stays for over an hour. In `FloodTest` the flood took the whole
+reserve (258,806 bytes at a budget of 170,000), after which light sources were refused as well.
+
+| option | |
+| --- | --- |
+| no rate at all above the budget | not built: it stops the light sources too |
+| a smaller reserve | not built: the flood only fills it sooner |
+| refuse the sources with the largest part of the site's pushes | not built: a quiet site's only source has all of them, and a flood under ever new names makes the light source the largest |
+| **a leaky bucket for each source, which stops leaking while the source is refused** (`HeavySources`) | the flood stops within a tenth of the budget, and the light source goes on |
+
+A source is heavy once it has pushed 1,000 events more than 10 a second allow. That rate lies well under the 25, so that a flood which begins during a shortage
+becomes heavy too. The refusal lasts for 10 s after a coordinator's last word, which outlasts a takeover and still frees a site that is cut off.
+
 ## What it does not do
 
 - A key whose events all arrive in the same reports as a flood, at one site or at the same several, waits its turn among the flood's keys.

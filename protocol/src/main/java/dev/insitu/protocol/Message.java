@@ -240,6 +240,16 @@ public sealed interface Message {
   record Backpressure(int leastRate) implements Message {
     /** Tells a site that sends thousands of statements a second that it may try more. */
     public static final Backpressure NONE = new Backpressure(Integer.MAX_VALUE);
+
+    /** Memory is over its budget. Heavy sources must stop, and the others share this rate. */
+    public static final Backpressure MEMORY_SHORT = new Backpressure(25);
+
+    /** The room for light sources is used up as well. */
+    public static final Backpressure MEMORY_FULL = new Backpressure(0);
+
+    public boolean isForMemory() {
+      return equals(MEMORY_SHORT) || equals(MEMORY_FULL);
+    }
   }
 
   // Among coordinators.

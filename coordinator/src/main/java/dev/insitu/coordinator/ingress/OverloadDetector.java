@@ -25,10 +25,7 @@ public final class OverloadDetector {
    */
   private static final int HEAVY_RATE = 1_500;
 
-  /** What a site may push each second while memory is short, which is enough for light sources. */
-  private static final int TRICKLE = 25;
-
-  /** With this share of the budget held, not even the trickle is allowed. */
+  /** With this share of the budget held, light sources are refused too. */
   private static final double HARD_LIMIT = 1.5;
 
   /** What one site has sent in this round. */
@@ -104,10 +101,14 @@ public final class OverloadDetector {
   /** The sites with less than an equal share may still fill it, which adds at most one budget. */
   private void addOverBudget(List<ShardStats> shards, Map<SiteId, Integer> leastRates) {
     long heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
+    Message.Backpressure pressure =
+        heldBytes > HARD_LIMIT * budgetBytes
+            ? Message.Backpressure.MEMORY_FULL
+            : Message.Backpressure.MEMORY_SHORT;
     for (SiteId site : heldBytes > budgetBytes ? sites.all() : List.<SiteId>of()) {
       long ofSite = shards.stream().mapToLong(shard -> shard.heldBytesOf(site)).sum();
       if (ofSite > budgetBytes / sites.all().size()) {
-        leastRates.put(site, heldBytes > HARD_LIMIT * budgetBytes ? 0 : TRICKLE);
+        leastRates.put(site, pressure.leastRate());
       }
     }
   }

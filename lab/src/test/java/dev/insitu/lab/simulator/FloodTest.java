@@ -66,11 +66,16 @@ class FloodTest {
     flood(60);
     assertThat(throttles).isZero();
 
-    flood(600);
-    assertThat(refusals).isGreaterThan(200);
-    assertThat(mostHeldBytes()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 7 / 4);
+    flood(500);
+    assertThat(throttled("flooded")).isEqualTo(3);
+    assertThat(mostHeldBytes()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 11 / 10);
 
-    pass(Time.LATEST_MS + 50 * 60_000);
+    pass(Time.LATEST_MS);
+    assertThat(throttled("flooded")).isEqualTo(3);
+    assertThat(save("flooded", "flood", IntStream.of(strangers))).isFalse();
+    pass(20 * 60_000);
+    assertThat(throttled("flooded")).isZero();
+    pass(20 * 60_000);
     assertThat(mostHeldBytes()).isLessThan(BUDGET_BYTES / 100);
     refusals = 0;
     flood(60);
@@ -95,11 +100,13 @@ class FloodTest {
 
   @Test
   void aSiteThatIsCutOffSavesAgain() {
-    flood(400);
+    flood(300);
+    assertThat(throttled("flooded")).isEqualTo(3);
     assertThat(refusals).isPositive();
 
     world.topology.teams().forEach(team -> world.fabric.cut(team.name(), "flooded"));
-    flood(10);
+    pass(11_000);
+    assertThat(throttled("flooded")).isZero();
     refusals = 0;
     flood(60);
     assertThat(refusals).isZero();
@@ -107,7 +114,7 @@ class FloodTest {
 
   @Test
   void theSiteStaysThrottledWhenOneMemberDies() {
-    flood(400);
+    flood(300);
     world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
         .limit(1)
@@ -118,15 +125,14 @@ class FloodTest {
     assertThat(strangers).isEqualTo(before);
   }
 
-  /** A standby holds no copy of the events, so the flood may go on until it is full as well. */
   @Test
-  void aStandbyThatTakesOverThrottlesTheSiteInTheEnd() {
-    flood(400);
+  void theSiteStaysThrottledWhenTheActiveLocationDies() {
+    flood(300);
     world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
         .forEach(Machine::kill);
-    flood(600);
     int before = strangers;
+
     flood(60);
     assertThat(strangers).isEqualTo(before);
   }
@@ -144,6 +150,7 @@ class FloodTest {
         assertThat(save("quiet", "switch", IntStream.of(clock))).isTrue();
       }
       pass(1_000);
+      assertThat(throttled("quiet") + throttled("idle")).isZero();
     }
   }
 
@@ -164,6 +171,13 @@ class FloodTest {
     saved.addAll(calls);
     member.save(encoded);
     return true;
+  }
+
+  /** How many of the site's members admit less than the flood. */
+  private long throttled(String site) {
+    return world.sites.get(site).stream()
+        .filter(member -> member.site().admission().pushLimit() < FLOOD_PER_SECOND)
+        .count();
   }
 
   private long mostHeldBytes() {

@@ -43,6 +43,7 @@ public final class AdmissionControl {
   private final int beatMs;
   private final FairQueue filter = new FairQueue(USUAL_FILTER_RATE);
   private final FairQueue pushes;
+  private final HeavySources heavy = new HeavySources();
   private final List<Charge> unshared = new ArrayList<>();
   private boolean hasRoomForRules = true;
   private long polledMs;
@@ -69,7 +70,8 @@ public final class AdmissionControl {
     if (!filter.admits(charge.source(), load.filterUnits())) {
       return Verdict.FILTER_IS_BUSY;
     }
-    if (load.pushes() > 0 && !pushes.admits(charge.source(), load.pushes())) {
+    if (load.pushes() > 0
+        && (heavy.refuses(charge.source()) || !pushes.admits(charge.source(), load.pushes()))) {
       return Verdict.COORDINATORS_ARE_BUSY;
     }
     add(charge);
@@ -94,6 +96,7 @@ public final class AdmissionControl {
   private void add(Charge charge) {
     filter.add(charge.source(), charge.load().filterUnits());
     pushes.add(charge.source(), charge.load().pushes());
+    heavy.add(charge.source(), charge.load().pushes());
   }
 
   public void receive(Message.Backpressure pressure) {
@@ -101,6 +104,9 @@ public final class AdmissionControl {
       pushes.confirm();
     } else {
       pushes.slowDown(pressure.leastRate());
+    }
+    if (pressure.isForMemory()) {
+      heavy.onShortage();
     }
   }
 
@@ -145,6 +151,7 @@ public final class AdmissionControl {
     if (inBeatMs >= beatMs) {
       filter.endBeat(inBeatMs / 1000.0);
       pushes.endBeat(inBeatMs / 1000.0);
+      heavy.drain(inBeatMs);
       inBeatMs = 0;
     }
     // Two commits make every report somewhat late. A queue builds once it misses the next beat.

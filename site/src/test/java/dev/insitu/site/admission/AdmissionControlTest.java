@@ -98,6 +98,27 @@ class AdmissionControlTest {
   }
 
   @Test
+  void whileMemoryIsShortTheSourceThatFilledItGetsNothing() {
+    run(5, tick -> offer("flood", FLOOD));
+    pushed.clear();
+    run(3_600, this::offerWhileMemoryIsShort);
+    assertThat(pushed).containsOnlyKeys("light");
+    assertThat(refused).containsOnlyKeys("flood");
+
+    run(11, tick -> {});
+    assertThat(offer("flood", FLOOD)).isTrue();
+  }
+
+  @Test
+  void aFloodThatBeginsWhileMemoryIsShortIsStopped() {
+    run(120, this::offerWhileMemoryIsShort);
+    pushed.clear();
+    run(600, this::offerWhileMemoryIsShort);
+    assertThat(pushed).containsOnlyKeys("light");
+    assertThat(refused).containsOnlyKeys("flood");
+  }
+
+  @Test
   void silenceRaisesNoLimit() {
     run(20, tick -> offer("flood", FLOOD));
     assertThat(member.pushLimit()).isEqualTo(8_000);
@@ -148,6 +169,14 @@ class AdmissionControlTest {
       member.receive(new Message.Backpressure(100));
     } else {
       member.receive(Message.Backpressure.NONE);
+    }
+  }
+
+  private void offerWhileMemoryIsShort(int tick) {
+    member.receive(Message.Backpressure.MEMORY_SHORT);
+    offer("flood", ONE_CALL);
+    if (tick % 20 == 0) {
+      offer("light", ONE_CALL);
     }
   }
 
