@@ -56,6 +56,7 @@ public final class AlertLogStateMachine {
   private final RecordLog records;
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
+  private final RecentEvidence evidence;
 
   private final List<CommandMap<?>> maps = new ArrayList<>();
   private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
@@ -84,6 +85,7 @@ public final class AlertLogStateMachine {
     this.records = new RecordLog(store);
     this.alerted = new AlertedEndsIndex(store);
     this.unrevised = new UnrevisedAlerts(store);
+    this.evidence = new RecentEvidence(records);
     load();
   }
 
@@ -146,14 +148,14 @@ public final class AlertLogStateMachine {
     return alerted.of(rule, key);
   }
 
-  /** Whether the alert's rule is known, and no other alert stands for its match. */
+  /** Whether the alert's rule is known, its window is not pending, and its match has no alert. */
   public boolean isDue(Command.Alert alert) {
     return isDue(alert, alertedEnds(alert.rule(), alert.key()));
   }
 
   private boolean isDue(Command.Alert alert, AlertedEnds ends) {
     Rule rule = ruleOf(alert).orElse(null);
-    if (rule == null) {
+    if (rule == null || evidence.contradicts(alert, rule.withinMs())) {
       return false;
     }
     Long near = ends.higher(alert.endMs() - rule.quietMs());
@@ -223,6 +225,7 @@ public final class AlertLogStateMachine {
     records.load();
     alerted.load();
     unrevised.load();
+    evidence.load();
     rulebook = new Rulebook(store);
     votes.values().forEach(rulebook::found);
     ruleSet = rulebook.ruleSet();
@@ -272,6 +275,7 @@ public final class AlertLogStateMachine {
           POSITION_ROW,
           done == commands.size() ? Rows.of(index, 0) : Rows.of(appliedIndex, done));
       store.write(batch);
+      evidence.expire();
       // Its readers look into the store, so it is published only now.
       if (rulebook.catalog().version() != catalog().version() || !isFounded()) {
         ruleSet = rulebook.ruleSet();
@@ -441,6 +445,7 @@ public final class AlertLogStateMachine {
     if (!alert.unheard().isEmpty()) {
       unrevised.add(batch, records.written(), alert);
     }
+    evidence.add(records.written(), alert);
     records.append(batch, alert);
   }
 
