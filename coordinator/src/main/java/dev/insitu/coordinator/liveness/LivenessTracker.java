@@ -45,6 +45,10 @@ public final class LivenessTracker {
   private long fitSinceMs = Time.MAX_TIME;
   private long joinedMs;
   private long servedMs;
+
+  /** After a long outage of the coordinators, what was known of the sites says nothing. */
+  private boolean stale;
+
   private long clusterMs;
 
   /**
@@ -158,6 +162,8 @@ public final class LivenessTracker {
   private void update() {
     long awakeMs = clock.awakeMs();
     servedMs = view.assignment().isServing() ? awakeMs : servedMs;
+    boolean wasStale = stale;
+    stale = awakeMs - servedMs > Timeouts.ALERT_DEADLINE_MS;
     // A member that has just started listens first, so that it knows what the others know.
     fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS;
     fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.MAX_TIME;
@@ -167,7 +173,7 @@ public final class LivenessTracker {
     settled = awakeMs - fitSinceMs > Timeouts.ROUND_TRIP_MS;
     own = status(own.silent());
     List<List<MemberStatus>> heard = heard();
-    if (!heard.equals(known) || settled != wasSettled) {
+    if (!heard.equals(known) || settled != wasSettled || stale != wasStale) {
       decide(heard);
       known = heard();
     }
@@ -187,9 +193,6 @@ public final class LivenessTracker {
       elector.takeOverIfDue(locations, clusterMs);
     }
     own = status(own.silent());
-    // After a long outage of the coordinators, what was known of the sites says nothing.
-    boolean stale =
-        !view.assignment().isServing() && clock.awakeMs() - servedMs > Timeouts.ALERT_DEADLINE_MS;
     view = views.next(stale ? null : view, locations(heard()), elector);
   }
 
@@ -243,8 +246,10 @@ public final class LivenessTracker {
   /** Each location's gateway of an overdue site probes it. */
   private void suspectOverdue(long awakeMs) {
     Assignment assignment = view.assignment();
-    for (MemberStatus member :
-        assignment.isServing() ? known.get(assignment.activeLocation()) : List.<MemberStatus>of()) {
+    if (!assignment.isServing()) {
+      return;
+    }
+    for (MemberStatus member : known.get(assignment.activeLocation())) {
       for (String site : member.ingress().overdue()) {
         int position = views.positionOf(site);
         if (position >= 0 && assignment.gateways().get(location).get(position).equals(node)) {
@@ -252,6 +257,7 @@ public final class LivenessTracker {
         }
       }
     }
+    prober.dropUnsuspected(awakeMs);
   }
 
   private void sendHeartbeats(long awakeMs) {

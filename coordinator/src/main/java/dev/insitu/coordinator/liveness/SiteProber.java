@@ -21,6 +21,10 @@ final class SiteProber {
     final List<String> members;
     long sinceMs;
     long sentMs = Time.MIN_TIME;
+    long suspectedMs;
+
+    /** Since when the active location has not called the site overdue. */
+    long unsuspectedSinceMs = Time.MAX_TIME;
 
     /** The best answer so far, and when it came. */
     Message.ProbeAck.@Nullable State state;
@@ -42,10 +46,29 @@ final class SiteProber {
     this.network = network;
   }
 
-  /** Starts to probe the site at this position, until it is found working or is given up. */
+  /** Starts to probe the site at this position, until it works, is heard again or is given up. */
   void suspect(int site, long nowMs) {
     Topology.Group group = topology.sites().get(site);
-    sites.computeIfAbsent(group.name(), unused -> new Probing(group.members(), nowMs));
+    Probing probing =
+        sites.computeIfAbsent(group.name(), unused -> new Probing(group.members(), nowMs));
+    probing.suspectedMs = nowMs;
+    probing.unsuspectedSinceMs = Time.MAX_TIME;
+  }
+
+  /**
+   * Stops probing the sites that are no longer overdue. Their answers may only be queued behind
+   * what the gateway is receiving, and must not count as silence when they are next overdue. A new
+   * gateway gets a heartbeat's time to renew the suspicions of the last.
+   */
+  void dropUnsuspected(long nowMs) {
+    for (Probing probing : sites.values()) {
+      if (probing.suspectedMs != nowMs) {
+        probing.unsuspectedSinceMs = Math.min(probing.unsuspectedSinceMs, nowMs);
+      }
+    }
+    sites
+        .values()
+        .removeIf(probing -> nowMs - probing.unsuspectedSinceMs >= Timeouts.HEARTBEAT_INTERVAL_MS);
   }
 
   void receive(String site, Message.ProbeAck ack, long nowMs) {
