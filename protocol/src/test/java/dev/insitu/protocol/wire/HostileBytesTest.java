@@ -35,11 +35,14 @@ class HostileBytesTest {
     } catch (WireException refused) {
       // The messages before the bad one still count.
     }
-    LinkEncoder encoder = new LinkEncoder(BEAT_MS);
+    List<Object> repeats = new ArrayList<>();
+    LinkEncoder encoder = LinkCodecTest.encoderThatNotes(repeats);
     LinkDecoder decoder = new LinkDecoder(BEAT_MS);
     for (Message message : messages) {
-      assertThat(inKeyOrder(decoder.decode(encoder.encode(message)), true))
-          .isEqualTo(inKeyOrder(message, true));
+      repeats.clear();
+      Message decoded = decoder.decode(encoder.encode(message));
+      boolean pushesMayPass = !repeats.isEmpty();
+      assertThat(inKeyOrder(decoded, pushesMayPass)).isEqualTo(inKeyOrder(message, pushesMayPass));
     }
   }
 

@@ -182,7 +182,7 @@ class LinkCodecTest {
   }
 
   /** A repeat is a push that is coded as a reference to another lane's push of the same event. */
-  private static LinkEncoder encoderThatNotes(List<Object> repeats) {
+  static LinkEncoder encoderThatNotes(List<Object> repeats) {
     return new LinkEncoder(
         BEAT_MS,
         new LinkContext(),
