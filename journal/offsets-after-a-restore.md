@@ -19,14 +19,21 @@ only the chosen ones were built.
 | An epoch that readers send with their offset | Readers that know only `from` and `Last-Event-ID` would stay unprotected. |
 | **The voters look at their own disks** | It costs nothing, needs no site, and is known before anything is served. |
 
-The [vote gate](vote-gate.md) already tells the very files that a member last wrote from a copy. A committed entry is on a majority of the disks, so
+The [vote gate](vote-gate.md) already tells a member's own, [intact](accepting-a-loss.md) files from a copy. A committed entry is on a majority of the disks, so
 nothing is lost while a majority are intact. Otherwise each doubtful member appends a `Restored` command before it counts as caught up. A crash in
 between leaves it doubtful, so the command can't be skipped. It names the index at which the log ended, and so the three of one restore make one gap.
 
 Empty disks look like a new cluster. There the sites still give it away, by a catalog that the log doesn't know.
 
-The price is a false alarm when most voters reboot at once, since that is also how a rolled-back volume looks. We prefer that to silence. A file system that is rolled back
-without a reboot is still missed unless a rule had changed. For that case the Kafka sink keeps its own check of when its newest record was raised.
+A volume that was rolled back looks just like one that has lost power. Our first version took both for a restore, so every power cut of the voters made offsets jump and reported a loss
+that had not happened. It now takes both for a restart, as a site does. The price is that a rolled-back volume is missed, unless a rule had changed or the operator deletes the marks.
+For that case the Kafka sink keeps its own check of when its newest record was raised. Only a witness outside the voters could tell the two apart.
+
+Two restores leave the mark of an intact disk valid, and are found by the mark of the last write. A tool such as `rsync -a` skips unchanged files, but gives that mark
+a modification time before its change time. And a log that has lost its end stops short of the entry that the mark names.
+
+The coordinators at first waited for `force-vote` if two disks were lost and the third was not, as a site does. That added nothing: the voters go on from the same log and
+write the same gap either way, and the sites still have the last hour's events. They now wait only for an absent voter.
 
 ## How far to jump
 

@@ -31,8 +31,8 @@ others for their term and their last entry. Unless it can [prove its disk](#prov
 3. Until then it votes, for itself too, only if it has heard from **every** member, and only for a log
    at least as complete as the best of theirs. This is how a new group starts, or one that lost
    power, or two of three that restarted together.
-4. If a majority of the members have empty or copied disks, none of those gets as far as step 1, unless the group is new.
-   [Only the operator can accept that loss](accepting-a-loss.md).
+4. If a majority of the members have empty or copied disks, none of those gets as far as step 1, unless the group is new or is the coordinators', which [records a restore](offsets-after-a-restore.md) instead.
+   At a site, [only the operator can accept that loss](accepting-a-loss.md).
 
 Why 3 is safe: take an entry that was acknowledged before the member started, and of which a copy
 survives. Its holder is among those who answered. By Raft's usual argument, a log whose last entry is

@@ -47,7 +47,7 @@ final class Member {
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("log-worker", true));
   private volatile Optional<RaftNode> raft = Optional.empty();
-  private CompletableFuture<Void> catchUp = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Boolean> caughtUp = CompletableFuture.completedFuture(false);
   private CompletableFuture<Void> scrub = CompletableFuture.completedFuture(null);
   private OptionalLong restoredAt = OptionalLong.empty();
   private long ticks;
@@ -82,7 +82,8 @@ final class Member {
     boolean hasPeers = !settings.others().isEmpty();
     folder.create();
     try {
-      return new LogStore(folder, SnapshotFiles.checkLatest(folder), hasPeers, this::fail);
+      LogPosition snapshot = SnapshotFiles.checkLatest(folder);
+      return new LogStore(folder, snapshot, hasPeers, gate.isRestorable(), this::fail);
     } catch (DamagedFileException damage) {
       if (!hasPeers) {
         throw damage;
@@ -92,7 +93,7 @@ final class Member {
           damage.getMessage(),
           folder.damaged());
       folder.setAside();
-      return new LogStore(folder, LogPosition.NONE, true, this::fail);
+      return new LogStore(folder, LogPosition.NONE, true, gate.isRestorable(), this::fail);
     }
   }
 
@@ -108,16 +109,30 @@ final class Member {
       startRaft(gate.termFloor().getAsLong());
     } else if (gate.termFloor().orElse(0) > store.term()) {
       // An override has raised the floor since Raft started.
+      restoredAt = monitor.restores.restoredAt(true);
+      caughtUp = CompletableFuture.completedFuture(false);
       raft.orElseThrow().stand(gate.termFloor().getAsLong());
     }
     appends.tick();
-    if (raft.isPresent() && !gate.isOpen() && catchUp.isDone()) {
-      catchUp = announceRestore().thenCompose(announced -> barriers.await()).thenRun(gate::open);
+    if (raft.isPresent() && !gate.isOpen() && caughtUp.isDone()) {
+      if (caughtUp.join()) {
+        // The mark comes first, so that a member that has ever served is intact after any crash.
+        store.markAsCurrent();
+        gate.open();
+      } else {
+        caughtUp =
+            announceRestore()
+                .thenCompose(announced -> barriers.await())
+                .handle((applied, failure) -> failure == null);
+      }
     }
     if (gate.trustsDisk()) {
       store.markAsCurrent();
-    } else if (gate.isForced() && store.term() >= gate.termFloor().orElseThrow()) {
-      // The new generation is on the disk, so a restart need not ask the operator again.
+    } else if (gate.isForced()
+        && !gate.isRestorable()
+        && store.term() >= gate.termFloor().orElseThrow()) {
+      // The new generation is on the disk, so a restart need not ask the operator again. A
+      // restorable group records a loss by an entry instead, which may not be committed yet.
       store.markAsIntact();
     }
     if (++ticks % TICKS_A_SECOND == 0 && gate.isOpen() && scrub.isDone()) {
@@ -136,7 +151,7 @@ final class Member {
   }
 
   private void startRaft(long termFloor) throws IOException {
-    restoredAt = monitor.restores.restoredAt();
+    restoredAt = monitor.restores.restoredAt(gate.isForced());
     // A vote for itself stands in for any that this member may have cast in that term.
     if (termFloor == 0 || termFloor < store.term() || store.saveTerm(termFloor, settings.self())) {
       raft = Optional.of(new RaftNode(settings, store, peers, monitor, queue, workers, this::fail));

@@ -89,8 +89,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /**
      * The entry by which to tell all replicas that the log may have lost what followed this index,
-     * because most members have started on copied or empty disks. Each of those appends it before
-     * it serves, perhaps more than once. Unlike the other calls, this one comes on any thread.
+     * because most members have started on copied or empty disks, or a vote was forced. Each of
+     * those appends it before it serves, perhaps more than once. Unlike the other calls, this one
+     * comes on any thread.
      */
     default Optional<byte[]> restoreEntry(long lastIndex) {
       return Optional.empty();

@@ -42,6 +42,7 @@ final class Group implements AutoCloseable {
   final Map<List<String>, Relay> relays = new ConcurrentHashMap<>();
   BiConsumer<Long, String> onApply = (index, text) -> {};
   IntFunction<VoteGate> gates = VoteGate::new;
+  boolean recordsRestores;
   final Authority authority;
 
   private final Path root;
@@ -97,6 +98,7 @@ final class Group implements AutoCloseable {
   void start(String name) throws IOException {
     tapes.put(name, new Tape());
     tape(name).onApply = onApply;
+    tape(name).recordsRestores = recordsRestores;
     disks.put(name, new LogFolder(root.resolve(name)));
     logs.put(
         name, RaftLog.open(settings(name), disks.get(name), tape(name), replicas.get(name), gates));

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,6 +17,7 @@ import java.util.function.BiConsumer;
 /** A replica that keeps the text of its entries, and answers each with its index. */
 final class Tape implements ReplicatedLog.Replica {
   static final String POISON = "poison";
+  static final String RESTORED = "restored";
 
   final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
   final AtomicInteger resets = new AtomicInteger();
@@ -23,6 +25,9 @@ final class Tape implements ReplicatedLog.Replica {
 
   /** For each generation but the first, the texts that came before it. */
   final List<List<String>> beforeGenerations = new CopyOnWriteArrayList<>();
+
+  /** Whether it has the log record a restore, as the coordinators do. */
+  boolean recordsRestores;
 
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
@@ -42,6 +47,11 @@ final class Tape implements ReplicatedLog.Replica {
   public void reset() {
     entries.clear();
     resets.incrementAndGet();
+  }
+
+  @Override
+  public Optional<byte[]> restoreEntry(long lastIndex) {
+    return recordsRestores ? Optional.of(Group.bytes(RESTORED)) : Optional.empty();
   }
 
   @Override

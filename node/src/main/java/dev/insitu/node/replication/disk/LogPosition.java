@@ -2,9 +2,9 @@ package dev.insitu.node.replication.disk;
 
 /** The term and index of an entry, ordered as Raft orders logs by their last entries. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
-  /** The end of an empty log. Terms and indexes count from 1. */
   private static final int GENERATION_SHIFT = 32;
 
+  /** The end of an empty log. Terms and indexes count from 1. */
   public static final LogPosition NONE = new LogPosition(0, 0);
 
   @Override

@@ -38,9 +38,18 @@ public final class LogStore implements AutoCloseable {
   private volatile String vote = "";
   private volatile @Nullable WriteMark mark;
 
-  /** Opens and checks the files. The caller has checked the snapshot, which ends at that entry. */
+  /**
+   * Opens and checks the files. The caller has checked the snapshot, which ends at that entry.
+   *
+   * @param restorable whether the group goes on by itself after a loss. Only then does a log that
+   *     has lost its end stop being intact, since torn writes must not stop a group.
+   */
   public LogStore(
-      LogFolder folder, LogPosition snapshot, boolean hasPeers, Consumer<Throwable> onFailure)
+      LogFolder folder,
+      LogPosition snapshot,
+      boolean hasPeers,
+      boolean restorable,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.folder = folder;
     this.snapshot = snapshot;
@@ -53,6 +62,10 @@ public final class LogStore implements AutoCloseable {
             folder.current(), "the entries before " + log.firstIndex() + " are missing");
       }
       loadTerm();
+      if (WriteMark.wasPutBack(markFile())
+          || (restorable && WriteMark.isAhead(markFile(), last()))) {
+        new IntactMark(folder).remove();
+      }
       intact = new IntactMark(folder).isValid();
       previousRun = WriteMark.consume(markFile(), term, last()).orElse(0);
     } catch (IOException e) {

@@ -22,6 +22,7 @@ import java.util.UUID;
 final class WriteMark implements AutoCloseable {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int BYTES = 6 * Long.BYTES;
+  private static final int LAST_ENTRY_OFFSET = 3 * Long.BYTES;
 
   /**
    * Inodes are stamped by a clock that ticks every 10 ms at worst. The tolerance must be shorter
@@ -52,6 +53,25 @@ final class WriteMark implements AutoCloseable {
   }
 
   /**
+   * Whether the mark was restored together with its modification time. Tools that skip unchanged
+   * files do that, and so leave the {@link IntactMark} valid. Our own writes set both of the
+   * inode's times alike, and a power cut keeps or loses them together.
+   */
+  static boolean wasPutBack(Path path) throws IOException {
+    return Files.exists(path)
+        && changedMs(path) - Files.getLastModifiedTime(path).toMillis() > STAMP_TOLERANCE_MS;
+  }
+
+  /** Whether the mark names a later entry than this one, which was therefore once durable. */
+  static boolean isAhead(Path path, LogPosition last) throws IOException {
+    if (!Files.exists(path) || Files.size(path) != BYTES) {
+      return false;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path)).position(LAST_ENTRY_OFFSET);
+    return new LogPosition(bytes.getLong(), bytes.getLong()).compareTo(last) > 0;
+  }
+
+  /**
    * Deletes the mark. Returns the run that wrote it, if it is no copy and the member's files still
    * hold all that it names.
    */
@@ -61,18 +81,21 @@ final class WriteMark implements AutoCloseable {
         return OptionalLong.empty();
       }
       ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
-      long changedMs = ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
       long identity = bytes.getLong();
       long run = bytes.getLong();
       return identity == identityOf(path)
               && bytes.getLong() <= term
               && new LogPosition(bytes.getLong(), bytes.getLong()).compareTo(last) <= 0
-              && Math.abs(changedMs - bytes.getLong()) <= STAMP_TOLERANCE_MS
+              && Math.abs(changedMs(path) - bytes.getLong()) <= STAMP_TOLERANCE_MS
           ? OptionalLong.of(run)
           : OptionalLong.empty();
     } finally {
       Files.deleteIfExists(path);
     }
+  }
+
+  private static long changedMs(Path path) throws IOException {
+    return ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
   }
 
   private static long identityOf(Path path) throws IOException {

@@ -70,7 +70,7 @@ public final class ElectionMonitor {
     this.gate = gate;
     this.replicaProgress = replicaProgress;
     this.disk = new StallDetector(settings.profile().stallLimitMs);
-    this.restores = new RestoreDetector(settings.majority(), store.previousRun != 0, store.last());
+    this.restores = new RestoreDetector(settings.majority(), store.isIntact(), store.last());
     this.poll = new StatusPoll(settings.others(), clock);
     this.succession =
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
@@ -228,7 +228,7 @@ public final class ElectionMonitor {
   /** The members without an intact disk, if they are so many that they wait for the operator. */
   public List<String> withLostDisks() {
     Map<String, MemberStatus> statuses = new TreeMap<>(poll.answersSince(freshSinceMs()));
-    if (!gate.mayHaveLostEntries(status(false), statuses.values())) {
+    if (!gate.needsOperator(status(false), statuses.values())) {
       return List.of();
     }
     statuses.put(settings.self(), status(false));

@@ -8,7 +8,8 @@ import java.util.OptionalLong;
 /**
  * Tells a starting member whether its group may have lost committed entries. Each of those is on a
  * majority of the disks, so none is lost if a majority of the members are intact: they have the
- * very files that they last wrote, or have caught up since. Safe for concurrent use.
+ * very files on which they once caught up, whether or not they have lost power since. Safe for
+ * concurrent use.
  *
  * <p>Only a member that is not intact itself needs to look, and it hears from the others before it
  * starts Raft. They can't start without hearing from it either, so the status with which it first
@@ -16,13 +17,13 @@ import java.util.OptionalLong;
  */
 public final class RestoreDetector {
   private final int majority;
-  private final boolean hasOwnFiles;
+  private final boolean intact;
   private final LogPosition ownLastEntry;
   private final Map<String, MemberStatus> firstOfRun = new HashMap<>();
 
-  RestoreDetector(int majority, boolean hasOwnFiles, LogPosition ownLastEntry) {
+  RestoreDetector(int majority, boolean intact, LogPosition ownLastEntry) {
     this.majority = majority;
-    this.hasOwnFiles = hasOwnFiles;
+    this.intact = intact;
     this.ownLastEntry = ownLastEntry;
   }
 
@@ -33,17 +34,18 @@ public final class RestoreDetector {
   /**
    * The index at which the log now ends, if it may once have been longer. Ask when this member may
    * start Raft. If all disks are empty there is no answer, since a new group looks just the same.
+   *
+   * @param forced whether the operator has let it start without hearing from everyone. An absent
+   *     member may then hold entries that are on no other disk, however intact those look.
    */
-  public synchronized OptionalLong restoredAt() {
-    long intact =
-        firstOfRun.values().stream()
-            .filter(status -> status.caughtUp() || status.previousRun() != 0)
-            .count();
+  public synchronized OptionalLong restoredAt(boolean forced) {
+    boolean complete =
+        intact || firstOfRun.values().stream().filter(MemberStatus::intact).count() >= majority;
     LogPosition last =
         firstOfRun.values().stream()
             .map(MemberStatus::lastEntry)
             .reduce(ownLastEntry, LogPosition::max);
-    return hasOwnFiles || intact >= majority || last.equals(LogPosition.NONE)
+    return (complete && !forced) || last.equals(LogPosition.NONE)
         ? OptionalLong.empty()
         : OptionalLong.of(last.index());
   }

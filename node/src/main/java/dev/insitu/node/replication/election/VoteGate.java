@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It votes once it has caught up from a leader. Before that it votes, for itself too, only if
  *       it has heard from every member, and only for a log as complete as the best of theirs.
  *   <li>Hearing from everyone is not enough if so many disks have been emptied or copied that an
- *       acknowledged entry may have been on those alone. Only the operator can accept that loss.
+ *       acknowledged entry may have been on those alone. Only the operator can accept that loss,
+ *       unless the group is restorable.
  * </ul>
  *
  * <p>After an {@link #override} the member starts in a new {@link LogPosition#generation}, so the
@@ -50,8 +51,8 @@ public class VoteGate {
   /**
    * A gate for a group of this size.
    *
-   * @param restorable whether the group may start from copies on all of its members, because its
-   *     replica finds out by itself what they lack
+   * @param restorable whether the group goes on by itself from copied or empty disks, because its
+   *     replica records the loss that the {@link RestoreDetector} finds
    */
   public VoteGate(int members, boolean restorable) {
     this.restorable = restorable;
@@ -75,7 +76,7 @@ public class VoteGate {
     proven |= answers.stream().filter(MemberStatus::vouches).count() >= majority - 1;
     // A member with an intact disk need not wait, as it finds no majority without the others.
     boolean everyone =
-        answers.size() == members - 1 && (own.intact() || !mayHaveLostEntries(own, answers));
+        answers.size() == members - 1 && (own.intact() || !needsOperator(own, answers));
     if (everyone) {
       overridden = false;
       bestLog = bestOf(answers);
@@ -97,12 +98,16 @@ public class VoteGate {
     }
   }
 
-  /** Whether some majority has no intact disk among them, and the group is not simply new. */
-  boolean mayHaveLostEntries(MemberStatus own, Collection<MemberStatus> answers) {
+  public boolean isRestorable() {
+    return restorable;
+  }
+
+  /** Whether some majority has no intact disk, in a group that is neither new nor restorable. */
+  boolean needsOperator(MemberStatus own, Collection<MemberStatus> answers) {
     List<MemberStatus> all = Stream.concat(Stream.of(own), answers.stream()).toList();
     long intact = all.stream().filter(MemberStatus::intact).count();
-    boolean startsAnew = intact == 0 && (restorable || bestOf(all).equals(LogPosition.NONE));
-    return all.size() - intact >= majority && !startsAnew;
+    boolean isNew = intact == 0 && bestOf(all).equals(LogPosition.NONE);
+    return all.size() - intact >= majority && !isNew && !restorable;
   }
 
   private static LogPosition bestOf(Collection<MemberStatus> statuses) {

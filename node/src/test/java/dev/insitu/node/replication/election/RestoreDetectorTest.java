@@ -48,7 +48,7 @@ class RestoreDetectorTest {
     RestoreDetector detector = new RestoreDetector(2, own == Disk.OWN, own.last());
     detector.meet("b", second.status(1));
     detector.meet("c", third.status(2));
-    assertThat(detector.restoredAt().isPresent()).isEqualTo(lost);
+    assertThat(detector.restoredAt(false).isPresent()).isEqualTo(lost);
   }
 
   @Test
@@ -57,6 +57,6 @@ class RestoreDetectorTest {
     detector.meet("b", Disk.EMPTY.status(1));
     detector.meet("c", Disk.EMPTY.status(2));
     detector.meet("b", Disk.CAUGHT_UP.status(1));
-    assertThat(detector.restoredAt()).isEmpty();
+    assertThat(detector.restoredAt(false)).isEmpty();
   }
 }

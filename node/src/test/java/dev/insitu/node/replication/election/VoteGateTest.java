@@ -99,14 +99,23 @@ class VoteGateTest {
 
   @Test
   void withTwoDisksLostItNeitherFollowsNorVotes() {
-    for (boolean restorable : List.of(false, true)) {
-      for (MemberStatus other : List.of(EMPTY, notIntact(3, BEST))) {
-        VoteGate gate = new VoteGate(3, restorable);
-        gate.learn(EMPTY, List.of(other, member(3, BEST, true)), LONG_AFTER_START_MS);
-        assertThat(gate.termFloor()).isEmpty();
-        assertThat(gate.admitsCandidate(BEST)).isFalse();
-      }
+    for (MemberStatus other : List.of(EMPTY, notIntact(3, BEST))) {
+      VoteGate gate = new VoteGate(3);
+      gate.learn(EMPTY, List.of(other, member(3, BEST, true)), LONG_AFTER_START_MS);
+      assertThat(gate.termFloor()).isEmpty();
+      assertThat(gate.admitsCandidate(BEST)).isFalse();
     }
+  }
+
+  @Test
+  void aRestorableGroupGoesOnFromTheBestLogOnceAllHaveAnswered() {
+    VoteGate gate = new VoteGate(3, true);
+    gate.learn(EMPTY, List.of(notIntact(2, SHORT)), LONG_AFTER_START_MS);
+    assertThat(gate.termFloor()).isEmpty();
+    gate.learn(EMPTY, List.of(notIntact(2, SHORT), member(3, BEST, true)), LONG_AFTER_START_MS);
+    assertThat(gate.termFloor()).hasValue(3);
+    assertThat(gate.admitsCandidate(SHORT)).isFalse();
+    assertThat(gate.admitsCandidate(BEST)).isTrue();
   }
 
   @Test

@@ -1,0 +1,137 @@
+package dev.insitu.node.replication;
+
+import static dev.insitu.node.replication.Group.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.election.VoteGate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A group like the coordinators' needs no command after a restore, and records only real ones. */
+class RestorableGroupTest {
+  enum Disk {
+    OWN,
+    /** A power cut has taken the one file that is never synced. */
+    UNPOWERED,
+    COPY,
+    /** A copy that is put back with its times, by a tool that skips unchanged files. */
+    SYNCED,
+    /** The end of the log has rotted. */
+    SHORTENED,
+    EMPTY
+  }
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({
+    "OWN, OWN, OWN, false",
+    "UNPOWERED, UNPOWERED, UNPOWERED, false",
+    "COPY, UNPOWERED, UNPOWERED, false",
+    "COPY, COPY, COPY, true",
+    "COPY, EMPTY, OWN, true",
+    "SYNCED, SYNCED, SYNCED, true",
+    "SHORTENED, SHORTENED, SHORTENED, true"
+  })
+  void itStartsByItselfAndRecordsWhetherEntriesMayBeLost(Disk m0, Disk m1, Disk m2, boolean lost)
+      throws Exception {
+    try (Group group = restorableGroup()) {
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "early", 3, 100));
+      for (String name : group.names) {
+        group.copyDisk(name, name + ".copy");
+      }
+      List<String> late = group.writeSeries("m0", "late", 3, 100);
+      group.assertAllHold(late);
+      group.stopAll();
+      harm(group, "m0", m0);
+      harm(group, "m1", m1);
+      harm(group, "m2", m2);
+
+      group.startAll();
+      group.assertAllHold(lost ? List.of("early2", Tape.RESTORED) : late);
+      assertThat(group.tape("m0").texts().contains(Tape.RESTORED)).isEqualTo(lost);
+    }
+  }
+
+  @Test
+  void aForcedVoteIsRecordedEvenOnADiskThatLooksIntact() throws Exception {
+    try (Group group = restorableGroup()) {
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "early", 3, 100));
+      group.stop("m2");
+      Files.move(root.resolve("m2"), root.resolve("unplugged"));
+      group.start("m2");
+      group.awaitCaughtUp(group.names);
+      group.setLinks("m1", Relay.State.CUT);
+      group.write("m0", "lost");
+      group.stop("m0");
+      group.stop("m2");
+      group.wipeDisk("m2");
+      Files.move(root.resolve("unplugged"), root.resolve("m2"));
+      group.setLinks("m1", Relay.State.OPEN);
+      group.start("m2");
+
+      await("the forced vote", () -> group.log("m2").forceVote());
+      group.awaitCaughtUp(List.of("m2"));
+      assertThat(group.tape("m2").texts()).contains(Tape.RESTORED).doesNotContain("lost");
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aMemberIsIntactBeforeItServes() throws Exception {
+    try (Group group = restorableGroup()) {
+      for (String name : group.names) {
+        group.start(name);
+      }
+      Path mark = filesOf("m0").resolve("intact");
+      while (!group.log("m0").isCaughtUp()) {
+        Thread.onSpinWait();
+      }
+      assertThat(Files.exists(mark)).isTrue();
+    }
+  }
+
+  private Group restorableGroup() throws IOException {
+    Group group = new Group(root, 3);
+    group.gates = members -> new VoteGate(members, true);
+    group.recordsRestores = true;
+    return group;
+  }
+
+  private void harm(Group group, String name, Disk disk) throws IOException {
+    Path mark = filesOf(name).resolve("mark");
+    Path segment = filesOf(name).resolve("segment-000000000000000001");
+    switch (disk) {
+      case OWN -> {}
+      case UNPOWERED -> Files.write(mark, new byte[0]);
+      case COPY -> group.copyDisk(name + ".copy", name);
+      case SYNCED -> {
+        for (Path file : List.of(mark, segment)) {
+          Files.delete(file);
+          Files.copy(filesOf(name + ".copy").resolve(file.getFileName()), file);
+          Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 1000));
+        }
+      }
+      case SHORTENED ->
+          Files.writeString(
+              segment, Files.readString(segment, ISO_8859_1).replace("late1", "late?"), ISO_8859_1);
+      case EMPTY -> group.wipeDisk(name);
+    }
+  }
+
+  private Path filesOf(String name) {
+    return new LogFolder(root.resolve(name)).current();
+  }
+}
