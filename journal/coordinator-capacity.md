@@ -23,6 +23,27 @@ The simulated coordinators had no budget, so we did not see refusals or their ab
 
 The change packs keys of up to 256 events and sites, where it was 64, and leaves the key's own text out of each event.
 
+### Without near copies
+
+We measured again at c7568e5, where an owner's teammate keeps no copy. The rules and the method were the same, with one coordinator in each location and a reading every five minutes.
+The machine was busy, so the runs are smaller, and some were stopped early. Those at 20 sites cut the allowances into 400 shares. Each row is one run, at its highest reading.
+
+| storm | sites | phones | minutes played | live objects | the owner's estimate | the estimate, scaled to 30 million phones |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mixed` | 20 | 8,000 | 180 | 3.0 MB | 2.4 MB | 8.8 GB |
+| `mixed` | 20 | 24,000 | 180 | 5.1 MB | 4.5 MB | **5.6 GB** |
+| `mixed` | 400 | 40,000 | 90 | 9.0 MB | 7.1 MB | 5.3 GB |
+| `storm` | 20 | 8,000 | 110 | 4.1 MB | 3.6 MB | 13.5 GB |
+| `storm` | 20 | 24,000 | 50 | 7.5 MB | 7.3 MB | **9.1 GB** |
+
+The last column is in proportion to the phones, and is uncertain. A few watched phones that call very often have more than 256 events, so they are not packed, and each of their
+events counts 256 bytes. They make up about half of the estimate or more, and a small sample may have too many or too few. The line through the two sizes at 20 sites gives 4.0 GB for `mixed`
+and 6.9 GB for `storm`. Packing such keys in pieces would save most of that half, and was not tried. Again no budget was set, so the absence of refusals follows from the estimate.
+
+The budget was a third of the heap, which would make 17 GB for `mixed`. That share left room for the copies, which the estimate did not count: live objects were 1.2 times the estimate,
+and now grow by no more than it does. At **two fifths**, a full budget therefore takes no more heap than before. A half would be too much, since light sources may add half a budget, and costly
+verdicts a quarter of the heap. So `mixed` needs 14 GB and meets the aim of 16, and `storm` needs 23 GB and misses it. We did not flood a real process at the new share.
+
 ## Pushed events a core-second
 
 Eight real sites pushed every event (`central`) to coordinators that were pinned to their cores, with no added delay. All events were of a
