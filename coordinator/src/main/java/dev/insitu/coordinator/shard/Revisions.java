@@ -47,6 +47,9 @@ final class Revisions {
     final WindowFetch window;
     final Set<SiteId> unheard = new HashSet<>();
 
+    /** Those of them that have been back, though they may have left again. */
+    final Set<SiteId> wereBack = new HashSet<>();
+
     boolean prefetched;
     AlertProposer.@Nullable Ticket ticket;
 
@@ -138,7 +141,9 @@ final class Revisions {
     advance(task, context);
     if (task.unheard.isEmpty()
         || task.alert.endMs() < context.horizonMs()
-        || task.prefetched && context.unheard().containsAll(task.unheard)) {
+        || task.prefetched
+            && context.unheard().containsAll(task.unheard)
+            && Collections.disjoint(task.wereBack, task.unheard)) {
       drop(task);
     }
   }
@@ -190,8 +195,9 @@ final class Revisions {
 
   private void advance(Task task, EvaluationContext context) {
     Command.Alert alert = task.alert;
+    boolean expiring = alert.endMs() < context.nowMs() - Time.LATEST_MS;
     Set<SiteId> back = new HashSet<>(task.unheard);
-    back.removeAll(context.unheard());
+    back.removeIf(site -> !context.hears(site) && !(expiring && task.wereBack.contains(site)));
     // Only once they have reported up to their return is all known that they saved while away.
     long returnedMs =
         back.stream()
@@ -204,19 +210,18 @@ final class Revisions {
         || (task.ticket != null && !task.ticket.isDone())) {
       return;
     }
+    task.wereBack.addAll(back);
     if (back.stream().noneMatch(task.window::involves)) {
       task.unheard.removeAll(back);
     } else {
-      revise(
-          task,
-          back,
-          alert.endMs() < context.nowMs() - Time.LATEST_MS ? lastResort(task, context) : context);
+      revise(task, back, expiring ? lastResort(task, context) : context);
     }
   }
 
   /**
    * A revision waits for every site that is known to take part. If one left after the alert and is
    * still away when the window is about to expire, the revision is as of that site's last report.
+   * The same goes for a site that the alert left out, and that came back only for a while.
    */
   private EvaluationContext lastResort(Task task, EvaluationContext context) {
     List<SiteId> lost = new ArrayList<>();

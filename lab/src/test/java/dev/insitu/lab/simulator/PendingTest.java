@@ -177,6 +177,28 @@ class PendingTest {
     assertThat(stage.alerts().get(1).probability()).isCloseTo(0.972, within(1e-9));
   }
 
+  @Test
+  void aRevisionIsMadeEvenIfItsTwoSitesAreNeverHeardAtOnce() {
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(3_000);
+    stage.cut("s1");
+    stage.pass(3_000);
+    stage.heal("s0");
+    stage.pass(10_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.heal("s1");
+    stage.pass(Time.LATEST_MS);
+
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+    assertThat(stage.alerts().get(1).probability()).isCloseTo(0.972, within(1e-9));
+  }
+
   private List<PendingWindow> pending() {
     return stage.pending(stage.world.coordinators.get(0), 10);
   }
