@@ -4,6 +4,7 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.PauseMonitor;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Message;
@@ -36,6 +37,12 @@ public final class SiteGateway {
     /** The next report that it wants, or {@link Message.Subscribe#LATEST}. */
     long cursorOf(SiteId site);
   }
+
+  /**
+   * A site is not given up for so long after a live gateway has handed it over. Its line may still
+   * be full of what that one asked for. After a death, the session timeout has let the line drain.
+   */
+  private static final long HANDOVER_MS = 2 * Timeouts.SESSION_TIMEOUT_MS;
 
   private final String node;
   private final Topology topology;
@@ -106,7 +113,7 @@ public final class SiteGateway {
     Assignment before = view.assignment();
     view = later;
     if (before != later.assignment()) {
-      resubscribe(before.epoch() != later.assignment().epoch());
+      resubscribe(before);
     }
     unreachable.removeIf(site -> !isOwn(site) && !later.unreachable().contains(site));
     later.unreachable().stream().filter(site -> !isOwn(site)).forEach(unreachable::add);
@@ -175,7 +182,7 @@ public final class SiteGateway {
       String site = subscription.site.name();
       if (subscription.isOverdue(slackMs / 2, awakeMs)) {
         subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
-        if (view.silent().contains(site)) {
+        if (view.silent().contains(site) && awakeMs >= subscription.sparedUntilMs) {
           unreachable.add(site);
         } else if (!unreachable.contains(site)) {
           late.add(site);
@@ -200,8 +207,9 @@ public final class SiteGateway {
     return subscriptions.containsKey(sites.named(site));
   }
 
-  private void resubscribe(boolean newEpoch) {
+  private void resubscribe(Assignment before) {
     Assignment assignment = view.assignment();
+    boolean newEpoch = before.epoch() != assignment.epoch();
     for (int position = 0; position < sites.all().size(); position++) {
       SiteId site = sites.all().get(position);
       if (!assignment.gatewayOf(position).equals(node)) {
@@ -217,6 +225,9 @@ public final class SiteGateway {
                 assignment.epoch(),
                 owner.cursorOf(site),
                 dropped.remove(site) || subscriptions.containsKey(site));
+        if (assignment.members().contains(before.gatewayOf(position))) {
+          fresh.sparedUntilMs = clock.awakeMs() + HANDOVER_MS;
+        }
         subscriptions.put(site, fresh);
         fresh.tryAllPaths(carriersOf(position), 0, clock.awakeMs());
       }

@@ -26,6 +26,9 @@ final class SiteSubscription {
   final SiteId site;
   final int position;
 
+  /** The site is not given up before this, however silent it is. */
+  long sparedUntilMs = Time.MIN_TIME;
+
   private final String node;
   private final List<String> members;
   private final Network network;

@@ -1,0 +1,91 @@
+package dev.insitu.coordinator.ingress;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.coordinator.liveness.ClusterView;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Script;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** c1 follows c0 as the gateway of a site whose answers to probes have not come. */
+class SiteGatewayTest implements Network, SiteGateway.Owner {
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Topology.Group("s0", List.of("s0a"))),
+          List.of(new Topology.Group("here", List.of("c0", "c1"))),
+          Topology.DEFAULT_BEAT_MS);
+
+  @Test
+  void afterADeathTheSiteIsGivenUpAtOnce() {
+    assertThat(givenUpAfterMs(List.of("c1"))).isZero();
+  }
+
+  @Test
+  void afterAHandoverItsLineGetsTimeToDrain() {
+    assertThat(givenUpAfterMs(List.of("c0", "c1")))
+        .isBetween(Timeouts.SESSION_TIMEOUT_MS, Timeouts.ALERT_DEADLINE_MS / 2);
+  }
+
+  private long givenUpAfterMs(List<String> alive) {
+    AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    AlertProposer proposer = new AlertProposer(entry -> new CompletableFuture<>());
+    Script script = Script.parse("CREATE STREAM calls (caller TEXT);");
+    SiteGateway gateway =
+        new SiteGateway(
+            "c1",
+            TOPOLOGY,
+            new SiteIds(TOPOLOGY),
+            this,
+            log,
+            new CatalogBootstrap("c1", TOPOLOGY, script, Plan.ADAPTIVE, log, proposer),
+            new IncarnationCheck(log, proposer),
+            view(List.of("c0", "c1"), "c0"),
+            this);
+    gateway.follow(view(alive, "c1"));
+    for (long nowMs = 0; nowMs < Timeouts.ALERT_DEADLINE_MS; nowMs += 10) {
+      gateway.poll(nowMs);
+      if (gateway.unreachable().contains("s0")) {
+        return nowMs;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private static ClusterView view(List<String> alive, String gateway) {
+    Assignment assignment =
+        new Assignment(
+            1, true, 0, alive, List.of(), Map.of(), Shards.NONE, List.of(List.of(gateway)), "c0");
+    return new ClusterView(assignment, Set.of("s0"), Set.of(), Set.of(), 0, 0);
+  }
+
+  @Override
+  public void send(String node, Message message) {}
+
+  @Override
+  public boolean isCongested(String node) {
+    return false;
+  }
+
+  @Override
+  public void receive(SiteId site, Message share) {}
+
+  @Override
+  public long cursorOf(SiteId site) {
+    return Message.Subscribe.LATEST;
+  }
+}
