@@ -8,6 +8,8 @@ import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ final class LookupQueue {
   private final List<IntSortedSet> waiting =
       Stream.<IntSortedSet>generate(IntLinkedOpenHashSet::new).limit(Shards.COUNT).toList();
   private final int[] inFlight = new int[Shards.COUNT];
+  private final IntSet slotsInFlight = new IntOpenHashSet();
   private final List<Round> rounds = new ArrayList<>();
   private long withWaiting;
   private long begunMs = Time.MIN_TIME;
@@ -42,7 +45,11 @@ final class LookupQueue {
     return withWaiting != Shards.NONE;
   }
 
+  /** A slot that is in a round needs no other, since a site that returns must answer that one. */
   void add(int slot) {
+    if (slotsInFlight.contains(slot)) {
+      return;
+    }
     waiting.get(Slots.shardOf(slot)).add(slot);
     withWaiting |= Shards.only(Slots.shardOf(slot));
   }
@@ -56,6 +63,7 @@ final class LookupQueue {
           waiting.get(shard).clear();
           inFlight[shard] = 0;
         });
+    slotsInFlight.removeIf((int slot) -> !Shards.contains(owned, Slots.shardOf(slot)));
     for (Round round : rounds) {
       round.slots().removeIf((int slot) -> !Shards.contains(owned, Slots.shardOf(slot)));
       round.cursors().values().forEach(cursor -> cursor.retain(owned));
@@ -80,6 +88,7 @@ final class LookupQueue {
     }
     if (!sets.isEmpty()) {
       rounds.add(new Round(slots, cursors));
+      slotsInFlight.addAll(slots);
       begunMs = nowMs;
     }
   }
@@ -108,6 +117,7 @@ final class LookupQueue {
       if (round.cursors().keySet().stream().noneMatch(stream -> stream.heard)) {
         each.remove();
         round.slots().forEach((int slot) -> inFlight[Slots.shardOf(slot)]--);
+        round.slots().forEach((int slot) -> slotsInFlight.remove(slot));
         round.slots().forEach(lookedUp);
       }
     }

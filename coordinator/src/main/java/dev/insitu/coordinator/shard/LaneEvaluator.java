@@ -305,7 +305,8 @@ final class LaneEvaluator {
       key.pulls.put(rule.id(), pull);
       // Claims alone call for pulls that allowances would have spared, and not spread.
       pulls.merge(rule.id(), input.key().events().size() > 1 ? 1L : 0, Long::sum);
-    } else if (plan == null) {
+    } else if (plan == null && !decision.cutShort()) {
+      // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
       key.pulls.remove(rule.id());
     }
     if (pull != null) {

@@ -101,10 +101,19 @@ final class LaneState {
   /** Most of what lookups and snapshots bring was decided by the last owner, and is only stored. */
   private void load(SiteId site, Statement.Resend head, List<Statement.OfKey> own) {
     KeyState state = store.open(head.key());
-    own.forEach(statement -> state.apply(lane(), site, statement));
-    state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
-    if (open.containsKey(head.key()) || head.changedFromMs() < Time.MAX_TIME) {
-      reopen(open(head.key()), Span.from(head.changedFromMs()));
+    OpenKey key = open.get(head.key());
+    boolean again = key != null && key.loaded.contains(site);
+    // A snapshot reaches back less far than a lookup, and must not undo one or a fetch.
+    if (!again || state.isMissing(site, head.fromMs())) {
+      own.forEach(statement -> state.apply(lane(), site, statement));
+      state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+    }
+    if (key != null || head.changedFromMs() < Time.MAX_TIME) {
+      key = open(head.key());
+      if (!again) {
+        key.loaded.add(site);
+      }
+      reopen(key, Span.from(head.changedFromMs()));
     } else {
       store.close(state, evictBeforeMs());
     }

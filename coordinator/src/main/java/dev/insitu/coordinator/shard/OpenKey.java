@@ -4,6 +4,7 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
@@ -55,6 +56,9 @@ final class OpenKey {
 
   final KeyState state;
   final List<Proposed> proposed = new ArrayList<>(0);
+
+  /** The sites whose lookup or snapshot of the key has come since it was opened. */
+  final List<SiteId> loaded = new ArrayList<>(0);
 
   /** By the id of the lane's member, since several versions of a rule share its name. */
   final Map<Integer, Background> background = new LinkedHashMap<>(0);

@@ -82,6 +82,11 @@ public final class KeyState {
     return parties;
   }
 
+  /** Whether something that the site has said of this instant or a later one must be fetched. */
+  public boolean isMissing(SiteId site, long fromMs) {
+    return parties.stream().anyMatch(party -> party.site.equals(site) && party.isMissing(fromMs));
+  }
+
   /** The pushed events, in time order. */
   public List<PushedEvent> events() {
     if (!sorted) {

@@ -68,6 +68,21 @@ class LookupQueueTest {
   }
 
   @Test
+  void aSlotThatIsWantedAgainDuringItsRoundIsAskedForOnce() {
+    begin(3);
+    begin(3);
+    assertThat(queue.cursorsOf(one)).hasSize(1);
+    answer(one, other);
+    assertThat(ended()).containsExactly(3);
+
+    begin(3);
+    queue.retain(~Shards.only(0));
+    begin(3);
+    answer(one, other);
+    assertThat(ended()).containsExactly(3);
+  }
+
+  @Test
   void aFinishedSnapshotIsAsGoodAsAnAnswer() {
     begin(3);
     answer(one);

@@ -17,6 +17,7 @@ import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
@@ -117,6 +118,41 @@ class ColdStartTest implements Workers {
     }
 
     assertThat(asked.size()).isGreaterThan(claims.size() / 10);
+  }
+
+  @Test
+  void aSnapshotThatComesWhileALookupAwaitsAnotherSiteDropsNothingThatMustThenBeFetched() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    Statement.OfKey call = new Statement.Push(0, "+1", 1_000, 1, 0, List.of(new Value.Text("+1")));
+    acquire(
+        loading(
+            IntList.of(),
+            loaded(
+                new Statement.Resend(0, "+1", Time.MIN_TIME, Time.MAX_TIME, true, 1_000), call)));
+    takeTurns();
+    shard.deliver(
+        loading(
+            IntList.of(Slots.of("+1")),
+            loaded(new Statement.Resend(0, "+1", 30_000, Time.MAX_TIME, true, Time.MAX_TIME))),
+        NOW_MS);
+    takeTurns();
+
+    assertThat(asked).isEmpty();
+  }
+
+  private static ShardBatch.Statements loaded(Statement.OfKey... statements) {
+    return new ShardBatch.Statements(
+        FIRST, ShardBatch.Kind.LOADED, false, Long.MAX_VALUE, List.of(statements));
+  }
+
+  private ShardBatch loading(IntList lookedUp, ShardBatch.Statements statements) {
+    ShardBatch plain = batch(true, List.of());
+    return new ShardBatch(
+        List.of(statements),
+        lookedUp,
+        new ShardBatch.Sites(plain.sites().positions(), List.of(), Shards.ALL),
+        plain.contexts(),
+        true);
   }
 
   private static List<Statement.OfKey> claims(int level) {
