@@ -157,7 +157,7 @@ The ordeal now also changes streams, adds and removes coordinators, and has cost
     ./insitu ordeal --seed 1000003000 --seeds 2000
 
 **So the ordeal still does not pass.** Late seeds fell from 0.68% to 0.17%, and the slowest alert took 3.4 s. No seed had a missed, false or double alert. Most late seeds that we read had two faults within a second.
-One had a single fault: a gateway subscribed again and again while the site's line was full of answers to its earlier tries. The other three seeds are these.
+One had a single fault: a gateway subscribed again and again while the site's line was full of answers to its earlier tries. The other three seeds are these, and we [came back to them](wrongly-unheard.md).
 
 - 3001578 names a site without a fault as `unheard`. We did not read it. In others of its kind, the site's answers to probes waited behind its restatements.
 - 3006548 had two owners for a moment, and one passed over an event that the other had shown 20 ms before. A revision followed.
