@@ -10,6 +10,36 @@ groups:
         annotations:
           summary: No team of coordinators is active, so no alerts are raised. Sites go on saving.
 
+      - alert: InsituRuleLags
+        expr: max by (rule) (insitu_rule_lag_seconds) > 2
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Verdicts of {{ $labels.rule }} have waited {{ $value }} s. 'insitu status' says why."
+
+      # The histogram errs high by up to one beat, so an alert above 2.5 s was surely late.
+      - alert: InsituAlertsAreLate
+        expr: |
+          sum(rate(insitu_alert_latency_seconds_bucket{le="2.5"}[10m]))
+            / sum(rate(insitu_alert_latency_seconds_count[10m])) < 0.99
+        labels: {severity: warning}
+        annotations:
+          summary: More than one alert in a hundred took over 2 s.
+
+      - alert: InsituSiteLags
+        expr: max by (site) (insitu_site_lag_seconds) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The reports of {{ $labels.site }} are {{ $value }} s behind."
+
+      - alert: InsituConnectorLags
+        expr: max by (group, connector) (insitu_connector_lag_seconds) > 10
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.connector }} of {{ $labels.group }} is {{ $value }} s behind."
+
       - alert: InsituSiteUnreachable
         expr: max(insitu_unreachable_sites) > 0
         for: 2m

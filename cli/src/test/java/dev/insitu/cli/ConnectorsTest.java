@@ -88,6 +88,7 @@ class ConnectorsTest {
       checkTopics(broker, alerts);
       checkWebhook(receiver, alerts);
       checkLogs();
+      checkLagsEnd();
     } finally {
       thread.shutdownNow();
     }
@@ -218,6 +219,23 @@ class ConnectorsTest {
       assertThat(event.get("specversion").asText()).isEqualTo("1.0");
     }
     System.err.printf("%d posts accepted%n", receiver.accepted.size());
+  }
+
+  /** The lag of a connector that noted no progress would only grow. */
+  private void checkLagsEnd() throws Exception {
+    for (LocalNode node : cluster.nodes()) {
+      Caller caller = new Caller(cluster.token(), List.of(node.url()));
+      await(
+          () ->
+              caller
+                      .get("/metrics")
+                      .lines()
+                      .filter(line -> line.startsWith("insitu_connector_lag_seconds"))
+                      .mapToDouble(line -> Double.parseDouble(line.split(" ")[1]))
+                      .max()
+                      .orElseThrow()
+                  < 1);
+    }
   }
 
   private void checkLogs() throws IOException {

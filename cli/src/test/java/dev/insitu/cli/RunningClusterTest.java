@@ -225,10 +225,13 @@ class RunningClusterTest {
             .matcher(String.join(" ", rules.findValuesAsText("expr")))
             .results()
             .map(MatchResult::group)
+            // This cluster has no connectors. ConnectorsTest reads their lag.
+            .filter(name -> !name.equals("insitu_connector_lag_seconds"))
             .toList();
 
     assertThat(names).isNotEmpty();
-    assertThat(metricsOf("s0a") + metricsOf("c0")).contains(names);
+    assertThat(metricsOf("s0a") + metricsOf("c0") + metricsOf("c1") + metricsOf("c2"))
+        .contains(names);
   }
 
   private static String metricsOf(String node) throws IOException {

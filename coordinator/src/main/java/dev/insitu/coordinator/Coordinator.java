@@ -9,6 +9,7 @@ import dev.insitu.coordinator.ingress.FilterPlanner;
 import dev.insitu.coordinator.ingress.GapTracker;
 import dev.insitu.coordinator.ingress.IncarnationCheck;
 import dev.insitu.coordinator.ingress.OverloadDetector;
+import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.RecoveryScheduler;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
@@ -43,6 +44,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -93,6 +95,7 @@ public final class Coordinator {
   private final QueryServer queryServer;
 
   private ClusterView view;
+  private LongConsumer alertLatencies = latencyMs -> {};
   private long round;
   private boolean ready;
 
@@ -245,6 +248,15 @@ public final class Coordinator {
     return dispatcher.stats();
   }
 
+  public Progress progress(long nowMs) {
+    return Progress.of(topology, streams, dispatcher, nowMs);
+  }
+
+  /** The listener gets the latency of each of this coordinator's alerts, in milliseconds. */
+  public void onAlert(LongConsumer listener) {
+    alertLatencies = listener;
+  }
+
   // Links.
 
   public void receive(String from, Message message, long nowMs) {
@@ -375,6 +387,8 @@ public final class Coordinator {
       if (isActive()) {
         gaps.onWaiting(owed.site(), owed.fromMs(), nowMs);
       }
+    } else if (output instanceof ShardOutput.Alerted alerted) {
+      alertLatencies.accept(alerted.latencyMs());
     } else if (output instanceof ShardOutput.LookUp lookup) {
       recovery.lookUp(lookup.slot(), lookup.urgent());
     } else if (output instanceof ShardOutput.Replay replay) {

@@ -92,6 +92,31 @@ class NodeTest {
   }
 
   @Test
+  void anAlertIsTimedAndASiteThatStopsIsSaidToLag() throws Exception {
+    save("a", "+1,1100,1");
+    while (!coordinatorsMetrics().matches("(?s).*insitu_alert_latency_seconds_count [1-9].*")) {
+      Thread.sleep(50);
+    }
+    assertThat(coordinatorsMetrics())
+        .contains(
+            "insitu_rule_lag_seconds{rule=\"long_talk\"}", "insitu_site_lag_seconds{site=\"s0\"}");
+
+    nodes.remove("a").close();
+    nodes.remove("b").close();
+    while (!call("x", "GET", "/v1/nodes", "").toString().contains("the site s0 lags by over")) {
+      Thread.sleep(50);
+    }
+  }
+
+  private String coordinatorsMetrics() throws Exception {
+    StringBuilder all = new StringBuilder();
+    for (String name : NAMES.subList(3, 6)) {
+      all.append(attempt(name, "GET", "/metrics", "").body());
+    }
+    return all.toString();
+  }
+
+  @Test
   void rulesChangeThroughAnyCoordinator() throws Exception {
     String rule =
         "CREATE RULE busy ON calls %s PARTITION BY caller WITHIN 1 MINUTES"

@@ -14,7 +14,7 @@ record NodeReport(String seenBy, List<Node> nodes) {
   private static final String SILENT =
       "it is down or cut off; if it runs, its /ready and its log say what is wrong";
 
-  record Node(String name, String role, String group, String state, String detail) {
+  record Node(String name, String role, String group, String state, String detail, String note) {
     boolean isReady() {
       return state.equals("ready");
     }
@@ -56,6 +56,11 @@ record NodeReport(String seenBy, List<Node> nodes) {
     output.line(
         "%d of %d nodes are ready, as %s sees it."
             .formatted(nodes.stream().filter(Node::isReady).count(), nodes.size(), seenBy));
+    for (Node node : nodes) {
+      if (node.isReady() && !node.note.isEmpty()) {
+        output.line("%s is ready, and %s.".formatted(node.name, node.note));
+      }
+    }
     if (isWell()) {
       return;
     }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "status",
     description =
-        "Shows the nodes, sites and rules of a cluster. Exits with 3 unless all are well.")
+        "Shows the nodes, sites and rules of a cluster. Exits with 3 unless all are well and nothing lags.")
 public final class StatusCommand implements Callable<Integer> {
   @Mixin Target target;
 
@@ -23,15 +23,32 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    NodeReport nodes = NodeReport.fetch(coordinators);
+    NodeReport nodes;
+    try {
+      nodes = NodeReport.fetch(coordinators);
+    } catch (IOException silence) {
+      throw new IOException(
+          "detection has stopped, or the coordinators can't be reached from here: "
+              + silence.getMessage());
+    }
     ObjectNode status = Output.JSON.valueToTree(nodes);
     if (!nodes.isFromReadyNode()) {
       output.result(status, () -> nodes.print(output));
       return Failures.FOUND_WANTING;
     }
-    status.setAll((ObjectNode) coordinators.get("/v1/overview"));
-    status.remove("traffic");
-    status.set("rules", coordinators.get("/v1/rules").get("rules"));
+    try {
+      status.setAll((ObjectNode) coordinators.get("/v1/overview"));
+      status.remove("traffic");
+      status.set("rules", coordinators.get("/v1/rules").get("rules"));
+    } catch (IOException silence) {
+      output.result(
+          status.put("stopped", silence.getMessage()),
+          () -> {
+            nodes.print(output);
+            output.line("Detection has stopped: " + silence.getMessage() + ".");
+          });
+      return Failures.FOUND_WANTING;
+    }
     long reachable =
         status.get("sites").valueStream().filter(site -> site.get("reachable").asBoolean()).count();
     output.result(status, () -> print(status, nodes, reachable));

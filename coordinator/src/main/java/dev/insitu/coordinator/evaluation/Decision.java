@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param quietUntilMs the first instant from now on that no alert stands for
  */
 public record Decision(
-    List<Command.Alert> alerts,
+    List<Raised> alerts,
     @Nullable Span waiting,
     @Nullable Span pending,
     @Nullable PullPlan pull,
     boolean needsBeat,
     boolean cutShort,
-    long quietUntilMs) {}
+    long quietUntilMs) {
+
+  /** An alert, and the start of the beat in which the last of its events was saved. */
+  public record Raised(Command.Alert alert, long savedAfterMs) {}
+}

@@ -57,7 +57,7 @@ public final class KeyEvaluation {
   private final PullPlanner planner;
   private final List<PushedEvent> atUnheard;
   private final NavigableSet<Long> raised;
-  private final List<Command.Alert> alerts = new ArrayList<>(0);
+  private final List<Decision.Raised> alerts = new ArrayList<>(0);
 
   private @Nullable Span waiting;
   private boolean needsBeat;
@@ -262,7 +262,10 @@ public final class KeyEvaluation {
     if (!complete && probability < CERTAIN) {
       return false;
     }
-    alerts.add(context.alert(false, member, input.key().key(), endMs, probability, counted, work));
+    long savedBeat = counted.stream().mapToLong(PushedEvent::savedBeat).max().orElseThrow();
+    Command.Alert alert =
+        context.alert(false, member, input.key().key(), endMs, probability, counted, work);
+    alerts.add(new Decision.Raised(alert, (savedBeat - 1) * context.beatMs()));
     raised.add(endMs);
     return true;
   }

@@ -71,6 +71,11 @@ final class LaneEvaluator {
     return Map.copyOf(pulls);
   }
 
+  void collectWaits(Map<String, Wait> byRule) {
+    Wait.collect(state, byRule);
+    proposals.collectWaits(byRule);
+  }
+
   boolean hasProposals() {
     return !proposals.isEmpty();
   }

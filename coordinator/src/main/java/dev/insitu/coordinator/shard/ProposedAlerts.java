@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
 import java.util.ArrayDeque;
@@ -9,7 +10,7 @@ import java.util.Map;
 
 /** The alerts of one lane in one shard that are on their way to the log. */
 final class ProposedAlerts {
-  private record Proposal(Command.Alert alert, AlertProposer.Ticket ticket, OpenKey key) {}
+  private record Proposal(Decision.Raised raised, AlertProposer.Ticket ticket, OpenKey key) {}
 
   private final LaneState state;
   private final ShardEnvironment environment;
@@ -30,12 +31,22 @@ final class ProposedAlerts {
     proposals.values().removeIf(this::wakeAnswered);
   }
 
-  void propose(OpenKey key, Command.Alert alert) {
+  /** Merges the wait of each rule's oldest proposal into the map. */
+  void collectWaits(Map<String, Wait> byRule) {
+    proposals.forEach(
+        (rule, queue) -> {
+          long waitMs = state.context().nowMs() - queue.element().raised().alert().raisedAtMs();
+          byRule.merge(rule, new Wait(Wait.Cause.ALERT_LOG, waitMs), Wait::longer);
+        });
+  }
+
+  void propose(OpenKey key, Decision.Raised raised) {
+    Command.Alert alert = raised.alert();
     AlertProposer.Ticket ticket = environment.proposer().propose(alert);
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
     proposals
         .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
-        .add(new Proposal(alert, ticket, key));
+        .add(new Proposal(raised, ticket, key));
   }
 
   /**
@@ -46,12 +57,17 @@ final class ProposedAlerts {
   private boolean wakeAnswered(ArrayDeque<Proposal> queue) {
     while (!queue.isEmpty() && queue.element().ticket().isDone()) {
       Proposal done = queue.remove();
-      Command.Alert alert = done.alert();
+      Command.Alert alert = done.raised().alert();
+      boolean lost = environment.alertLog().isDue(alert);
+      if (!lost) {
+        long latencyMs = state.context().nowMs() - done.raised().savedAfterMs();
+        environment.output().accept(new ShardOutput.Alerted(latencyMs));
+      }
       if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
           && alert.unheard().equals(state.context().unheardNames())
-          && environment.alertLog().isDue(alert)
+          && lost
           && state.openKey(alert.key()) == done.key()) {
-        propose(done.key(), alert);
+        propose(done.key(), done.raised());
       } else {
         state.wake(done.key());
       }

@@ -20,6 +20,9 @@ public sealed interface ShardOutput {
   /** A site is back without which the keys that were mentioned since this beat were evaluated. */
   record Replay(int shard, long sinceBeat) implements ShardOutput {}
 
+  /** An alert has reached the log, at most so long after the last of its events was saved. */
+  record Alerted(long latencyMs) implements ShardOutput {}
+
   /** The shard's part of the checkpoint with this number. */
   record Checkpointed(long number, Command.Checkpoint part) implements ShardOutput {}
 }

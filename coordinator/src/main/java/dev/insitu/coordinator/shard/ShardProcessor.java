@@ -225,10 +225,12 @@ final class ShardProcessor {
     long[] heldBytes = new long[environment.sites().seats()];
     Map<Integer, Map<Integer, Long>> pulls = new HashMap<>();
     List<ShardStats.CostlyKey> costlyKeys = new ArrayList<>();
+    Map<String, Wait> waits = new HashMap<>();
     for (LaneEvaluator lane : evaluators.values()) {
       keys += lane.state.size();
       openKeys += lane.state.openKeys().size();
       delayMs = Math.max(delayMs, lane.state.delayMs());
+      lane.collectWaits(waits);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
       for (OpenKey key : lane.state.openKeys()) {
@@ -246,7 +248,7 @@ final class ShardProcessor {
       workByRule.keySet().retainAll(environment.alertLog().ruleSet().held().names());
     }
     return new ShardStats(
-        keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs);
+        keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs, waits);
   }
 
   private void earnWork() {

@@ -155,6 +155,32 @@ class ColdStartTest implements Workers {
         true);
   }
 
+  @Test
+  void anUnansweredPullCountsAsAWaitOfItsRule() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    acquire(
+        batch(
+            true, List.of(new Statement.Claim(0, "+1", Statement.ALL_RULES, 0, Level.WHOLE + 1))));
+    takeTurns();
+    long laterMs = NOW_MS + 74_000;
+    List<SitePosition> positions = List.of(position(true), position(true));
+    shard.deliver(
+        new ShardBatch(
+            List.of(),
+            IntList.of(),
+            new ShardBatch.Sites(positions, List.of(), Shards.NONE),
+            List.of(
+                EvaluationContext.of(laterMs, TOPOLOGY, LANE, SITES.all(), allowances, positions)),
+            true),
+        laterMs);
+    takeTurns();
+    shard.tick();
+    takeTurns();
+
+    assertThat(shard.stats().waitByRule())
+        .containsEntry("busy", new Wait(Wait.Cause.ANSWERS, 74_000));
+  }
+
   private static List<Statement.OfKey> claims(int level) {
     return IntStream.range(0, 20_000)
         .<Statement.OfKey>mapToObj(

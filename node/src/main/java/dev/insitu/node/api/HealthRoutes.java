@@ -61,6 +61,7 @@ final class HealthRoutes {
               json.writeStringField("group", group.name());
               json.writeStringField("state", status.state().name().toLowerCase(Locale.ROOT));
               json.writeStringField("detail", status.detail());
+              json.writeStringField("note", status.note());
               json.writeEndObject();
             }
           }

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,9 +91,13 @@ public final class Chassis implements AutoCloseable {
             certificate,
             wall,
             () -> log.unavailability().or(role::hindrance),
-            () -> appends.warning().or(role::warning).or(rulesFileCheck::warning));
+            this::warning);
     this.healthCollector =
-        new HealthCollector(config.name(), membership::topology, links, health::status);
+        new HealthCollector(
+            config.name(),
+            membership::topology,
+            links,
+            () -> health.status().withNote(role.note()));
     metrics.describe(health, certificate);
     metrics.coreCounter(
         "insitu_log_failed_appends_total",
@@ -109,6 +114,8 @@ public final class Chassis implements AutoCloseable {
     }
     metrics.describe(config.name(), links, log);
     metrics.describe(links.distant().byRule(), role::catalog);
+    connectorRunner =
+        new ConnectorRunner(role.connectors(), this::leadsLog, this::nowMs, metrics.registry());
     InetSocketAddress address = config.listen().http().resolve();
     http =
         role.serve(
@@ -117,7 +124,6 @@ public final class Chassis implements AutoCloseable {
       LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
     }
     links.open();
-    connectorRunner = new ConnectorRunner(role.connectors(), this::leadsLog, metrics.registry());
     core.repeat(POLL_MS, this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
@@ -172,6 +178,13 @@ public final class Chassis implements AutoCloseable {
     clock.reconfigure(later);
     role.reconfigure(later);
     links.reconfigure(later);
+  }
+
+  private Optional<String> warning() {
+    return Stream.of(
+            appends.warning(), role.warning(), connectorRunner.warning(), rulesFileCheck.warning())
+        .flatMap(Optional::stream)
+        .reduce((first, second) -> first + "; " + second);
   }
 
   private boolean leadsLog() {

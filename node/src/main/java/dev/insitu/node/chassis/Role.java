@@ -44,6 +44,11 @@ public interface Role {
     return Optional.empty();
   }
 
+  /** What an operator may want to know although it needs no attention, or an empty text. */
+  default String note() {
+    return "";
+  }
+
   /** Called once the core thread has ended. */
   default void close() {}
 }

@@ -42,7 +42,12 @@ public final class AlertTail {
   }
 
   /** The next records from an offset on, or from the oldest that is left. */
-  static AlertPage read(CoordinatorApi coordinator, Connector connector, long offset, int limit)
+  static AlertPage read(
+      CoordinatorApi coordinator,
+      Connector connector,
+      Connector.Assignment assignment,
+      long offset,
+      int limit)
       throws ExecutionException, InterruptedException {
     long first = coordinator.firstOffset();
     if (offset < first) {
@@ -52,8 +57,15 @@ public final class AlertTail {
           first - 1,
           connector.name());
     }
-    return coordinator
-        .records(AlertFilter.ALL, Math.max(offset, first), limit, Connector.POLL_MS)
-        .get();
+    AlertPage page =
+        coordinator
+            .records(AlertFilter.ALL, Math.max(offset, first), limit, Connector.POLL_MS)
+            .get();
+    if (page.items().isEmpty()) {
+      assignment.caughtUp();
+    } else {
+      assignment.reached(page.items().get(0).record().raisedAtMs());
+    }
+    return page;
   }
 }

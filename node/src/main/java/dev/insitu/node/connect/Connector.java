@@ -25,6 +25,12 @@ public interface Connector {
 
     /** Notes that so many more records have been dealt with for good. */
     void carried(int records);
+
+    /** Notes that no record waits that is older than this instant of cluster time. */
+    void reached(long timeMs);
+
+    /** Notes that no record waits. */
+    void caughtUp();
   }
 
   /** Names it in the log and in metrics. */

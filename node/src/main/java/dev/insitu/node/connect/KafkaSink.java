@@ -69,7 +69,8 @@ public final class KafkaSink implements Connector {
       commit(clients, new AlertPage(List.of(), offset));
       long committedMs = coordinator.monotonicMs();
       while (assignment.lasts()) {
-        AlertPage page = AlertTail.read(coordinator, this, offset, RECORDS_PER_TRANSACTION);
+        AlertPage page =
+            AlertTail.read(coordinator, this, assignment, offset, RECORDS_PER_TRANSACTION);
         // A broker forgets an offset that nobody commits, so it is renewed even without records.
         if (page.next() > offset || coordinator.monotonicMs() - committedMs > CHECKPOINT_MS) {
           commit(clients, page);

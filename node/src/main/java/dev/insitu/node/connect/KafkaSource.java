@@ -10,10 +10,12 @@ import dev.insitu.site.Receipt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -60,10 +62,12 @@ public final class KafkaSource implements Connector {
     try (KafkaClients clients = KafkaClients.open(kafka, Map.of())) {
       Map<TopicPartition, Long> bookmarks = resume(clients);
       long countedMs = site.monotonicMs();
+      Map<TopicPartition, Long> drainedMs = new HashMap<>();
       while (assignment.lasts()) {
         if (!save(clients, bookmarks, assignment)) {
           return;
         }
+        noteProgress(clients, drainedMs, assignment);
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
           if (clients.partitionsOf(source.topic()).size() != bookmarks.size()) {
@@ -71,6 +75,23 @@ public final class KafkaSource implements Connector {
           }
         }
       }
+    }
+  }
+
+  /**
+   * The producers' clocks are not trusted, so the lag counts from when each partition was last read
+   * to its end.
+   */
+  private void noteProgress(
+      KafkaClients clients, Map<TopicPartition, Long> drainedMs, Assignment assignment) {
+    Set<TopicPartition> partitions = clients.consumer().assignment();
+    for (TopicPartition partition : partitions) {
+      if (clients.consumer().currentLag(partition).orElse(1) <= 0) {
+        drainedMs.put(partition, site.clusterMs(site.monotonicMs()));
+      }
+    }
+    if (drainedMs.size() == partitions.size()) {
+      assignment.reached(Collections.min(drainedMs.values()));
     }
   }
 

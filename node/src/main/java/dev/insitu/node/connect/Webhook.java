@@ -66,12 +66,13 @@ public final class Webhook implements Connector {
         noted = offset;
         notedMs = coordinator.monotonicMs();
       }
-      AlertPage page = AlertTail.read(coordinator, this, offset, PAGE);
+      AlertPage page = AlertTail.read(coordinator, this, assignment, offset, PAGE);
       for (AlertPage.Item item : page.items()) {
         if (!assignment.lasts()) {
           return;
         }
         offset = item.offset();
+        assignment.reached(item.record().raisedAtMs());
         post(cloudEvent(item.record()));
         offset++;
         assignment.carried(1);

@@ -72,6 +72,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final WorkerPool workers;
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
+  private final LagMonitor lags;
   private OptionalLong lossFoundMs = OptionalLong.empty();
   private boolean tracking;
   private boolean active;
@@ -117,12 +118,21 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         "insitu_coordinator_active",
         "1 if it is a live member of the active location",
         () -> active ? 1 : 0);
+    lags = new LagMonitor(chassis.topology().beatMs(), metrics.registry());
+    coordinator.onAlert(lags::onAlert);
+    metrics.onCopy(this::sampleLags);
     ShardMetrics.describe(metrics, coordinator, BUDGET_BYTES);
     metrics.coreGauge(
         "insitu_alert_log_loss_timestamp_seconds",
         "When the log was last found to have been restored or emptied, or 0",
         () -> lossFoundMs.orElse(0) / 1000);
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
+  }
+
+  private void sampleLags() {
+    long nowMs = chassis.nowMs();
+    List<String> rules = logService.state().rules().stream().map(it -> it.rule().name()).toList();
+    lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
   }
 
   private Coordinator newCoordinator() {
@@ -302,7 +312,14 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> warning() {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
-        : Optional.empty();
+        : lags.warning();
+  }
+
+  @Override
+  public String note() {
+    return coordinator.loadingShards() == Shards.NONE
+        ? ""
+        : "it is still loading the sites' snapshots, and meanwhile asks for the keys that it needs";
   }
 
   @Override

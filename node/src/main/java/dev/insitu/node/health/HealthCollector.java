@@ -145,7 +145,10 @@ public final class HealthCollector {
     NodeStatus status = ownStatus.get();
     String detail = status.detail();
     return new NodeStatus(
-        self, status.state(), detail.substring(0, Math.min(LONGEST_DETAIL, detail.length())));
+        self,
+        status.state(),
+        detail.substring(0, Math.min(LONGEST_DETAIL, detail.length())),
+        status.note());
   }
 
   private void passOn(String node, Message message) {

@@ -466,13 +466,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, role, group, state, detail]
+            required: [name, role, group, state, detail, note]
             properties:
               name: {type: string}
               role: {enum: [site, coordinator]}
               group: {type: string, description: "The node's site, or coordinators."}
               state: {enum: [ready, not_ready, no_answer]}
               detail: {type: string, description: Why it is not ready or needs attention.}
+              note: {type: string, description: What is worth knowing and needs no attention.}
     Overview:
       type: object
       required: [active, records, sites, traffic]

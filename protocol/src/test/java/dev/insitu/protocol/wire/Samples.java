@@ -53,7 +53,7 @@ final class Samples {
           new Message.HealthAnswer(
               number(),
               text(),
-              new NodeStatus(text(), NodeStatus.State.values()[random.nextInt(3)], text()));
+              new NodeStatus(text(), NodeStatus.State.values()[random.nextInt(3)], text(), text()));
       case 1 -> new Message.OverviewQuery(number(), time(), flag());
       default ->
           new Message.OverviewAnswer(

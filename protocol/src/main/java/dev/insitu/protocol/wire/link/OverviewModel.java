@@ -75,7 +75,8 @@ final class OverviewModel {
     String node = text(given.node());
     long state = number(Field.STATE, given.state().ordinal());
     WireException.require(state >= 0 && state < NodeStatus.State.values().length, "unknown state");
-    return new NodeStatus(node, NodeStatus.State.values()[(int) state], text(given.detail()));
+    return new NodeStatus(
+        node, NodeStatus.State.values()[(int) state], text(given.detail()), text(given.note()));
   }
 
   private String text(String given) {

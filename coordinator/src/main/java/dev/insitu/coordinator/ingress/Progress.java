@@ -1,0 +1,46 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How far an owner of shards has come, for monitoring. An instant that is not known is {@link
+ * Time#MIN_TIME}.
+ *
+ * @param closedMsBySite the last instant of which each site's reports have been read
+ * @param watermarkMsByRule the least watermark that any of its shards has for each rule
+ * @param delayMs for how long a batch or an urgent key has been waiting for its shard
+ */
+public record Progress(
+    Map<String, Long> closedMsBySite, Map<String, Long> watermarkMsByRule, long delayMs) {
+  /** Of a coordinator that owns no shards. */
+  public static final Progress NONE = new Progress(Map.of(), Map.of(), 0);
+
+  public static Progress of(
+      Topology topology, SiteStreams streams, ShardDispatcher dispatcher, long nowMs) {
+    if (dispatcher.owned() == Shards.NONE) {
+      return NONE;
+    }
+    Map<String, Long> closed = new HashMap<>();
+    streams.all().forEach(it -> closed.put(it.site.name(), timeOf(it.closedBeat, topology)));
+    Map<String, Long> watermarks = new HashMap<>();
+    for (EvaluationContext lane : dispatcher.contexts(nowMs)) {
+      boolean recovering = (lane.recovering() & dispatcher.owned()) != Shards.NONE;
+      for (LaneRule rule : lane.lane().members()) {
+        long beat = recovering ? EvaluationContext.NOT_YET : lane.forRule(rule).asOfBeat();
+        watermarks.merge(rule.rule().name(), timeOf(beat, topology), Math::min);
+      }
+    }
+    return new Progress(closed, watermarks, dispatcher.delayMs(nowMs));
+  }
+
+  private static long timeOf(long beat, Topology topology) {
+    return beat <= Message.Scan.EVERYTHING ? Time.MIN_TIME : topology.timeOf(beat);
+  }
+}
