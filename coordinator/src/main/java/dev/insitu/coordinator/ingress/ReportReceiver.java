@@ -176,10 +176,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stream.recent.add(lost, Scan.Scope.MISSED, stream.closedBeat);
       onReconnected(stream.site);
     }
+    // A new gateway may start further back, and get old reports merged with new ones. The old
+    // events would count twice, so all are dropped, and the site restates the new ones' keys.
+    List<Statement> news = reports.first() < stream.cursor ? List.of() : reports.statements();
     // What came before the stream's start is found by the replay.
     dispatch(
         stream.site,
-        reports.statements(),
+        news,
         started ? stream.closedBeat : Long.MAX_VALUE,
         reports.answers()
                 && reports.statements().size() < Reports.BULK

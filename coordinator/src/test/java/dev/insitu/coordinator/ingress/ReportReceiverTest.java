@@ -1,0 +1,150 @@
+package dev.insitu.coordinator.ingress;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Scan;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An owner has read one call in report 1, and reports up to 2. Two calls would be a hit. */
+class ReportReceiverTest implements Workers {
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT);
+          CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 2;""");
+  private static final Topology TOPOLOGY =
+      new Topology(List.of(new Topology.Group("s0", List.of("s0a"))), List.of(), 500);
+  private static final SiteIds SITES = new SiteIds(TOPOLOGY);
+  private static final SiteId SITE = SITES.all().get(0);
+
+  /** The beat that report 0 closes. Each later report closes one more. */
+  private static final long FIRST_BEAT = 1000;
+
+  private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
+  private final List<Command> proposed = new ArrayList<>();
+  private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+  private final AlertProposer proposer =
+      new AlertProposer(
+          entry -> {
+            proposed.addAll(CommandCodec.decode(entry));
+            return new CompletableFuture<>();
+          });
+  private final SiteStreams streams = new SiteStreams(SITES);
+  private final ShardDispatcher dispatcher =
+      new ShardDispatcher(
+          TOPOLOGY, new ShardEnvironment(SITES, log, proposer, this, output -> {}), streams);
+  private final RecoveryScheduler recovery =
+      new RecoveryScheduler(TOPOLOGY, log, streams, dispatcher);
+  private final ReportReceiver receiver =
+      new ReportReceiver(
+          TOPOLOGY,
+          log,
+          streams,
+          dispatcher,
+          recovery,
+          new GapTracker(TOPOLOGY, log, proposer, streams),
+          new FilterPlanner(SITES, log, proposer),
+          new OverloadDetector(1 << 30, TOPOLOGY, SITES));
+
+  @BeforeEach
+  void readThreeReports() {
+    List<String> rules = List.of(SCRIPT.rules().get(0).text());
+    log.apply(
+        0,
+        CommandCodec.encode(
+            List.of(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0))));
+    recovery.assign(Shards.ALL, TOPOLOGY.timeOf(FIRST_BEAT));
+    receive(0, 1, new Statement.Allowance(lane().id(), lane().members().get(0).id(), Steps.NONE));
+    receive(1, 2, call(1));
+    receive(2, 3);
+  }
+
+  @Test
+  void aSecondCallIsAHit() {
+    receive(3, 4, call(3));
+
+    assertThat(proposed).hasAtLeastOneElementOfType(Command.Alert.class);
+  }
+
+  /** A new gateway subscribes from its own place, and the site merges the reports since. */
+  @Test
+  void aCallThatComesAgainAmongNewReportsIsNotCountedTwice() {
+    receive(1, 4, call(1));
+
+    assertThat(proposed).noneMatch(Command.Alert.class::isInstance);
+  }
+
+  /** Takes some reports, and lets a beat pass in which every scan finds nothing. */
+  private void receive(long first, long next, Statement... statements) {
+    long beat = FIRST_BEAT + next - 1;
+    long catalog = log.catalog().version();
+    receiver.receive(
+        SITE,
+        new Message.Reports(
+            Shards.ALL, false, first, next, beat, 0, catalog, false, List.of(statements)));
+    for (long nowMs = TOPOLOGY.timeOf(beat); nowMs < TOPOLOGY.timeOf(beat + 1); nowMs += 10) {
+      receiver.setTime(nowMs);
+      recovery.poll(
+          (site, scan) ->
+              receiver.receive(
+                  site, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of())),
+          nowMs);
+      recovery.passOnProgress();
+      dispatcher.poll(nowMs);
+      while (!turns.isEmpty()) {
+        turns.remove().run();
+      }
+      proposer.flush();
+    }
+  }
+
+  private static Scan.Page wholeOf(Message request) {
+    Scan scan = (Scan) request;
+    return new Scan.Page(scan.id(), scan.shards(), 0, Slots.END, true, 0, Time.MAX_TIME);
+  }
+
+  private Statement call(long report) {
+    long beat = FIRST_BEAT + report;
+    return new Statement.Push(
+        lane().id(), "+1", TOPOLOGY.timeOf(beat) - 1, beat, report, List.of(new Value.Text("+1")));
+  }
+
+  private Lane lane() {
+    return new Lane(log.catalog().lanes().get(0), log.catalog().streams());
+  }
+
+  @Override
+  public void execute(Runnable turn) {
+    turns.add(turn);
+  }
+
+  @Override
+  public void executeCostly(int level, String rule, CostlyTask task) {
+    throw new AssertionError("no key is costly");
+  }
+}
