@@ -112,7 +112,12 @@ public sealed interface Statement {
    */
   record Resend(
       int lane, String key, long fromMs, long untilMs, boolean cutShort, long changedFromMs)
-      implements OfKey {}
+      implements OfKey {
+    /** It replaces all, and brings no news. A lookup or a snapshot leaves this one out. */
+    public static Resend ofAll(int lane, String key) {
+      return new Resend(lane, key, Time.MIN_TIME, Time.MAX_TIME, true, Time.MAX_TIME);
+    }
+  }
 
   /** The level that the site has for every key unasked. The first one opens the rule. */
   record Allowance(int lane, int rule, Steps level) implements Statement {}

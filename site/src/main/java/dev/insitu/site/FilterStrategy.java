@@ -36,7 +36,7 @@ final class FilterStrategy {
   /** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
   private static final double EXCHANGE = 210;
 
-  /** The standby is told of each key that a site claims, at about the price of the claim. */
+  /** A standing claim is paid for again in each snapshot, and in the memory of a coordinator. */
   private static final double COPIES = 2;
 
   /** Costs are averaged over about this long. */
@@ -110,7 +110,7 @@ final class FilterStrategy {
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
     recentLightClaims *= fade;
-    // The copy for a standby is left out: it stops by itself before it could tip the balance.
+
     credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, recentIfPushed);
 
     if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {

@@ -21,13 +21,6 @@ final class KeyScanner {
   /** By {@link Notes#guessBytes}. Reports and urgent answers wait behind a page, so it is short. */
   private static final int PAGE_BYTES = 8 << 10;
 
-  /**
-   * A key comes with the pushed events of so many windows. A pull's answer reaches back one, and
-   * the windows that its events end reach back another. Older events are fetched if they are
-   * needed.
-   */
-  private static final int WINDOWS = Integer.getInteger("windows", 2);
-
   private record Found(LaneCache cache, KeyHistory history) {}
 
   private final SiteState state;
@@ -150,12 +143,21 @@ final class KeyScanner {
           new Statement.Claim(
               lane.id(), history.key, Statement.ALL_RULES, changedFromMs, Level.NONE));
     }
+    // The answer to a pull reopens windows that reach back two. A snapshot leaves the older one to
+    // be
+    // fetched if need be, but an alert that waits for a lookup has no round trip to spare.
+    long spanMs = (scan.scope() == Scan.Scope.SNAPSHOT ? 1 : 2) * lane.withinMs();
     long fromMs =
-        Math.min(
-            changedFromMs - lane.withinMs(),
-            sinceMs - KeyHistory.PROMPT_MS - WINDOWS * lane.withinMs());
-    return KeyRestatement.forScan(
-        state, cache, history, Time.floor(Math.max(Time.MIN_TIME, fromMs)), changedFromMs);
+        Math.min(changedFromMs - lane.withinMs(), sinceMs - KeyHistory.PROMPT_MS - spanMs);
+    List<Statement> whole =
+        KeyRestatement.forScan(
+            state, cache, history, Time.floor(Math.max(Time.MIN_TIME, fromMs)), changedFromMs);
+    // Most keys have only a standing claim, and leaving their heads out halves the work on a
+    // snapshot.
+    boolean plain =
+        scan.scope() != Scan.Scope.MISSED
+            && whole.get(0).equals(Statement.Resend.ofAll(lane.id(), history.key));
+    return plain ? whole.subList(1, whole.size()) : whole;
   }
 
   private int lateMinutes() {

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,19 +12,20 @@ import java.util.function.LongSupplier;
  */
 final class BulkWindow {
   /** The delay that bulk work may add to a live report. */
-  private static final long TARGET_DELAY_MS = 60;
+  private static final long TARGET_DELAY_MS = 100;
 
   private static final long STEP_MS = 100;
-  private static final int LEAST_BYTES = 1 << 10;
-  private static final int FIRST_BYTES = 4 << 10;
+private static final int MOST_SAMPLES = 1024;
+  /** A few hundred statements, so that bulk work goes on however busy the machine is. */
+private static final int LEAST_BYTES = 16 << 10;
   private static final int MOST_BYTES = 4 << 20;
 
-  private int bytes = FIRST_BYTES;
+  private final LongList linkDelaysMs = new LongArrayList();
+private int bytes = LEAST_BYTES;
   private long steppedMs;
   private boolean wasFull;
 
-  /** The least over all sites shows the queue that they share. */
-  private long leastLinkDelayMs = Long.MAX_VALUE;
+  
 
   int bytes() {
     return bytes;
@@ -30,7 +33,7 @@ final class BulkWindow {
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
   void restart() {
-    bytes = FIRST_BYTES;
+    bytes = LEAST_BYTES;
   }
 
   /** Notes that a request has had to wait for room. */
@@ -40,7 +43,7 @@ final class BulkWindow {
 
   /** Notes how much longer an answer has taken than the quickest of its site. */
   void onAnswer(long delayMs) {
-    leastLinkDelayMs = Math.min(leastLinkDelayMs, delayMs);
+    if (linkDelaysMs.size() < MOST_SAMPLES) { linkDelaysMs.add(delayMs); }
   }
 
   /** Takes how long the oldest live work has been waiting for its shard. */
@@ -48,14 +51,22 @@ final class BulkWindow {
     if (Math.abs(nowMs - steppedMs) < STEP_MS) {
       return;
     }
-    boolean answered = leastLinkDelayMs < Long.MAX_VALUE;
-    if (shardDelayMs.getAsLong() + (answered ? leastLinkDelayMs : 0) > TARGET_DELAY_MS) {
+    
+    if (shardDelayMs.getAsLong() + sharedLinkDelayMs() > TARGET_DELAY_MS) {
       bytes = Math.max(LEAST_BYTES, bytes * 2 / 3);
-    } else if (wasFull && answered) {
+    } else if (wasFull && !linkDelaysMs.isEmpty()) {
       bytes = Math.min(MOST_BYTES, bytes * 4 / 3);
     }
     steppedMs = nowMs;
     wasFull = false;
-    leastLinkDelayMs = Long.MAX_VALUE;
-  }
+    linkDelaysMs.clear(); }
+
+/**
+ * The upper quartile. The greatest delay would let one slow line hold up all sites. The least would
+ * miss a queue between two coordinators, which only the other gateway's sites pass through.
+ */
+private long sharedLinkDelayMs() {
+  linkDelaysMs.sort(null);
+  return linkDelaysMs.isEmpty() ? 0 : linkDelaysMs.getLong((linkDelaysMs.size() - 1) * 3 / 4);
+}
 }

@@ -28,8 +28,7 @@ import java.util.stream.Stream;
  * slots in flight, and so what other messages wait behind on a site's line.
  */
 final class LookupQueue {
-  /** Rounds begin at least so far apart, since each is a message to every site. */
-  private static final long GATHER_MS = 25;
+  
 
   private record Round(IntList slots, Map<SiteStream, ScanCursor> cursors) {}
 
@@ -38,10 +37,14 @@ final class LookupQueue {
   private final int[] inFlight = new int[Shards.COUNT];
   private final IntSet slotsInFlight = new IntOpenHashSet();
   private final List<Round> rounds = new ArrayList<>();
-  private long withWaiting;
+  private final long gatherMs;
+ private long withWaiting;
   private long begunMs = Time.MIN_TIME;
 
-  boolean hasWaiting() {
+  /** Rounds begin at least so far apart, since each is a message to every site. */
+ LookupQueue(long gatherMs) { this.gatherMs = gatherMs; }
+
+ boolean hasWaiting() {
     return withWaiting != Shards.NONE;
   }
 
@@ -72,7 +75,7 @@ final class LookupQueue {
 
   /** Begins a round, if slots wait and the window has room. */
   void beginRound(List<SiteStream> streams, int windowPerShard, long nowMs) {
-    if (withWaiting == Shards.NONE || Math.abs(nowMs - begunMs) < GATHER_MS) {
+    if (withWaiting == Shards.NONE || Math.abs(nowMs - begunMs) < gatherMs) {
       return;
     }
     IntList slots = new IntArrayList();
@@ -113,9 +116,9 @@ final class LookupQueue {
     for (Iterator<Round> each = rounds.iterator(); each.hasNext(); ) {
       Round round = each.next();
       round.cursors().forEach((stream, cursor) -> cursor.retain(stream.snapshot.shards()));
-      round.cursors().values().removeIf(ScanCursor::isDone);
+       round.cursors().values().removeIf(ScanCursor::isDone);
       if (round.cursors().keySet().stream().noneMatch(stream -> stream.heard)) {
-        each.remove();
+        each.remove(); 
         round.slots().forEach((int slot) -> inFlight[Slots.shardOf(slot)]--);
         round.slots().forEach((int slot) -> slotsInFlight.remove(slot));
         round.slots().forEach(lookedUp);

@@ -38,7 +38,9 @@ public final class RecoveryScheduler {
   /** These take about 640 ms of a 1 Mbit/s line, for all shards together. */
   private static final int URGENT_SLOTS_PER_SHARD = 1024;
 
-  /** These take about 80 ms. */
+  private static final long URGENT_GATHER_MS = 50;
+
+/** These take about 80 ms. */
   private static final int SLOW_SLOTS_PER_SHARD = 96;
 
   /**
@@ -62,8 +64,8 @@ public final class RecoveryScheduler {
   private final AlertLogStateMachine alertLog;
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
-  private final LookupQueue urgentLookups = new LookupQueue();
-  private final LookupQueue slowLookups = new LookupQueue();
+  private final LookupQueue urgentLookups = new LookupQueue(URGENT_GATHER_MS);
+  private final LookupQueue slowLookups = new LookupQueue(PAUSE_MS);
   private final BulkWindow window = new BulkWindow();
 
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
@@ -71,7 +73,7 @@ public final class RecoveryScheduler {
 
   private long loading;
   private long nowMs;
-  private long lastId;
+  private long lastId; 
 
   public RecoveryScheduler(
       Topology topology,
@@ -143,7 +145,8 @@ public final class RecoveryScheduler {
     }
     List<SiteStream> unfinished =
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
-    unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
+    
+ unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
     urgentLookups.beginRound(streams.all(), URGENT_SLOTS_PER_SHARD, nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {

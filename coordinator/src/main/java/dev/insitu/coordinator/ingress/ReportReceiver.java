@@ -226,7 +226,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     Scan.Page page = restated.page();
     boolean recent = scan == stream.recent;
     long sinceBeat = scan.sinceBeat();
-    if (scan.awaitsFirstPage()) {
+    if (scan.timesNextPage()) {
       recovery.onAnswer(stream, Math.max(0, nowMs - scan.askedMs()));
     }
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {

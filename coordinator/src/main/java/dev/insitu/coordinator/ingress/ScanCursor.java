@@ -35,6 +35,7 @@ final class ScanCursor {
   private long id;
 
   private boolean asked;
+ private boolean repeated;
   private long askedMs = Time.MIN_TIME;
   private long progressMs;
   private int reconnections;
@@ -90,10 +91,11 @@ final class ScanCursor {
     return askedMs;
   }
 
-  /** Whether no page has come yet since the last request. */
-  boolean awaitsFirstPage() {
-    return asked && progressMs == askedMs;
-  }
+  /**
+ * Whether the next page shows how long a request takes. After a repeat it does not, since it may
+ * answer the earlier request.
+ */
+ boolean timesNextPage() { return asked && !repeated && progressMs == askedMs; }
 
   /** Whether the next part is to be asked for, with at least this pause since the last. */
   boolean wantsMore(long pauseMs, long nowMs) {
@@ -112,7 +114,8 @@ final class ScanCursor {
   Scan request(LongSupplier ids, long askedBeat, long settledBeat, int mostBytes, long nowMs) {
     tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
     id = id == 0 ? ids.getAsLong() : id;
-    asked = true;
+    repeated = asked;
+ asked = true;
     askedBytes = mostBytes;
     askedMs = nowMs;
     progressMs = nowMs;

@@ -93,18 +93,23 @@ final class LaneState {
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
     if (from.kind() != ShardBatch.Kind.LOADED) {
       own.forEach(statement -> apply(from, statement));
-    } else if (own.get(0) instanceof Statement.Resend head && !coverage.wasLookedUp(head.key())) {
-      load(from.site(), head, own);
+    } else if (!coverage.wasLookedUp(own.get(0).key())) {
+      load(from.site(), own);
     }
   }
 
   /** Most of what lookups and snapshots bring was decided by the last owner, and is only stored. */
-  private void load(SiteId site, Statement.Resend head, List<Statement.OfKey> own) {
+  private void load(SiteId site, List<Statement.OfKey> own) {
+    Statement.Resend head =
+        own.get(0) instanceof Statement.Resend given
+            ? given
+            : Statement.Resend.ofAll(id(), own.get(0).key());
     KeyState state = store.open(head.key());
     OpenKey key = open.get(head.key());
     boolean again = key != null && key.loaded.contains(site);
     // A snapshot reaches back less far than a lookup, and must not undo one or a fetch.
     if (!again || state.isMissing(site, head.fromMs())) {
+      state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
       state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
     }

@@ -3,7 +3,7 @@
  * in a mailbox, one worker at a time takes a short turn at it, and its outputs are data. While this
  * coordinator owns the shard, a {@link dev.insitu.coordinator.shard.ShardProcessor} applies the
  * statements, and a {@link dev.insitu.coordinator.shard.LaneEvaluator} for each lane evaluates the
- * keys that they touch. While it stands by, a {@link dev.insitu.coordinator.shard.ShardReplica}
- * collects the owner's checkpoints.
+ * keys that they touch. After a takeover, its {@link dev.insitu.coordinator.shard.KeyCoverage}
+ * holds a key back until the sites have restated it.
  */
 package dev.insitu.coordinator.shard;

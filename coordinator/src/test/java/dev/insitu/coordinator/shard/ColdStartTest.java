@@ -58,6 +58,7 @@ class ColdStartTest implements Workers {
 
   private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
   private final List<SiteId> asked = new ArrayList<>();
+  private final List<Integer> lookedUp = new ArrayList<>();
   private final Shard shard =
       new Shard(
           0,
@@ -69,6 +70,8 @@ class ColdStartTest implements Workers {
               output -> {
                 if (output instanceof ShardOutput.ToSite request) {
                   asked.add(request.site());
+                } else if (output instanceof ShardOutput.LookUp lookup) {
+                  lookedUp.add(lookup.slot());
                 }
               }));
   private Allowances allowances =
@@ -104,6 +107,38 @@ class ColdStartTest implements Workers {
     shard.deliver(batch(true, claims(Lane.STANDARD_CLAIM), false), NOW_MS);
 
     assertThat(takeTurns()).isEqualTo(1);
+  }
+
+  /** The claim is harmless only by what is known, and the site that returns may know more. */
+  @Test
+  void aClaimThatComesWithTheReturnOfAnAbsentSiteIsLookedUp() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    acquire(whileSecondLoads(false, List.of()));
+    takeTurns();
+
+    shard.deliver(whileSecondLoads(true, claims(Lane.STANDARD_CLAIM).subList(0, 1)), NOW_MS);
+    takeTurns();
+
+    assertThat(lookedUp).containsExactly(Slots.of("+0"));
+  }
+
+  private ShardBatch whileSecondLoads(boolean heard, List<Statement.OfKey> fromFirst) {
+    ShardBatch usual = batch(heard, fromFirst);
+    SitePosition loading =
+        new SitePosition(
+            heard,
+            TOPOLOGY.beatOf(NOW_MS),
+            Shards.NONE,
+            Shards.ALL,
+            Time.MIN_TIME,
+            Time.MIN_TIME,
+            Time.MIN_TIME);
+    ShardBatch.Sites sites =
+        new ShardBatch.Sites(
+            List.of(position(true), loading),
+            usual.sites().unheard(),
+            heard ? Shards.ALL : Shards.NONE);
+    return new ShardBatch(usual.statements(), IntList.of(), sites, usual.contexts(), true);
   }
 
   /** Each beat has the shard look at all open keys, which must not leave the turn a few of them. */

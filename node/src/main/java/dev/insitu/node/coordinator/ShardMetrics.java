@@ -6,7 +6,7 @@ import dev.insitu.node.chassis.NodeMetrics;
 import dev.insitu.protocol.Shards;
 import java.util.function.ToLongFunction;
 
-/** The metrics of the shards that a coordinator owns or stands by for. */
+/** The metrics of the shards that a coordinator owns. */
 final class ShardMetrics {
   private ShardMetrics() {}
 

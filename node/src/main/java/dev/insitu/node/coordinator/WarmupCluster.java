@@ -39,7 +39,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class WarmupCluster implements Workers {
   private static final String COORDINATOR = "coordinator";
   private static final List<String> SITES = List.of("one", "other");
-  private static final int BEATS = 24;
+  private static final int BEATS = 30;
+ private static final int BEATS_PER_TAKEOVER = 8;
   private static final int POLLS_PER_BEAT = 10;
   private static final int KEYS_PER_BEAT = 250;
   private static final String RULES =
@@ -66,28 +67,21 @@ final class WarmupCluster implements Workers {
   private final AlertLogStateMachine alertLog =
       new AlertLogStateMachine(topology, new InMemoryStore());
   private final AlertProposer proposer = new AlertProposer(this::appendToAlertLog);
-  private final Coordinator coordinator;
+  private Coordinator coordinator = newCoordinator();
   private long index;
   private long nowMs = 1_000_000_000_000L;
 
   private WarmupCluster() {
-    coordinator =
-        new Coordinator(
-            COORDINATOR,
-            topology,
-            script,
-            Plan.ADAPTIVE,
-            Long.MAX_VALUE,
-            new Links(COORDINATOR),
-            alertLog,
-            proposer,
-            this);
     for (Topology.Group group : topology.sites()) {
       String member = group.members().get(0);
       Site site = new Site(member, topology, new Links(member), entry -> append(member, entry));
       sites.put(member, site);
       site.onLeadership(true);
     }
+  }
+
+  private Coordinator newCoordinator() {
+    return new Coordinator(COORDINATOR, topology, script, Plan.ADAPTIVE, Long.MAX_VALUE, new Links(COORDINATOR), alertLog, proposer, this);
   }
 
   /** It takes some seconds, which a node that restarts must not lose. Once a process is enough. */
@@ -101,7 +95,10 @@ final class WarmupCluster implements Workers {
   static long run() {
     WarmupCluster cluster = new WarmupCluster();
     for (int beat = 0; beat < BEATS; beat++) {
-      if (cluster.coordinator.isReady()) {
+      if (beat % BEATS_PER_TAKEOVER == BEATS_PER_TAKEOVER - 1) {
+ cluster.coordinator = cluster.newCoordinator();
+ }
+ if (cluster.alertLog.isFounded()) {
         cluster.saveMatches();
       }
       for (int poll = 0; poll < POLLS_PER_BEAT; poll++) {

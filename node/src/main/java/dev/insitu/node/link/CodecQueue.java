@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * direction. A large message is coded on another thread. It takes up to a tenth of a second, and a
  * few of those on the event loop would make a busy node's heartbeats look like a dead one's. Small
  * messages stay on the event loop, which is also the only thread that may call this class.
+ *
+ * <p>The other thread goes on with whatever is queued behind its message. On a busy machine a change
+ * of threads takes longer than most messages do, and two for each would limit a link to a few
+ * hundred messages a second.
  */
 final class CodecQueue {
-  private record Job<T extends @Nullable Object>(
-      boolean large, Supplier<T> work, Consumer<T> then) {}
+  /** After so many messages, a thread of the pool is left to other connections. */
+ private static final int MOST_JOBS_ASIDE = 64;
+
+ private record Job<T extends @Nullable Object>( boolean large, Supplier<T> work, Consumer<T> then) {}
 
   private final Executor loop;
   private final Executor pool;
@@ -25,6 +31,7 @@ final class CodecQueue {
   private final Queue<Job<?>> incoming = new ArrayDeque<>();
   private boolean busy;
   private boolean sentLast;
+ private boolean incomingDropped;
 
   CodecQueue(Executor loop, Executor pool, Consumer<RuntimeException> onFailure) {
     this.loop = loop;
@@ -33,17 +40,15 @@ final class CodecQueue {
   }
 
   <T extends @Nullable Object> void encode(boolean large, Supplier<T> work, Consumer<T> then) {
-    outgoing.add(new Job<>(large, work, then));
-    advance();
+    add(outgoing, new Job<>(large, work, then));
   }
 
   <T> void decode(boolean large, Supplier<T> work, Consumer<T> then) {
-    incoming.add(new Job<>(large, work, then));
-    advance();
+    Consumer<T> unlessDropped = result -> { if (!incomingDropped) { then.accept(result); } };
+ add(incoming, new Job<>(large, work, unlessDropped));
   }
 
-  void dropIncoming() {
-    incoming.clear();
+  synchronized void dropIncoming() { incomingDropped = true; incoming.clear();
   }
 
   /** Runs a step once all that is queued for sending has been sent. */
@@ -51,38 +56,43 @@ final class CodecQueue {
     encode(false, () -> step, Runnable::run);
   }
 
-  /** Small messages go first, and the two directions take turns with their large ones. */
+  private void add(Queue<Job<?>> jobs, Job<?> job) {
+    synchronized (this) { jobs.add(job); }
+    advance();
+  }
+
   private void advance() {
-    while (!busy && !(outgoing.isEmpty() && incoming.isEmpty())) {
+    for (Job<?> job; !busy && (job = takeNext()) != null; ) {
       busy = true;
-      boolean sends =
-          isSmall(outgoing)
-              || !isSmall(incoming) && (incoming.isEmpty() || !outgoing.isEmpty() && !sentLast);
-      Job<?> job = (sends ? outgoing : incoming).remove();
       if (job.large()) {
-        sentLast = sends;
         runAside(job);
       } else {
         finish(run(job));
+        busy = false;
       }
     }
+  }
+
+  /** Small messages go first, and the two directions take turns with their large ones. */
+  private synchronized @Nullable Job<?> takeNext() {
+    boolean sends = isSmall(outgoing) || !isSmall(incoming) && (incoming.isEmpty() || !outgoing.isEmpty() && !sentLast);
+    Job<?> job = (sends ? outgoing : incoming).poll();
+    sentLast = job != null && job.large() ? sends : sentLast;
+    return job;
   }
 
   private static boolean isSmall(Queue<Job<?>> jobs) {
     return !jobs.isEmpty() && !jobs.element().large();
   }
 
-  private void runAside(Job<?> job) {
-    execute(
-        pool,
-        () -> {
-          Runnable rest = run(job);
-          execute(
-              loop,
-              () -> {
-                finish(rest);
-                advance();
-              });
+  private void runAside(Job<?> first) {
+    execute(pool, () -> {
+          Job<?> job = first;
+          for (int left = MOST_JOBS_ASIDE; job != null; job = --left > 0 ? takeNext() : null) {
+            Runnable rest = run(job);
+            execute(loop, () -> finish(rest));
+          }
+          execute(loop, () -> { busy = false; advance(); });
         });
   }
 
@@ -100,10 +110,7 @@ final class CodecQueue {
     try {
       rest.run();
     } catch (RuntimeException failure) {
-      onFailure.accept(failure);
-    }
-    busy = false;
-  }
+      onFailure.accept(failure); } }
 
   private static void execute(Executor executor, Runnable task) {
     try {

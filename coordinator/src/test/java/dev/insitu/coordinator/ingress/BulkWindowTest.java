@@ -1,0 +1,53 @@
+package dev.insitu.coordinator.ingress;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BulkWindowTest {
+  private final BulkWindow window = new BulkWindow();
+  private final int first = window.bytes();
+  private long nowMs;
+
+  @Test
+  void itGrowsWhileItIsFullAndNothingQueues() {
+    step(10, 0, 0);
+
+    assertThat(window.bytes()).isGreaterThan(10 * first);
+  }
+
+  @Test
+  void itShrinksWhenShardsOrLinksQueueButNeverCloses() {
+    step(20, 0, 0);
+    int grown = window.bytes();
+    step(2, 100, 0);
+    assertThat(window.bytes()).isLessThan(grown / 2);
+    step(100, 0, 100);
+    assertThat(window.bytes()).isBetween(1, first);
+  }
+
+  @Test
+  void oneSlowSiteDoesNotHoldItBack() {
+    window.onAnswer(5_000);
+    step(1, 0, 0);
+
+    assertThat(window.bytes()).isGreaterThan(first);
+  }
+
+  @Test
+  void itDoesNotGrowWhileItIsUnused() {
+    window.onAnswer(0);
+    window.poll(() -> 0, 1_000);
+
+    assertThat(window.bytes()).isEqualTo(first);
+  }
+
+  private void step(int steps, long shardDelayMs, long linkDelayMs) {
+    for (int step = 0; step < steps; step++) {
+      window.onFull();
+      window.onAnswer(linkDelayMs);
+      nowMs += 100;
+      window.poll(() -> shardDelayMs, nowMs);
+    }
+  }
+}
