@@ -1,5 +1,7 @@
 # What a standby needs
 
+This design has been replaced by [recovery from an empty start](recovery-from-empty.md), which keeps no standby warm.
+
 ## The problem
 
 At 1ecc7e8 every site sent its reports to two locations. The copy was nearly half of all record bytes, it doubled the coordinators' heap, and a new

@@ -14,15 +14,15 @@ import org.junit.jupiter.api.Test;
 
 /** A site has so many keys that its snapshot takes many seconds. */
 class SiteSnapshotTest {
-  private static final int KEYS = 60_000;
+  private static final int KEYS = 240_000;
 
   private final Stage stage = new Stage(Stage.RULES);
   private final Map<String, Integer> restated = new HashMap<>();
 
   @BeforeEach
   void takeOver() {
-    for (int first = 0; first < KEYS; first += 2_000) {
-      List<String> callers = IntStream.range(first, first + 2_000).mapToObj(i -> "+" + i).toList();
+    for (int first = 0; first < KEYS; first += 8_000) {
+      List<String> callers = IntStream.range(first, first + 8_000).mapToObj(i -> "+" + i).toList();
       stage.save("s0", callers, 0.7, stage.active().nowMs());
       stage.pass(1_000);
     }
