@@ -1,0 +1,59 @@
+# Recovery from an empty start
+
+## The problem
+
+At b3b6844 there were three ways to take a shard over: from a teammate's copy, from a directory in the standby team, and from nothing.
+The first two had to be warm, and a standby team needed five minutes for that after any shard had moved. The third had every site restate every key,
+and raised no alert until all had. So the second of two failures took the slowest way, at the worst time.
+
+A run at 50 sites showed it. A coordinator died, and its location two minutes later. After two more minutes 774 matches had no alert, and the links carried
+four times the bytes of `central`. We first [made one machine show it](simulated-takeovers.md): 251 late alerts, and the slowest after 46 s.
+
+## The design
+
+A verdict on a key needs what every site has said *of that key*, and nothing else. So a new owner asks for just that, when it needs it, and loads the rest in the background.
+[The architecture](../docs/architecture.md#takeovers) lists the four scans, and [the proof](../docs/proof.md) has the invariant. We removed the copies, the directory,
+the handover between warm members, and the special state of a cold start.
+
+We kept no directory, not even as a cache. It would spare the lookups at sites that have nothing to say, for a minute or two after a takeover. It cost a quarter of all bytes on every calm day.
+It would not spare a round trip either, since the sites that it names must still be asked.
+
+## Options for pacing
+
+These figures are **simulated**, one run each, with `insitu recovery`, a `mixed` storm and lines of 1 Mbit/s.
+
+| bulk work is limited by | the slowest alert when the active location dies | commit |
+| --- | --- | --- |
+| nothing, and all verdicts wait for it | 46 s | b3b6844 |
+| a fixed window of 1 MB for each owner | 13.7 to 18.3 s, and 41 s in an older storm at 150 ms | 1a8e349 |
+| a window that follows the delay, as LEDBAT does | 1.7 to 2.2 s | c7568e5 |
+
+We had guessed that the sites' lines were the limit, and paced each site. But fifty polite sites together fill a coordinator's processors, and an urgent answer then waits
+behind snapshots in the codecs and the shards' mailboxes. No fixed window suits both a small and a large machine, so the window now measures the queue that it causes.
+
+A snapshot can carry one window of a key's events, or two. In a storm that was 14 minutes old, two took 1.39 MB for a site and one took 1.24 MB. We chose one for snapshots, where the rest can be fetched,
+and two for lookups, where an alert has no round trip to spare. Leaving out the head of a key that has only a standing claim halved the statements of a snapshot.
+
+## The model
+
+`tools/recovery.pml` has crashes during recovery, lost messages and two owners at once. Spin finds no error in three configurations of 2.1 to 3.4 million states, and catches all eight errors that we planted.
+It also found a real one that no test had, which c7568e5 mends. It does not model windows or allowances. Those are left to [the ordeal](the-ordeal.md).
+
+## On real machines
+
+These runs had 50 sites, 3.75 million phones, lines of 1 Mbit/s, round trips of 60, 90 and 120 ms, and two coordinators of four cores in each of three locations.
+
+**The first rehearsal failed, although the simulator had passed it.** The active location was killed five times, 30 s apart. Nothing was missed, but 1,287 of about 7,400 alerts were late, and the slowest took 21.5 s.
+We then killed locations by hand in a running storm, and logged each second's lookups, window and queues. Each step below is one or two takeovers, so the figures only show the direction.
+
+| what we saw | the cause | the change |
+| --- | --- | --- |
+| The compiler took two of the four cores for 15 s, and alerts took up to 5.5 s. | The warm-up at a coordinator's start had never run a takeover. | It now runs three. The slowest alert fell to 2.6 s. |
+| One owner's window grew to 700 kB while lookups took a second, and its teammate's shrank to 1 kB. | The window followed the *least* delay of all sites. Half of the sites come through the other gateway, and only they were queued. | It follows the upper quartile, and never falls below 16 kB. |
+| Lookups took over a second with the smallest window. | We blamed the two changes of thread that a link's codec made for each message, and too many rounds. | A codec thread goes on with what is queued, and rounds are 50 ms apart instead of 25. |
+| The window stayed small although nothing queued, and a snapshot took over 70 s. | By our reading, a late answer to a repeated request was timed from the repeat, so that a site's least round trip seemed to be nothing. | Such answers are not timed, as in Karn's algorithm. |
+
+The third guess was at best half right. Lookups still took 1.4 s after that change, on coordinators that had been started ten seconds before. On ones that had run for most of a minute they took 200 to 600 ms.
+The sites' lines were a tenth full and their processors mostly idle, so we put the rest down to code that was not yet compiled.
+
+REALRUN
