@@ -15,17 +15,17 @@ final class BulkWindow {
   private static final long TARGET_DELAY_MS = 100;
 
   private static final long STEP_MS = 100;
-private static final int MOST_SAMPLES = 1024;
+  private static final int MOST_SAMPLES = 1024;
+
   /** A few hundred statements, so that bulk work goes on however busy the machine is. */
-private static final int LEAST_BYTES = 16 << 10;
+  private static final int LEAST_BYTES = 16 << 10;
+
   private static final int MOST_BYTES = 4 << 20;
 
   private final LongList linkDelaysMs = new LongArrayList();
-private int bytes = LEAST_BYTES;
+  private int bytes = LEAST_BYTES;
   private long steppedMs;
   private boolean wasFull;
-
-  
 
   int bytes() {
     return bytes;
@@ -43,7 +43,9 @@ private int bytes = LEAST_BYTES;
 
   /** Notes how much longer an answer has taken than the quickest of its site. */
   void onAnswer(long delayMs) {
-    if (linkDelaysMs.size() < MOST_SAMPLES) { linkDelaysMs.add(delayMs); }
+    if (linkDelaysMs.size() < MOST_SAMPLES) {
+      linkDelaysMs.add(delayMs);
+    }
   }
 
   /** Takes how long the oldest live work has been waiting for its shard. */
@@ -51,7 +53,7 @@ private int bytes = LEAST_BYTES;
     if (Math.abs(nowMs - steppedMs) < STEP_MS) {
       return;
     }
-    
+
     if (shardDelayMs.getAsLong() + sharedLinkDelayMs() > TARGET_DELAY_MS) {
       bytes = Math.max(LEAST_BYTES, bytes * 2 / 3);
     } else if (wasFull && !linkDelaysMs.isEmpty()) {
@@ -59,14 +61,15 @@ private int bytes = LEAST_BYTES;
     }
     steppedMs = nowMs;
     wasFull = false;
-    linkDelaysMs.clear(); }
+    linkDelaysMs.clear();
+  }
 
-/**
- * The upper quartile. The greatest delay would let one slow line hold up all sites. The least would
- * miss a queue between two coordinators, which only the other gateway's sites pass through.
- */
-private long sharedLinkDelayMs() {
-  linkDelaysMs.sort(null);
-  return linkDelaysMs.isEmpty() ? 0 : linkDelaysMs.getLong((linkDelaysMs.size() - 1) * 3 / 4);
-}
+  /**
+   * The upper quartile. The greatest delay would let one slow line hold up all sites. The least
+   * would miss a queue between two coordinators, which only the other gateway's sites pass through.
+   */
+  private long sharedLinkDelayMs() {
+    linkDelaysMs.sort(null);
+    return linkDelaysMs.isEmpty() ? 0 : linkDelaysMs.getLong((linkDelaysMs.size() - 1) * 3 / 4);
+  }
 }

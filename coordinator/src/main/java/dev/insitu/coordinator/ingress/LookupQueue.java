@@ -28,7 +28,6 @@ import java.util.stream.Stream;
  * slots in flight, and so what other messages wait behind on a site's line.
  */
 final class LookupQueue {
-  
 
   private record Round(IntList slots, Map<SiteStream, ScanCursor> cursors) {}
 
@@ -38,13 +37,15 @@ final class LookupQueue {
   private final IntSet slotsInFlight = new IntOpenHashSet();
   private final List<Round> rounds = new ArrayList<>();
   private final long gatherMs;
- private long withWaiting;
+  private long withWaiting;
   private long begunMs = Time.MIN_TIME;
 
   /** Rounds begin at least so far apart, since each is a message to every site. */
- LookupQueue(long gatherMs) { this.gatherMs = gatherMs; }
+  LookupQueue(long gatherMs) {
+    this.gatherMs = gatherMs;
+  }
 
- boolean hasWaiting() {
+  boolean hasWaiting() {
     return withWaiting != Shards.NONE;
   }
 
@@ -116,9 +117,9 @@ final class LookupQueue {
     for (Iterator<Round> each = rounds.iterator(); each.hasNext(); ) {
       Round round = each.next();
       round.cursors().forEach((stream, cursor) -> cursor.retain(stream.snapshot.shards()));
-       round.cursors().values().removeIf(ScanCursor::isDone);
+      round.cursors().values().removeIf(ScanCursor::isDone);
       if (round.cursors().keySet().stream().noneMatch(stream -> stream.heard)) {
-        each.remove(); 
+        each.remove();
         round.slots().forEach((int slot) -> inFlight[Slots.shardOf(slot)]--);
         round.slots().forEach((int slot) -> slotsInFlight.remove(slot));
         round.slots().forEach(lookedUp);

@@ -40,7 +40,7 @@ public final class RecoveryScheduler {
 
   private static final long URGENT_GATHER_MS = 50;
 
-/** These take about 80 ms. */
+  /** These take about 80 ms. */
   private static final int SLOW_SLOTS_PER_SHARD = 96;
 
   /**
@@ -73,7 +73,7 @@ public final class RecoveryScheduler {
 
   private long loading;
   private long nowMs;
-  private long lastId; 
+  private long lastId;
 
   public RecoveryScheduler(
       Topology topology,
@@ -145,8 +145,8 @@ public final class RecoveryScheduler {
     }
     List<SiteStream> unfinished =
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
-    
- unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
+
+    unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
     urgentLookups.beginRound(streams.all(), URGENT_SLOTS_PER_SHARD, nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {

@@ -35,7 +35,7 @@ final class ScanCursor {
   private long id;
 
   private boolean asked;
- private boolean repeated;
+  private boolean repeated;
   private long askedMs = Time.MIN_TIME;
   private long progressMs;
   private int reconnections;
@@ -92,10 +92,12 @@ final class ScanCursor {
   }
 
   /**
- * Whether the next page shows how long a request takes. After a repeat it does not, since it may
- * answer the earlier request.
- */
- boolean timesNextPage() { return asked && !repeated && progressMs == askedMs; }
+   * Whether the next page shows how long a request takes. After a repeat it does not, since it may
+   * answer the earlier request.
+   */
+  boolean timesNextPage() {
+    return asked && !repeated && progressMs == askedMs;
+  }
 
   /** Whether the next part is to be asked for, with at least this pause since the last. */
   boolean wantsMore(long pauseMs, long nowMs) {
@@ -115,7 +117,7 @@ final class ScanCursor {
     tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
     id = id == 0 ? ids.getAsLong() : id;
     repeated = asked;
- asked = true;
+    asked = true;
     askedBytes = mostBytes;
     askedMs = nowMs;
     progressMs = nowMs;

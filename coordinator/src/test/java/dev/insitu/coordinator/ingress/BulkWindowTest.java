@@ -22,7 +22,8 @@ class BulkWindowTest {
     int grown = window.bytes();
     step(2, 200, 0);
     assertThat(window.bytes()).isLessThan(grown / 2);
-    step(100, 0, 200); assertThat(window.bytes()).isEqualTo(first);
+    step(100, 0, 200);
+    assertThat(window.bytes()).isEqualTo(first);
   }
 
   @Test
@@ -34,15 +35,18 @@ class BulkWindowTest {
   }
 
   @Test
-void aQueueThatOnlyHalfOfTheSitesPassThroughShrinksIt() {
-  step(20, 0, 0);
-  int grown = window.bytes();
-  for (int site = 0; site < 10; site++) { window.onAnswer(site % 2 * 500); }
-  step(1, 0, 0);
-  assertThat(window.bytes()).isLessThan(grown);
-}
+  void aQueueThatOnlyHalfOfTheSitesPassThroughShrinksIt() {
+    step(20, 0, 0);
+    int grown = window.bytes();
+    for (int site = 0; site < 10; site++) {
+      window.onAnswer(site % 2 * 500);
+    }
+    step(1, 0, 0);
+    assertThat(window.bytes()).isLessThan(grown);
+  }
 
-@Test void itDoesNotGrowWhileItIsUnused() {
+  @Test
+  void itDoesNotGrowWhileItIsUnused() {
     window.onAnswer(0);
     window.poll(() -> 0, 1_000);
 

@@ -40,7 +40,7 @@ final class WarmupCluster implements Workers {
   private static final String COORDINATOR = "coordinator";
   private static final List<String> SITES = List.of("one", "other");
   private static final int BEATS = 30;
- private static final int BEATS_PER_TAKEOVER = 8;
+  private static final int BEATS_PER_TAKEOVER = 8;
   private static final int POLLS_PER_BEAT = 10;
   private static final int KEYS_PER_BEAT = 250;
   private static final String RULES =
@@ -81,7 +81,16 @@ final class WarmupCluster implements Workers {
   }
 
   private Coordinator newCoordinator() {
-    return new Coordinator(COORDINATOR, topology, script, Plan.ADAPTIVE, Long.MAX_VALUE, new Links(COORDINATOR), alertLog, proposer, this);
+    return new Coordinator(
+        COORDINATOR,
+        topology,
+        script,
+        Plan.ADAPTIVE,
+        Long.MAX_VALUE,
+        new Links(COORDINATOR),
+        alertLog,
+        proposer,
+        this);
   }
 
   /** It takes some seconds, which a node that restarts must not lose. Once a process is enough. */
@@ -96,9 +105,9 @@ final class WarmupCluster implements Workers {
     WarmupCluster cluster = new WarmupCluster();
     for (int beat = 0; beat < BEATS; beat++) {
       if (beat % BEATS_PER_TAKEOVER == BEATS_PER_TAKEOVER - 1) {
- cluster.coordinator = cluster.newCoordinator();
- }
- if (cluster.alertLog.isFounded()) {
+        cluster.coordinator = cluster.newCoordinator();
+      }
+      if (cluster.alertLog.isFounded()) {
         cluster.saveMatches();
       }
       for (int poll = 0; poll < POLLS_PER_BEAT; poll++) {

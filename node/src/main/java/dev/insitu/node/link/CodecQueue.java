@@ -14,15 +14,16 @@ import org.jspecify.annotations.Nullable;
  * few of those on the event loop would make a busy node's heartbeats look like a dead one's. Small
  * messages stay on the event loop, which is also the only thread that may call this class.
  *
- * <p>The other thread goes on with whatever is queued behind its message. On a busy machine a change
- * of threads takes longer than most messages do, and two for each would limit a link to a few
- * hundred messages a second.
+ * <p>The other thread goes on with whatever is queued behind its message. On a busy machine a
+ * change of threads takes longer than most messages do, and two for each would limit a link to a
+ * few hundred messages a second.
  */
 final class CodecQueue {
   /** After so many messages, a thread of the pool is left to other connections. */
- private static final int MOST_JOBS_ASIDE = 64;
+  private static final int MOST_JOBS_ASIDE = 64;
 
- private record Job<T extends @Nullable Object>( boolean large, Supplier<T> work, Consumer<T> then) {}
+  private record Job<T extends @Nullable Object>(
+      boolean large, Supplier<T> work, Consumer<T> then) {}
 
   private final Executor loop;
   private final Executor pool;
@@ -31,7 +32,7 @@ final class CodecQueue {
   private final Queue<Job<?>> incoming = new ArrayDeque<>();
   private boolean busy;
   private boolean sentLast;
- private boolean incomingDropped;
+  private boolean incomingDropped;
 
   CodecQueue(Executor loop, Executor pool, Consumer<RuntimeException> onFailure) {
     this.loop = loop;
@@ -44,11 +45,18 @@ final class CodecQueue {
   }
 
   <T> void decode(boolean large, Supplier<T> work, Consumer<T> then) {
-    Consumer<T> unlessDropped = result -> { if (!incomingDropped) { then.accept(result); } };
- add(incoming, new Job<>(large, work, unlessDropped));
+    Consumer<T> unlessDropped =
+        result -> {
+          if (!incomingDropped) {
+            then.accept(result);
+          }
+        };
+    add(incoming, new Job<>(large, work, unlessDropped));
   }
 
-  synchronized void dropIncoming() { incomingDropped = true; incoming.clear();
+  synchronized void dropIncoming() {
+    incomingDropped = true;
+    incoming.clear();
   }
 
   /** Runs a step once all that is queued for sending has been sent. */
@@ -57,7 +65,9 @@ final class CodecQueue {
   }
 
   private void add(Queue<Job<?>> jobs, Job<?> job) {
-    synchronized (this) { jobs.add(job); }
+    synchronized (this) {
+      jobs.add(job);
+    }
     advance();
   }
 
@@ -75,7 +85,9 @@ final class CodecQueue {
 
   /** Small messages go first, and the two directions take turns with their large ones. */
   private synchronized @Nullable Job<?> takeNext() {
-    boolean sends = isSmall(outgoing) || !isSmall(incoming) && (incoming.isEmpty() || !outgoing.isEmpty() && !sentLast);
+    boolean sends =
+        isSmall(outgoing)
+            || !isSmall(incoming) && (incoming.isEmpty() || !outgoing.isEmpty() && !sentLast);
     Job<?> job = (sends ? outgoing : incoming).poll();
     sentLast = job != null && job.large() ? sends : sentLast;
     return job;
@@ -86,13 +98,20 @@ final class CodecQueue {
   }
 
   private void runAside(Job<?> first) {
-    execute(pool, () -> {
+    execute(
+        pool,
+        () -> {
           Job<?> job = first;
           for (int left = MOST_JOBS_ASIDE; job != null; job = --left > 0 ? takeNext() : null) {
             Runnable rest = run(job);
             execute(loop, () -> finish(rest));
           }
-          execute(loop, () -> { busy = false; advance(); });
+          execute(
+              loop,
+              () -> {
+                busy = false;
+                advance();
+              });
         });
   }
 
@@ -110,7 +129,9 @@ final class CodecQueue {
     try {
       rest.run();
     } catch (RuntimeException failure) {
-      onFailure.accept(failure); } }
+      onFailure.accept(failure);
+    }
+  }
 
   private static void execute(Executor executor, Runnable task) {
     try {
