@@ -127,7 +127,7 @@ public final class Coordinator {
     gaps = new GapTracker(topology, alertLog, proposer, streams);
     planner = new FilterPlanner(sites, alertLog, proposer);
     overload = new OverloadDetector(budgetBytes, topology, sites);
-    recovery = new RecoveryScheduler(topology, alertLog, streams, dispatcher);
+    recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
     receiver =
         new ReportReceiver(

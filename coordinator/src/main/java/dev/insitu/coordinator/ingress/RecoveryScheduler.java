@@ -61,6 +61,7 @@ public final class RecoveryScheduler {
           .thenComparingLong(site -> site.bulk().askedMs());
 
   private final Topology topology;
+private final ScanIds ids;
   private final AlertLogStateMachine alertLog;
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
@@ -73,14 +74,14 @@ public final class RecoveryScheduler {
 
   private long loading;
   private long nowMs;
-  private long lastId;
+  
 
-  public RecoveryScheduler(
-      Topology topology,
+  public RecoveryScheduler(String node, Topology topology,
       AlertLogStateMachine alertLog,
       SiteStreams streams,
       ShardDispatcher dispatcher) {
     this.topology = topology;
+ this.ids = new ScanIds(topology.coordinators().indexOf(node));
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
@@ -205,7 +206,7 @@ public final class RecoveryScheduler {
         };
     Scan scan =
         cursor.request(
-            this::newId, sinceBeat, alertLog.settledBeat(stream.site.name()), mostBytes, nowMs);
+            () -> ids.next(nowMs), sinceBeat, alertLog.settledBeat(stream.site.name()), mostBytes, nowMs);
     // The other owners' lists share the line, and later requests wait behind them all.
     long lineMs =
         SiteSubscription.lineMs(
@@ -231,9 +232,5 @@ public final class RecoveryScheduler {
         .findAny();
   }
 
-  /** Ids follow the clock, so that an answer to an earlier life of this process fits nothing. */
-  private long newId() {
-    lastId = Math.max(lastId + 1, Math.abs(nowMs) << 12);
-    return lastId;
-  }
+  
 }

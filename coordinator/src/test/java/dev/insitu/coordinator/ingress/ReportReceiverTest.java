@@ -59,7 +59,7 @@ class ReportReceiverTest implements Workers {
       new ShardDispatcher(
           TOPOLOGY, new ShardEnvironment(SITES, log, proposer, this, output -> {}), streams);
   private final RecoveryScheduler recovery =
-      new RecoveryScheduler(TOPOLOGY, log, streams, dispatcher);
+      new RecoveryScheduler("c0", TOPOLOGY, log, streams, dispatcher);
   private final ReportReceiver receiver =
       new ReportReceiver(
           TOPOLOGY,

@@ -1,0 +1,23 @@
+package dev.insitu.coordinator.ingress;
+
+/**
+ * Numbers one coordinator's scans. An id follows the clock, so that an answer to an earlier life of
+ * this process fits nothing. It ends in the coordinator's number, since a site tells scans apart by
+ * their ids, and owners tend to ask in the same millisecond.
+ */
+final class ScanIds {
+  private static final int BITS_PER_MILLISECOND = 8;
+  private static final int COORDINATOR_BITS = 10;
+
+  private final int coordinator;
+  private long last;
+
+  ScanIds(int coordinator) {
+    this.coordinator = Math.floorMod(coordinator, 1 << COORDINATOR_BITS);
+  }
+
+  long next(long nowMs) {
+    last = Math.max(last + 1, Math.abs(nowMs) << BITS_PER_MILLISECOND);
+    return last << COORDINATOR_BITS | coordinator;
+  }
+}
