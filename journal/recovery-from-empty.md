@@ -49,11 +49,9 @@ We then killed locations by hand in a running storm, and logged each second's lo
 | what we saw | the cause | the change |
 | --- | --- | --- |
 | The compiler took two of the four cores for 15 s, and alerts took up to 5.5 s. | The warm-up at a coordinator's start had never run a takeover. | It now runs three. The slowest alert fell to 2.6 s. |
-| One owner's window grew to 700 kB while lookups took a second, and its teammate's shrank to 1 kB. | The window followed the *least* delay of all sites. Half of the sites come through the other gateway, and only they were queued. | It follows the upper quartile, and never falls below 16 kB. |
+| One owner's window grew to 700 kB while lookups took a second, and its teammate's shrank to 1 kB. | The window followed the *least* delay of all sites. Half of the sites come through the other gateway, and only they were queued. | It follows the upper quartile. |
 | Lookups took over a second with the smallest window. | We blamed the two changes of thread that a link's codec made for each message, and too many rounds. | A codec thread goes on with what is queued, and rounds are 50 ms apart instead of 25. |
 | The window stayed small although nothing queued, and a snapshot took over 70 s. | By our reading, a late answer to a repeated request was timed from the repeat, so that a site's least round trip seemed to be nothing. | Such answers are not timed, as in Karn's algorithm. |
 
 The third guess was at best half right. Lookups still took 1.4 s after that change, on coordinators that had been started ten seconds before. On ones that had run for most of a minute they took 200 to 600 ms.
 The sites' lines were a tenth full and their processors mostly idle, so we put the rest down to code that was not yet compiled.
-
-REALRUN

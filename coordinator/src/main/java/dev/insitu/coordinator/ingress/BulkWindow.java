@@ -12,13 +12,13 @@ import java.util.function.LongSupplier;
  */
 final class BulkWindow {
   /** The delay that bulk work may add to a live report. */
-  private static final long TARGET_DELAY_MS = 100;
+  private static final long TARGET_DELAY_MS = 40;
 
   private static final long STEP_MS = 100;
   private static final int MOST_SAMPLES = 1024;
 
-  /** A few hundred statements, so that bulk work goes on however busy the machine is. */
-  private static final int LEAST_BYTES = 16 << 10;
+  /** A few dozen statements. More would bury a coordinator that is already short of time. */
+  private static final int LEAST_BYTES = 1 << 10;
 
   private static final int MOST_BYTES = 4 << 20;
 

@@ -61,7 +61,7 @@ public final class RecoveryScheduler {
           .thenComparingLong(site -> site.bulk().askedMs());
 
   private final Topology topology;
-private final ScanIds ids;
+  private final ScanIds ids;
   private final AlertLogStateMachine alertLog;
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
@@ -74,14 +74,15 @@ private final ScanIds ids;
 
   private long loading;
   private long nowMs;
-  
 
-  public RecoveryScheduler(String node, Topology topology,
+  public RecoveryScheduler(
+      String node,
+      Topology topology,
       AlertLogStateMachine alertLog,
       SiteStreams streams,
       ShardDispatcher dispatcher) {
     this.topology = topology;
- this.ids = new ScanIds(topology.coordinators().indexOf(node));
+    this.ids = new ScanIds(topology.coordinators().indexOf(node));
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
@@ -206,7 +207,11 @@ private final ScanIds ids;
         };
     Scan scan =
         cursor.request(
-            () -> ids.next(nowMs), sinceBeat, alertLog.settledBeat(stream.site.name()), mostBytes, nowMs);
+            () -> ids.next(nowMs),
+            sinceBeat,
+            alertLog.settledBeat(stream.site.name()),
+            mostBytes,
+            nowMs);
     // The other owners' lists share the line, and later requests wait behind them all.
     long lineMs =
         SiteSubscription.lineMs(
@@ -231,6 +236,4 @@ private final ScanIds ids;
         .filter(cursor -> cursor.isFor(page))
         .findAny();
   }
-
-  
 }

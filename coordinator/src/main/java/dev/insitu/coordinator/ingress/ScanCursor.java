@@ -29,6 +29,7 @@ final class ScanCursor {
   private long shards;
 
   private int nextSlot;
+  private boolean setBack;
   private long sinceBeat;
 
   /** Answers with another id are ignored. It is 0 until the next request gets a new one. */
@@ -71,6 +72,7 @@ final class ScanCursor {
       // Restating a key mentions it too.
       scope = !isDone() && scope == Scan.Scope.MISSED ? scope : wanted;
       sinceBeat = Math.min(sinceBeat(), beat);
+      setBack = !isDone() && (setBack || nextSlot > 0);
       shards |= more;
       nextSlot = 0;
       askAnew();
@@ -85,6 +87,15 @@ final class ScanCursor {
   /** What its site may still be expected to send. */
   int bytesUnderWay() {
     return asked && stream.heard ? askedBytes : 0;
+  }
+
+  /** Whether the scan has had to start again before it was finished. */
+  boolean wasSetBack() {
+    return setBack;
+  }
+
+  boolean isAsked() {
+    return asked;
   }
 
   long askedMs() {

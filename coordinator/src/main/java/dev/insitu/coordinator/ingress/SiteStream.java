@@ -49,9 +49,16 @@ final class SiteStream {
     return (recent.shards() | replay.shards() | snapshot.shards()) != Shards.NONE;
   }
 
-  /** The paced scan whose turn it is. */
+  /**
+   * The bulk scan that is to go on. The replay comes first, unless it has been set back. A site
+   * that keeps coming and going sets it back until its snapshot is in, so the two then take turns.
+   */
   ScanCursor bulk() {
-    return replay.isDone() ? snapshot : replay;
+    if (replay.isDone() || snapshot.isDone() || !replay.wasSetBack()) {
+      return replay.isDone() ? snapshot : replay;
+    }
+    boolean snapshotsTurn = snapshot.isAsked() || snapshot.askedMs() < replay.askedMs();
+    return snapshotsTurn && !replay.isAsked() ? snapshot : replay;
   }
 
   boolean hasStarted() {

@@ -29,6 +29,8 @@ class BulkWindowTest {
   @Test
   void oneSlowSiteDoesNotHoldItBack() {
     window.onAnswer(5_000);
+    window.onAnswer(0);
+    window.onAnswer(0);
     step(1, 0, 0);
 
     assertThat(window.bytes()).isGreaterThan(first);

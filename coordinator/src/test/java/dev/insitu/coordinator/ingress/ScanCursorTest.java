@@ -5,14 +5,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
-import java.util.Map;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ScanCursorTest {
+  private final SiteStream stream = new SiteStream(new SiteId(0, "s0"));
+
+  @Test
+  void aReplayThatKeepsStartingAgainDoesNotStarveTheSnapshot() {
+    stream.snapshot.add(Shards.ALL, Scan.Scope.SNAPSHOT, 0);
+    List<Scan.Scope> served = new ArrayList<>();
+    for (long nowMs = 100; nowMs <= 600; nowMs += 100) {
+      stream.replay.add(Shards.ALL, Scan.Scope.MENTIONS, 0);
+      ScanCursor cursor = stream.bulk();
+      Scan scan = cursor.request(() -> 1, 0, 0, 1_000, nowMs);
+      int from = scan.fromSlot();
+      cursor.receive(
+          new Scan.Page(1, Shards.ALL, from, from + 10, true, 0, Time.MAX_TIME), true, nowMs);
+      served.add(scan.scope());
+    }
+
+    assertThat(served)
+        .startsWith(Scan.Scope.MENTIONS)
+        .filteredOn(Scan.Scope.SNAPSHOT::equals)
+        .hasSize(3);
+  }
+
+  @Test
+  void twoCoordinatorsNeverGiveTheSameId() {
+    ScanIds one = new ScanIds(0);
+    ScanIds other = new ScanIds(1);
+
+    assertThat(List.of(one.next(7), one.next(7), other.next(7), other.next(7)))
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void theAnswerToARepeatedRequestIsNotTimed() {
-    ScanCursor cursor =
-        new ScanCursor(new SiteStream(new SiteId(0, "s0")), Scan.Scope.SNAPSHOT, Map.of());
+    ScanCursor cursor = stream.snapshot;
     cursor.add(Shards.ALL, Scan.Scope.SNAPSHOT, 0);
 
     cursor.request(() -> 1, 0, 0, 1_000, 0);

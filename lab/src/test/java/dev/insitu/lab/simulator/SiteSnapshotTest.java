@@ -55,13 +55,15 @@ class SiteSnapshotTest {
 
   @Test
   void itResumesAfterCutsAndUnderANewLeader() {
-    stage.pass(5_000);
-    for (int cuts = 0; cuts < 5; cuts++) {
+    for (int cuts = 1; cuts <= 5; cuts++) {
+      for (int waits = 0; waits < 600 && restated.size() < cuts * KEYS / 8; waits++) {
+        stage.pass(100);
+      }
       stage.cut("s0");
       stage.pass(1_500);
       stage.heal("s0");
-      stage.pass(2_500);
     }
+    stage.pass(2_500);
     stage.world.sites.get("s0").get(0).log.leader().kill();
     assertThat(restated.size()).isBetween(KEYS / 10, KEYS - 1);
     stage.pass(120_000);

@@ -35,11 +35,6 @@ public final class Inbox {
     this.channel = channel;
   }
 
-  /** Whether a message is held back while a link to a neighbour lags. */
-  public static boolean waitsForNeighbours(Message message) {
-    return message instanceof Message.Restatements;
-  }
-
   void deliver(String from, Message message) {
     if (message instanceof Message.Relay relay && !maySpeakFor(from, relay.from())) {
       throw new SecurityException("it claims to speak for " + relay.from());
