@@ -193,7 +193,11 @@ public final class ReportReceiver implements SiteGateway.Owner {
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();
     dispatcher.onReports();
-    gaps.note(stream, reports.lateMinutes(), nowMs);
+    // After a long pause, old reports are still queued, and the log has yet to show them settled.
+    // Only an owner judges their age. A new one is told by its first scan what is unsettled.
+    if (dispatcher.owned() != Shards.NONE) {
+      gaps.note(stream, reports.lateMinutes(), nowMs);
+    }
     if (!isCurrent(stream) || reports.statements().size() >= Reports.BULK) {
       stream.busyMs = Math.max(stream.busyMs, nowMs);
     }

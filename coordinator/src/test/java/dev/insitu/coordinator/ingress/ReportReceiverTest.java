@@ -45,6 +45,8 @@ class ReportReceiverTest implements Workers {
   /** The beat that report 0 closes. Each later report closes one more. */
   private static final long FIRST_BEAT = 1000;
 
+  private static final long TWO_HOURS_OF_BEATS = 14_400;
+
   private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
   private final List<Command> proposed = new ArrayList<>();
   private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
@@ -60,6 +62,7 @@ class ReportReceiverTest implements Workers {
           TOPOLOGY, new ShardEnvironment(SITES, log, proposer, this, output -> {}), streams);
   private final RecoveryScheduler recovery =
       new RecoveryScheduler("c0", TOPOLOGY, log, streams, dispatcher);
+  private final GapTracker gaps = new GapTracker(TOPOLOGY, log, proposer, streams);
   private final ReportReceiver receiver =
       new ReportReceiver(
           TOPOLOGY,
@@ -67,9 +70,12 @@ class ReportReceiverTest implements Workers {
           streams,
           dispatcher,
           recovery,
-          new GapTracker(TOPOLOGY, log, proposer, streams),
+          gaps,
           new FilterPlanner(SITES, log, proposer),
           new OverloadDetector(1 << 30, TOPOLOGY, SITES));
+
+  /** The age of the oldest unsettled event, as the site's scans tell it. */
+  private int unsettledMinutes;
 
   @BeforeEach
   void readThreeReports() {
@@ -99,6 +105,61 @@ class ReportReceiverTest implements Workers {
     assertThat(proposed).noneMatch(Command.Alert.class::isInstance);
   }
 
+  @Test
+  void aReportThatWasQueuedDuringALongPauseLeavesNoGap() {
+    long wokenMs = TOPOLOGY.timeOf(FIRST_BEAT + TWO_HOURS_OF_BEATS);
+    standBy();
+    receiveReportThreeAt(wokenMs);
+
+    recovery.assign(Shards.ALL, wokenMs);
+    catchUpAfterTwoHours();
+
+    assertThat(proposed).noneMatch(Command.Gap.class::isInstance);
+  }
+
+  @Test
+  void aReportThatReachesAnOwnerTooLateLeavesAGap() {
+    receiveReportThreeAt(TOPOLOGY.timeOf(FIRST_BEAT + TWO_HOURS_OF_BEATS));
+
+    catchUpAfterTwoHours();
+
+    assertThat(proposed).hasAtLeastOneElementOfType(Command.Gap.class);
+  }
+
+  @Test
+  void aNewOwnerLearnsFromItsFirstScanThatUnsettledEventsAreTooOld() {
+    long wokenMs = TOPOLOGY.timeOf(FIRST_BEAT + TWO_HOURS_OF_BEATS);
+    standBy();
+    receiveReportThreeAt(wokenMs);
+    unsettledMinutes = 120;
+
+    recovery.assign(Shards.ALL, wokenMs);
+    catchUpAfterTwoHours();
+
+    assertThat(proposed).hasAtLeastOneElementOfType(Command.Gap.class);
+  }
+
+  private void standBy() {
+    dispatcher.retain(Shards.NONE, false);
+    receiver.reset();
+    gaps.clear();
+    recovery.assign(Shards.NONE, TOPOLOGY.timeOf(FIRST_BEAT + 3));
+  }
+
+  private void receiveReportThreeAt(long nowMs) {
+    long catalog = log.catalog().version();
+    receiver.setTime(nowMs);
+    receiver.receive(
+        SITE,
+        new Message.Reports(Shards.ALL, false, 3, 4, FIRST_BEAT + 3, 0, catalog, false, List.of()));
+  }
+
+  private void catchUpAfterTwoHours() {
+    receive(4, TWO_HOURS_OF_BEATS + 1);
+    gaps.poll(false, TOPOLOGY.timeOf(FIRST_BEAT + TWO_HOURS_OF_BEATS + 1));
+    proposer.flush();
+  }
+
   /** Takes some reports, and lets a beat pass in which every scan finds nothing. */
   private void receive(long first, long next, Statement... statements) {
     long beat = FIRST_BEAT + next - 1;
@@ -123,9 +184,10 @@ class ReportReceiverTest implements Workers {
     }
   }
 
-  private static Scan.Page wholeOf(Message request) {
+  private Scan.Page wholeOf(Message request) {
     Scan scan = (Scan) request;
-    return new Scan.Page(scan.id(), scan.shards(), 0, Slots.END, true, 0, Time.MAX_TIME);
+    return new Scan.Page(
+        scan.id(), scan.shards(), 0, Slots.END, true, unsettledMinutes, Time.MAX_TIME);
   }
 
   private Statement call(long report) {
