@@ -381,11 +381,12 @@ final class LaneEvaluator {
 
   /**
    * Whether this lane may have an undecided window of the key, under a rule that another replaced.
+   * Windows that wait for an unheard site do not count, or two lanes could wait for each other.
    */
   private boolean holdsUp(String key, LaneRule later) {
     OpenKey open = state.openKey(key);
     return open != null
-        && open.openFromMs() < later.fromMs()
+        && open.inProgressFromMs() < later.fromMs()
         && state.lane().members().stream()
             .anyMatch(
                 rule ->

@@ -154,7 +154,12 @@ final class OpenKey {
 
   /** The first end that is not decided, or {@link Time#MAX_TIME}. */
   long openFromMs() {
-    Span open = Span.hull(Span.hull(fresh, recheck), Span.hull(waiting, pending));
+    return Math.min(inProgressFromMs(), pending == null ? Time.MAX_TIME : pending.firstMs());
+  }
+
+  /** The same, but for the ends that only wait for unheard sites. */
+  long inProgressFromMs() {
+    Span open = Span.hull(Span.hull(fresh, recheck), waiting);
     for (Background costly : background.values()) {
       open = costly.ends.hull(costly.deferred).hull(open);
     }

@@ -41,6 +41,28 @@ class ReplacedRuleTest {
     assertThat(unreachable(stage)).isEmpty();
   }
 
+  @Test
+  void versionsThatAlternateBetweenTwoLanesDoNotWaitForEachOtherBehindAPendingWindow() {
+    Stage stage = new Stage(Stage.RULES.replace("10 MINUTES", "10 SECONDS"));
+    stage.call("s0", 1, 0.9);
+    stage.pass(2_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(3_000);
+    replace(stage, "ON calls", "ON calls AT SITES (s1, s2)");
+    stage.pass(3_000);
+    long secondVersionMs = stage.active().nowMs();
+    replace(stage, "0.6", "0.7");
+    stage.pass(3_000);
+    assertThat(stage.alerts()).isEmpty();
+
+    stage.call("s2", 3, 0.9, secondVersionMs);
+    stage.call("s2", 1, 0.9);
+    stage.pass(5_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::version).containsExactly(2, 3);
+  }
+
   private static List<String> unreachable(Stage stage) {
     CoordinatorMachine machine = stage.active();
     return machine.coordinator().ruleStatuses(machine.nowMs()).orElseThrow().get(0).unreachable();
