@@ -26,7 +26,8 @@ between leaves it doubtful, so the command can't be skipped. It names the index 
 Empty disks look like a new cluster. There the sites still give it away, by a catalog that the log doesn't know.
 
 A volume that was rolled back looks just like one that has lost power. Our first version took both for a restore, so every power cut of the voters made offsets jump and reported a loss
-that had not happened. It now takes both for a restart, as a site does. The price is that a rolled-back volume is missed, unless a rule had changed or the operator deletes the marks.
+that had not happened. 74b0e67 took both for a restart, and a review showed that a reader then silently misses alerts after a rollback. We prefer a needless gap to that, so a reboot of most
+voters counts as a restore again. A file system that is rolled back without a reboot is still missed, unless a rule had changed or the operator deletes the marks.
 For that case the Kafka sink keeps its own check of when its newest record was raised. Only a witness outside the voters could tell the two apart.
 
 Two restores leave the mark of an intact disk valid, and are found by the mark of the last write. A tool such as `rsync -a` skips unchanged files, but gives that mark

@@ -20,17 +20,15 @@ class BulkWindowTest {
   void itShrinksWhenShardsOrLinksQueueButNeverCloses() {
     step(20, 0, 0);
     int grown = window.bytes();
-    step(2, 200, 0);
+    step(2, 100, 0);
     assertThat(window.bytes()).isLessThan(grown / 2);
-    step(100, 0, 200);
+    step(100, 0, 100);
     assertThat(window.bytes()).isEqualTo(first);
   }
 
   @Test
   void oneSlowSiteDoesNotHoldItBack() {
     window.onAnswer(5_000);
-    window.onAnswer(0);
-    window.onAnswer(0);
     step(1, 0, 0);
 
     assertThat(window.bytes()).isGreaterThan(first);

@@ -58,9 +58,6 @@ public final class Checker {
     for (Sighting sighting : log) {
       if (sighting.record() instanceof Command.Alert alert) {
         alerts += alert.revision() ? 0 : 1;
-        if (history.terms.stream().noneMatch(term -> Evidence.governs(term, alert))) {
-          violations.add(new Violation(Kind.FALSE_ALERT, alert.id() + " has no rule in force"));
-        }
       } else if (sighting.record() instanceof Command.Gap gap
           && !hadOutage(history, gap.site(), sighting.seenAtMs())) {
         violations.add(new Violation(Kind.GAP, gap + " follows no outage"));
@@ -72,6 +69,12 @@ public final class Checker {
 
   private static List<Delay> judgeRules(
       History history, List<Sighting> log, long endMs, List<Violation> violations) {
+    for (Sighting sighting : log) {
+      if (sighting.record() instanceof Command.Alert alert
+          && history.terms.stream().noneMatch(term -> Evidence.governs(term, alert))) {
+        violations.add(new Violation(Kind.FALSE_ALERT, alert.id() + " has no rule in force"));
+      }
+    }
     List<Delay> delays = new ArrayList<>();
     for (Term term : history.terms) {
       Evidence evidence = new Evidence(history, term, log, endMs);

@@ -60,6 +60,9 @@ class CheckerTest {
     history.rulePut(history.terms.get(0).rule(), 9_500);
     publish(alert, 10_700);
     assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+    assertThat(Checker.checkKeys(history, HOUR_MS, delay -> {}))
+        .extracting(Violation::kind)
+        .containsExactly(Kind.FALSE_ALERT);
   }
 
   @Test

@@ -23,6 +23,8 @@ class RestorableGroupTest {
     OWN,
     /** A power cut has taken the one file that is never synced. */
     UNPOWERED,
+    /** A snapshot of the volume is rolled back, which only the new boot id shows. */
+    REBOOTED,
     COPY,
     /** A copy that is put back with its times, by a tool that skips unchanged files. */
     SYNCED,
@@ -38,6 +40,8 @@ class RestorableGroupTest {
     "OWN, OWN, OWN, false",
     "UNPOWERED, UNPOWERED, UNPOWERED, false",
     "COPY, UNPOWERED, UNPOWERED, false",
+    "REBOOTED, OWN, OWN, false",
+    "REBOOTED, REBOOTED, REBOOTED, true",
     "COPY, COPY, COPY, true",
     "COPY, EMPTY, OWN, true",
     "SYNCED, SYNCED, SYNCED, true",
@@ -116,6 +120,12 @@ class RestorableGroupTest {
     switch (disk) {
       case OWN -> {}
       case UNPOWERED -> Files.write(mark, new byte[0]);
+      case REBOOTED -> {
+        Path intact = filesOf(name).resolve("intact");
+        String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+        Files.writeString(intact, Files.readString(intact).replace(bootId, "an earlier boot"));
+        Files.write(mark, new byte[0]);
+      }
       case COPY -> group.copyDisk(name + ".copy", name);
       case SYNCED -> {
         for (Path file : List.of(mark, segment)) {

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 
 /**
  * Shows that a member has caught up on these files, and that they have not been copied or cut short
- * since. It proves less than a {@link WriteMark}, but it outlives a reboot.
+ * since. It proves less than a {@link WriteMark}, but it can outlive a reboot.
  *
  * <p>The file {@code intact} holds the change time of the file {@code origin}. The kernel sets that
  * time, so a copy can't keep it.
@@ -17,8 +17,16 @@ final class IntactMark {
   private final Path folder;
   private final Path origin;
   private final Path mark;
+  private final boolean forOneBoot;
 
-  IntactMark(LogFolder files) {
+  /**
+   * The mark of these files.
+   *
+   * @param forOneBoot whether a reboot voids it. A snapshot of the volume that was rolled back
+   *     looks just like a reboot, so a group that can afford to record a loss takes it for one.
+   */
+  IntactMark(LogFolder files, boolean forOneBoot) {
+    this.forOneBoot = forOneBoot;
     folder = files.current();
     origin = folder.resolve("origin");
     mark = folder.resolve("intact");
@@ -27,13 +35,13 @@ final class IntactMark {
   boolean isValid() throws IOException {
     return Files.exists(origin)
         && Files.exists(mark)
-        && Files.readString(mark, ISO_8859_1).equals(changeTime());
+        && Files.readString(mark, ISO_8859_1).equals(content());
   }
 
   void write() throws IOException {
     if (!isValid()) {
       LogFolder.sync(Files.writeString(origin, "The change time of this file is in 'intact'.\n"));
-      LogFolder.sync(Files.writeString(mark, changeTime()));
+      LogFolder.sync(Files.writeString(mark, content()));
       LogFolder.sync(folder);
     }
   }
@@ -43,7 +51,7 @@ final class IntactMark {
     LogFolder.sync(folder);
   }
 
-  private String changeTime() throws IOException {
-    return Files.getAttribute(origin, "unix:ctime").toString();
+  private String content() throws IOException {
+    return Files.getAttribute(origin, "unix:ctime") + (forOneBoot ? WriteMark.bootId() : "");
   }
 }

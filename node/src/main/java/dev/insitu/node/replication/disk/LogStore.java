@@ -33,6 +33,7 @@ public final class LogStore implements AutoCloseable {
   private final AtomicInteger changesUnderWay = new AtomicInteger();
   private final AtomicLong changesDone = new AtomicLong();
   private volatile LogPosition snapshot;
+  private final IntactMark intactMark;
   private volatile boolean intact;
   private volatile long term;
   private volatile String vote = "";
@@ -52,6 +53,7 @@ public final class LogStore implements AutoCloseable {
       Consumer<Throwable> onFailure)
       throws IOException {
     this.folder = folder;
+    this.intactMark = new IntactMark(folder, restorable);
     this.snapshot = snapshot;
     this.onFailure = onFailure;
     this.log = new SegmentedLog(folder);
@@ -64,9 +66,9 @@ public final class LogStore implements AutoCloseable {
       loadTerm();
       if (WriteMark.wasPutBack(markFile())
           || (restorable && WriteMark.isAhead(markFile(), last()))) {
-        new IntactMark(folder).remove();
+        intactMark.remove();
       }
-      intact = new IntactMark(folder).isValid();
+      intact = intactMark.isValid();
       previousRun = WriteMark.consume(markFile(), term, last()).orElse(0);
     } catch (IOException e) {
       log.close();
@@ -151,7 +153,7 @@ public final class LogStore implements AutoCloseable {
   /** Call once all that these files may have lost is either back, or given up by the operator. */
   public void markAsIntact() throws IOException {
     if (!intact) {
-      new IntactMark(folder).write();
+      intactMark.write();
       intact = true;
     }
   }

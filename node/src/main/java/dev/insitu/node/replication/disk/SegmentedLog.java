@@ -60,7 +60,7 @@ public final class SegmentedLog implements AutoCloseable {
             "{}. Cutting the log there, with a copy in {}", damage.getMessage(), folder.damaged());
         folder.keepCopy(file);
         if (!isLast) {
-          new IntactMark(folder).remove();
+          new IntactMark(folder, false).remove();
         }
         for (int later = files.size() - 1; later > i; later--) {
           Files.delete(files.get(later));

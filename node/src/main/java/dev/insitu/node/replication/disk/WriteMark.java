@@ -98,9 +98,12 @@ final class WriteMark implements AutoCloseable {
     return ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
   }
 
+  static String bootId() throws IOException {
+    return Files.exists(BOOT_ID) ? Files.readString(BOOT_ID) : "";
+  }
+
   private static long identityOf(Path path) throws IOException {
-    String boot = Files.exists(BOOT_ID) ? Files.readString(BOOT_ID) : "";
-    String identity = boot + Files.getAttribute(path, "fileKey");
+    String identity = bootId() + Files.getAttribute(path, "fileKey");
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
   }
 

@@ -8,8 +8,8 @@ import java.util.OptionalLong;
 /**
  * Tells a starting member whether its group may have lost committed entries. Each of those is on a
  * majority of the disks, so none is lost if a majority of the members are intact: they have the
- * very files on which they once caught up, whether or not they have lost power since. Safe for
- * concurrent use.
+ * very files on which they once caught up, and their machines have not been rebooted since. Safe
+ * for concurrent use.
  *
  * <p>Only a member that is not intact itself needs to look, and it hears from the others before it
  * starts Raft. They can't start without hearing from it either, so the status with which it first
