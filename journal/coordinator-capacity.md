@@ -1,6 +1,6 @@
 # What the sharded coordinator can carry
 
-These figures replace those of [the old coordinator](coordinator-memory.md). Each is from one run on virtual machines, whose speeds
+These figures replace those of [the old coordinator](coordinator-memory.md). Unless a section says otherwise, each is from one run on virtual machines, whose speeds
 differ by up to a factor of two. A core here is a virtual one. The drivers were throwaway programs, and are not in the repository.
 
 ## Heap in a storm of three hours
@@ -66,6 +66,44 @@ The limit comes at about half of the cores, since all sites report on the same b
 The first profile had over half of a shard's time in unpacking keys. Two things were behind it. Every event of a key was decoded, though most are older than the
 window that is evaluated, so values are now decoded when they are read. And each byte's bounds check was a real call, which we put down to the compiler's rule against inlining methods of
 an exception class. The profile is flat now: evaluation has a quarter of the shards' time, and link decoding a quarter of all.
+
+### One coordinator against four, without copies
+
+We measured again once no key was copied to a neighbour. The build was 4e4e1c0 before its rebase, so it lacked the lag metrics. The method was the same, with a new driver.
+It added phones every 15 s, so that the rate of one coordinator rose from 4,000 a second by 2,000 up to 20,000, and then by about 14%. Four got three times those rates.
+Each site got a batch every 100 ms, and ten matches a second were planted. The two clusters ran at the same time on separate cores of an otherwise idle machine with 32, and each coordinator had 4 GB of heap.
+
+| run | limit of one, events a second | cores used there | limit of four | cores used there | ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 12,000 | 0.44 | 42,000 | 1.85 | 3.5 |
+| 2 | 16,000 | 0.60 | 42,000 | 2.19 | 2.6 |
+| 3 | 23,000 | 0.64 | 36,000 | 1.99 | 1.6 |
+| 4 | 14,000 | 0.54 | 48,000 | 2.06 | 3.4 |
+| 5 | 16,000 | 0.54 | 48,000 | 2.06 | 3.0 |
+| 6 | under 4,000 | | under 12,000 | | |
+| medians of 1 to 5 | 16,000 | | 42,000 | | **2.6** |
+
+In run 6 both clusters stalled together from the start, and sites took up to 25 s to acknowledge a batch. We suspect the disk that they shared, but did not confirm it.
+Runs 4 to 6 were added because the first three differed so much.
+
+So **three times the load is still not reached reliably**: three runs reached it, two did not, and the medians give 2.6 where the old run gave 2.1.
+The limit is noisy, since one wait of a quarter of a second can set it: in run 4, four coordinators later took 69,000 a second for a whole step with no refusal.
+Every limit was set by a refusal. Below the limits every planted match was alerted, and the slowest alert took 1.14 s from its last event's time. Above them, in runs 1 to 5, it took 4.0 s.
+We did not hold the alerts against the reference.
+
+The threads' processor times show where the rest goes. These are microseconds for each event, at the limits of runs 2 and 5:
+
+| threads | one | four |
+| --- | --- | --- |
+| shard workers | 19 | 20 |
+| links and their codec | 3 | 10 |
+| the JIT compiler | 4 | 9 |
+| the collector | 4 | 2 |
+| all others, with the alert log | 5 | 7 |
+| all | 36 | 47 |
+
+The shards' work divides evenly. Links cost three times as much, as a gateway encodes three quarters of the events again and their owner decodes them again.
+Each process also compiles the same code for itself, and was still doing so after two minutes, so a longer run may favour four. We did not try one.
 
 ## Alerts a second
 
