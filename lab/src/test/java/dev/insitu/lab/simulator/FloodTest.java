@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** One site is flooded with heavy calls from numbers that never call again. */
 class FloodTest {
-  private static final long BUDGET_BYTES = 170_000;
+  private static final long BUDGET_BYTES = 110_000;
   private static final int FLOOD_PER_SECOND = 50;
   private static final Script SCRIPT =
       Script.parse(
@@ -47,6 +47,7 @@ class FloodTest {
   private final Map<Long, String> alerts = new TreeMap<>();
   private final List<Event> saved = new ArrayList<>();
   private int strangers;
+  private double usualPushLimit;
   private int throttles;
   private int refusals;
 
@@ -59,6 +60,7 @@ class FloodTest {
         (atMs, from, to, message) -> throttles += message instanceof Message.Backpressure ? 1 : 0);
     world.start();
     world.timeline.runUntil(0);
+    usualPushLimit = world.sites.get("idle").get(0).site().admission().pushLimit();
   }
 
   @Test
@@ -150,7 +152,7 @@ class FloodTest {
         assertThat(save("quiet", "switch", IntStream.of(clock))).isTrue();
       }
       pass(1_000);
-      assertThat(throttled("quiet") + throttled("idle")).isZero();
+      assertThat(limitedAtAll("quiet") + limitedAtAll("idle")).isZero();
     }
   }
 
@@ -177,6 +179,12 @@ class FloodTest {
   private long throttled(String site) {
     return world.sites.get(site).stream()
         .filter(member -> member.site().admission().pushLimit() < FLOOD_PER_SECOND)
+        .count();
+  }
+
+  private long limitedAtAll(String site) {
+    return world.sites.get(site).stream()
+        .filter(member -> member.site().admission().pushLimit() < usualPushLimit)
         .count();
   }
 
