@@ -55,3 +55,29 @@ We then killed locations by hand in a running storm, and logged each second's lo
 
 The third guess was at best half right. Lookups still took 1.4 s after that change, on coordinators that had been started ten seconds before. On ones that had run for most of a minute they took 200 to 600 ms.
 The sites' lines were a tenth full and their processors mostly idle, so we put the rest down to code that was not yet compiled.
+
+We also raised the window's floor from 1 to 16 kB and its target from 60 to 100 ms, in 958be39, to keep it from starving. That was wrong. `LoadedTakeoverTest`, whose coordinators are very slow, then had 229 late alerts, and the slowest took 17 s.
+With a floor of 1 kB we tried targets of 40, 50 and 60 ms on three seeds each. Only 40 ms kept both of that test's bounds on all three. On the real machines a calm day's snapshot then took 20 s, so the window does not starve.
+
+## What reviews found
+
+- Two owners that asked in the same millisecond gave a site the same scan id. One scan then replaced the other, and a page could in rare cases end the wrong lookup. Ids now end in the coordinator's number.
+- A site that kept coming and going restarted the replay each time, and its snapshot waited behind the replay for ever. The two now take turns.
+- A new gateway that began further back than an owner could make it count an event twice, and raise a false alert. That flaw was older than this design.
+
+## Simulated figures
+
+Each is one run of `insitu recovery` at 08b67e1 on a new seed, in a `mixed` storm. None had a missed or a false alert.
+
+| faults | late alerts | the slowest | extra MB for a site |
+| --- | --- | --- | --- |
+| 50 sites: a site's leader, a coordinator, and then its location | 0 | 1,750 ms | 0.77 for the location, and normal after 40 s |
+| the location, five times and 30 s apart, at 80 ms | 0 | 1,450 ms | 3.0 for all five |
+| the same at 150 ms | 0 | 1,766 ms | 3.0 |
+| the location, in the storm's 15th minute | 0 | 1,610 ms | 1.52, against the minute before, in a storm that still grew |
+| five kinds of node, each killed ten times, 10 s apart | 0 | 1,969 ms | |
+| the same with pauses | 5 | 3,235 ms | |
+
+After a restart of all coordinators with 3.75 million phones, the last late alert was for a match 1.6 s after the log had a leader, and the outage was alerted after 9.8 s. It had been 43 and 44 s.
+With the work of 30 million phones on four coordinators of eight cores in each location, no new match was late, and the outage took 17.4 s.
+`LoadedTakeoverTest` is the small form of these runs. Its repeated kills make the old design miss 184 alerts.
