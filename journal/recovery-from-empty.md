@@ -59,6 +59,23 @@ The sites' lines were a tenth full and their processors mostly idle, so we put t
 We also raised the window's floor from 1 to 16 kB and its target from 60 to 100 ms, in 958be39, to keep it from starving. That was wrong. `LoadedTakeoverTest`, whose coordinators are very slow, then had 229 late alerts, and the slowest took 17 s.
 With a floor of 1 kB we tried targets of 40, 50 and 60 ms on three seeds each. Only 40 ms kept both of that test's bounds on all three. On the real machines a calm day's snapshot then took 20 s, so the window does not starve.
 
+### The run that had collapsed
+
+We played it again, with seed 40517, and added five kills of the active location. Victims were down for 10 s, and not 20. The build was f706bc8 with the window of 08b67e1, and the coordinators were upgraded one location at a time in the calm fifth minute.
+**It did not collapse, but it did not keep the 2 s.** Three sites' machines were lost at second 1,719, with the record of their events, so **the alerts could not be held against the reference.**
+All six coordinators ended with the same 7,322 alerts, each id once. The delays below are from a window's end to `raised_at`, and leave out the log's commit.
+
+| from second | what happened | alerts | over 2 s | the slowest | bytes per 1,000 events |
+| --- | --- | --- | --- | --- | --- |
+| 0 | no fault | 4,191 | 0 | 1,062 ms | 65 when calm (it was 89), and 549 in the storm's second window |
+| 1,410 | a site's leader is killed | 378 | 0 | 949 ms | |
+| 1,440 | a coordinator is killed | 1,115 | 13 | 3,143 ms | 1,687, from second 1,380 |
+| 1,560 | its location is killed | 964 | 4 | 2,697 ms | 3,086, where it had been 38,000 |
+| 1,700 | five more kills, 30 s apart, with three sites lost | 674 | **273** | **14,635 ms** | 5,850 |
+
+The location's loss cost a site about 1.4 MB above the storm's rate in the next two minutes, with the hot number's share. The last row is unexplained. The coordinators' cores were full, and one logged that keys waited for processor time.
+The hot number and the lost sites were both absent from the runs by hand, whose repeated kills took at most 3.1 s. We would profile those two first: each new owner fetches the hot key anew, and each lost site has its events logged and its windows kept pending.
+
 ## What reviews found
 
 - Two owners that asked in the same millisecond gave a site the same scan id. One scan then replaced the other, and a page could in rare cases end the wrong lookup. Ids now end in the coordinator's number.
@@ -81,3 +98,12 @@ Each is one run of `insitu recovery` at 08b67e1 on a new seed, in a `mixed` stor
 After a restart of all coordinators with 3.75 million phones, the last late alert was for a match 1.6 s after the log had a leader, and the outage was alerted after 9.8 s. It had been 43 and 44 s.
 With the work of 30 million phones on four coordinators of eight cores in each location, no new match was late, and the outage took 17.4 s.
 `LoadedTakeoverTest` is the small form of these runs. Its repeated kills make the old design miss 184 alerts.
+
+## The ordeal
+
+At 0748f03, 16,000 new seeds had 37 that were only late, and three that broke another promise. Of the 4,000 with their faults kept apart, one was late.
+
+- 1009010792 and 1009051132 name a healthy site as `unheard`. We have not traced them.
+- In 9022143, two coordinators end one record behind the others.
+- 1009011295, 1009030835 and 1009070714 (with `--apart`) have alerts that came 73, 17 and 130 s after their matches. We have not looked at how much of that a cut excuses.
+- A revision that waits for a second site is evaluated again and again, with its evidence. That made one seed near 1009030000 take minutes.
