@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Making the simulator fast](simulator-speed.md), and [making it show a takeover that collapses](simulated-takeovers.md).
 - [The ordeal](the-ordeal.md) in the simulator, and [faults on real processes](faults-on-real-processes.md).
 - [Sites that were wrongly unheard](wrongly-unheard.md), and needless round trips in a recovery.
+- [Revisions that wait for a second site](revisions-that-wait.md).
 - [What a successor must remember](pending-through-takeovers.md) of a site that is cut off.
 - [When a coordinator has too much to do](overload.md): readers, needless takeovers and slow sites.
 - [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).

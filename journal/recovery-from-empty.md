@@ -106,4 +106,4 @@ At 0748f03, 16,000 new seeds had 37 that were only late, and three that broke an
 - 1009010792 and 1009051132 name a healthy site as `unheard`. We have not traced them.
 - In 9022143, two coordinators lack one alert that was committed as the run ended.
 - 1009011295, 1009030835 and 1009070714 (with `--apart`) have alerts that came 73, 17 and 130 s after their matches. We have not looked at how much of that a cut excuses.
-- A revision that waits for a second site is evaluated again and again, with its evidence. That made one seed near 1009030000 take minutes.
+- A revision that waited for a second site was evaluated at every beat, which made one seed near 1009030000 take minutes. That [has been mended since](revisions-that-wait.md).

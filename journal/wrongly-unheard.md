@@ -31,6 +31,6 @@ runs for every alert, on the one thread that applies the log. We weighed these w
 
 ## What is left
 
-- If the owner fails between the two absences of 3016099, the revision is still lost. The `gap` record covers it.
+- If the owner failed between the two absences of 3016099, the revision was still lost. [Revisions no longer wait](revisions-that-wait.md) for that.
 - Answers to probes still share a site's line with bulk. Only announcements and the time after a handover allow for that.
 - A takeover that meets a flapping site can still pass 2 s: the lookup waits until the site is given up, and a fetch and a pull follow it.

@@ -4,10 +4,12 @@ import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.UnrevisedAlerts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,14 +28,16 @@ import org.jspecify.annotations.Nullable;
  * <p>There may be millions of such alerts, so they are read from the log a page at a time, and only
  * those with work to do are held. Each is looked at when it is new to this owner of the shard, and
  * again whenever a site that it leaves out returns.
+ *
+ * <p>What one owner has learnt of a window is lost with it. So a revision is made as soon as the
+ * owner has all the events, even if some are of a site that has left since. It is then as of that
+ * site's last report. If the owner lacks such a site's events, the record is set aside until the
+ * unheard sites change, and that site owes a gap in case it returns too late.
  */
 final class Revisions {
   private static final int PAGE = 64;
 
-  /**
-   * With this many tasks waiting, reading slows to a few records for each beat. It never stops,
-   * since tasks may wait long for a second site.
-   */
+  /** With this many tasks, reading slows to a few records a beat. Costly tasks must not stop it. */
   private static final int MANY_TASKS = 4 * PAGE;
 
   private static final int SMALL_PAGE = PAGE / 8;
@@ -46,9 +50,6 @@ final class Revisions {
     final Command.Alert alert;
     final WindowFetch window;
     final Set<SiteId> unheard = new HashSet<>();
-
-    /** Those of them that have been back, though they may have left again. */
-    final Set<SiteId> wereBack = new HashSet<>();
 
     boolean prefetched;
     AlertProposer.@Nullable Ticket ticket;
@@ -70,6 +71,11 @@ final class Revisions {
 
   /** The sites for whose return the records are being read again. */
   private final Set<String> returned = new HashSet<>();
+
+  /** The offsets of the records that wait for a second site, and of those now to be tried again. */
+  private final LongSet setAside = new LongOpenHashSet();
+
+  private final LongSet retried = new LongOpenHashSet();
 
   private long nextOffset;
   private long firstNewOffset;
@@ -100,10 +106,15 @@ final class Revisions {
     }
   }
 
-  void onReturn(String site) {
-    returned.add(site);
-    nextOffset = 0;
-    reading = true;
+  void onUnheardChanged(Set<String> before, Set<String> now) {
+    List<String> back = before.stream().filter(site -> !now.contains(site)).toList();
+    if (!back.isEmpty() || !setAside.isEmpty()) {
+      returned.addAll(back);
+      retried.addAll(setAside);
+      setAside.clear();
+      nextOffset = 0;
+      reading = true;
+    }
   }
 
   /** Drops the work in hand, and takes every record for new. */
@@ -111,6 +122,7 @@ final class Revisions {
     List.copyOf(tasks.values()).forEach(this::drop);
     nextOffset = 0;
     firstNewOffset = 0;
+    setAside.clear();
     reading = true;
   }
 
@@ -137,15 +149,7 @@ final class Revisions {
     }
     // A site that took part may be cut off too before the unheard one returns.
     task.prefetched = task.prefetched || task.window.prefetch(false);
-    EvaluationContext context = task.window.context();
-    advance(task, context);
-    if (task.unheard.isEmpty()
-        || task.alert.endMs() < context.horizonMs()
-        || task.prefetched
-            && context.unheard().containsAll(task.unheard)
-            && Collections.disjoint(task.wereBack, task.unheard)) {
-      drop(task);
-    }
+    advance(task, task.window.context());
   }
 
   private void readPage() {
@@ -154,7 +158,9 @@ final class Revisions {
     for (AlertPage.Item item : page) {
       Command.Alert alert = (Command.Alert) item.record();
       boolean wanted =
-          item.offset() >= firstNewOffset || !Collections.disjoint(returned, alert.unheard());
+          item.offset() >= firstNewOffset
+              || retried.contains(item.offset())
+              || !Collections.disjoint(returned, alert.unheard());
       if (wanted && !tasks.containsKey(item.offset())) {
         start(item.offset(), alert);
       }
@@ -165,6 +171,7 @@ final class Revisions {
     if (page.size() < limit) {
       reading = false;
       returned.clear();
+      retried.clear();
     }
   }
 
@@ -195,60 +202,86 @@ final class Revisions {
 
   private void advance(Task task, EvaluationContext context) {
     Command.Alert alert = task.alert;
-    boolean expiring = alert.endMs() < context.nowMs() - Time.LATEST_MS;
+    if (task.unheard.isEmpty() || alert.endMs() < context.horizonMs()) {
+      drop(task);
+      return;
+    }
     Set<SiteId> back = new HashSet<>(task.unheard);
-    back.removeIf(site -> !context.hears(site) && !(expiring && task.wereBack.contains(site)));
+    back.removeIf(site -> !context.hears(site) && !isKnownInFull(task, site, context));
+    if (back.isEmpty()) {
+      if (task.prefetched) {
+        // An earlier owner may have seen these sites return, and been unable to revise.
+        if (alert.endMs() > context.nowMs() - Time.LATEST_MS) {
+          task.unheard.forEach(site -> owe(site, alert));
+        }
+        drop(task);
+      }
+      return;
+    }
     // Only once they have reported up to their return is all known that they saved while away.
     long returnedMs =
         back.stream()
             .mapToLong(site -> context.positionOf(site).changedMs())
             .reduce(alert.asOfMs(), Math::max);
-    if (back.isEmpty()
-        || !task.window.lookUp(false)
+    if (!task.window.lookUp(false)
         || context.asOfMs() < returnedMs
-        || alert.endMs() < context.horizonMs()
         || (task.ticket != null && !task.ticket.isDone())) {
       return;
     }
-    task.wereBack.addAll(back);
     if (back.stream().noneMatch(task.window::involves)) {
-      task.unheard.removeAll(back);
+      ruleOut(task, back);
     } else {
-      revise(task, back, expiring ? lastResort(task, context) : context);
+      revise(task, back, context);
     }
   }
 
   /**
-   * A revision waits for every site that is known to take part. If one left after the alert and is
-   * still away when the window is about to expire, the revision is as of that site's last report.
-   * The same goes for a site that the alert left out, and that came back only for a while.
+   * Whether an unheard site was heard at or after the alert, and had sent all its events of the
+   * window by its last report.
    */
-  private EvaluationContext lastResort(Task task, EvaluationContext context) {
-    List<SiteId> lost = new ArrayList<>();
-    for (SiteId site : context.unheard()) {
-      if (!task.window.hasAllOf(site)
-          || context.positionOf(site).closedBeat() * context.beatMs() < task.alert.asOfMs()) {
-        environment.output().accept(new ShardOutput.Owed(site, task.alert.endMs()));
-      } else if (task.window.involves(site)) {
-        lost.add(site);
-      }
-    }
-    return context.before(lost);
+  private static boolean isKnownInFull(Task task, SiteId site, EvaluationContext context) {
+    SitePosition position = context.positionOf(site);
+    return (position.changedMs() > task.alert.raisedAtMs()
+            || !task.alert.unheard().contains(site.name()))
+        && position.closedBeat() >= Math.floorDiv(task.alert.asOfMs(), context.beatMs())
+        && task.window.hasAllOf(site);
   }
 
-  private void revise(Task task, Set<SiteId> back, EvaluationContext context) {
+  private void revise(Task task, Set<SiteId> back, EvaluationContext live) {
+    List<SiteId> lost =
+        live.unheard().stream()
+            .filter(site -> isKnownInFull(task, site, live) && task.window.involves(site))
+            .toList();
+    EvaluationContext context = live.before(lost);
     WindowFetch.Finding finding =
         task.window.advance(context, false, event -> back.contains(event.site()));
-    if (finding == null
-        || !finding.context().unheard().equals(context.unheard())
-        || finding.missesKnownEvent()
-        || !task.window.isHit(finding)) {
+    if (finding == null || !finding.context().unheard().equals(context.unheard())) {
       return;
     }
-    if (finding.counted().stream().anyMatch(event -> back.contains(event.site()))) {
+    boolean tookPart = finding.counted().stream().anyMatch(event -> back.contains(event.site()));
+    boolean moreMayCount =
+        finding.awaitsBeat()
+            && (lost.isEmpty() || finding.context().asOfBeat() < context.asOfBeat());
+    if (tookPart && !finding.missesKnownEvent() && task.window.isHit(finding)) {
       task.ticket = environment.proposer().propose(finding.revision());
-    } else if (!finding.awaitsBeat()) {
-      task.unheard.removeAll(back);
+    } else if (!tookPart && !finding.awaitsBeat()) {
+      ruleOut(task, back);
+    } else if (finding.missesKnownEvent() || !moreMayCount) {
+      live.unheard().stream()
+          .filter(site -> lost.contains(site) || !isKnownInFull(task, site, live))
+          .forEach(site -> owe(site, task.alert));
+      drop(task);
+      setAside.add(task.offset);
     }
+  }
+
+  /** These sites have no event in the window. */
+  private void ruleOut(Task task, Set<SiteId> sites) {
+    task.unheard.removeAll(sites);
+    due.add(task);
+  }
+
+  private void owe(SiteId site, Command.Alert alert) {
+    environment.output().accept(new ShardOutput.Owed(site, alert.endMs()));
   }
 }

@@ -292,7 +292,7 @@ final class ShardProcessor {
 
   private void onUnheardChanged(Set<String> nowUnheard) {
     boolean lost = !unheard.containsAll(nowUnheard);
-    unheard.stream().filter(site -> !nowUnheard.contains(site)).forEach(revisions::onReturn);
+    revisions.onUnheardChanged(unheard, nowUnheard);
     unheard = nowUnheard;
     recovered.forgetEvidence();
     lostSiteScan =

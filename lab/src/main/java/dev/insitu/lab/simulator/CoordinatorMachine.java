@@ -26,6 +26,7 @@ final class CoordinatorMachine extends Machine implements Workers {
   private Coordinator coordinator;
   private AlertProposer proposer;
   private boolean inTurn;
+  private long costlyTasks;
 
   CoordinatorMachine(String name, String location, World world, Topology topology, ModelLog log) {
     super(name, location, world, topology, log);
@@ -35,6 +36,11 @@ final class CoordinatorMachine extends Machine implements Workers {
 
   Coordinator coordinator() {
     return coordinator;
+  }
+
+  /** How many tries it has run in the background, in all its lives. */
+  long costlyTasks() {
+    return costlyTasks;
   }
 
   boolean isReady() {
@@ -96,6 +102,7 @@ final class CoordinatorMachine extends Machine implements Workers {
 
   @Override
   public void executeCostly(int level, String rule, CostlyTask task) {
+    costlyTasks++;
     after(0, () -> after(task.run() / WorkBudget.UNITS_PER_MILLISECOND, task::finish));
   }
 

@@ -1,0 +1,33 @@
+# Revisions that wait for a second site
+
+## The problem
+
+An alert leaves out site A and counts site B. B is cut off, and then A returns with events in the window. The revision used to wait for B, or until the
+window was an hour old. That had two costs.
+
+- The wait lived in the owner's memory. If A left again and the shard moved, the next owner knew neither A's events nor that A had been back. The log then had no revision, and
+  no `gap` either if B's events were more than a minute or two older than its cut.
+- The window was evaluated at every beat, with its evidence, only to find that B was still away. One seed of the ordeal took minutes for that.
+
+## The options
+
+They were weighed by reasoning, and only the last was built.
+
+| option | what decided |
+| --- | --- |
+| Write "A has been back" to the log | The next owner would know that a revision is due, but would still lack A's events. |
+| Write each site's events of the window to the log | It covers every order of faults. But a flood or a hot key would put millions of events into a log that crosses the wide area, and they would need a store of their own. |
+| Revise at once, and name B as `unheard` | The revision would drop events that the alert counted, and often be no hit at all. |
+| **Revise at once, as of B's last report** | It is what the hour's wait ended in anyway. The revision is the durable record, so nothing else needs to be. |
+
+Such a revision counts all that the alert would have counted with every site heard. It leaves out only events that were saved after B's last report, and so after the alert.
+
+## When the owner lacks B's events
+
+That happens if it took the shard during B's cut. It then fetches A's events, evaluates once, and keeps only the record's offset until the set of unheard sites changes.
+If B returns while A is away again, the revision is as of A's last report.
+
+If the shard moves once more, no owner ever has both. So an owner that finds an unrevised alert whose site is away notes that the site owes a `gap` from that window on, in
+case it returns too late. The log does not record that a returning site had no part in an alert, so after a takeover such a `gap` can begin earlier than it needs to.
+
+`RevisionTest` has the four cases.

@@ -1,0 +1,123 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An alert leaves out s0 and counts s1, and s1 is cut off before s0 returns. */
+class RevisionTest {
+  private static final String COSTLY_RULES =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
+      WHERE premium HAVING COUNT(*) >= 4000 WITH PROBABILITY >= 0.4 QUIET 10 MINUTES;
+      """;
+
+  private Stage stage = new Stage(Stage.RULES);
+
+  @Test
+  void aRevisionOutlivesATakeoverBetweenTheReturnsOfItsTwoSites() {
+    alertAndLoseTheSecondSite();
+    returnBriefly("s0");
+    takeOver();
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertRevised();
+  }
+
+  @Test
+  void anOwnerThatNeverHeardBothSitesAtOnceRevisesAsSoonAsItHasHeardEach() {
+    alertAndLoseTheSecondSite();
+    takeOver();
+    returnBriefly("s0");
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertRevised();
+  }
+
+  @Test
+  void aGapStandsForARevisionIfNoOwnerEverHeardBothSites() {
+    // No other window is then pending, so only the revision can call for the gap.
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    alertAndLoseTheSecondSite();
+    takeOver();
+    stage.heal("s0");
+    stage.pass(300_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    takeOver();
+    stage.heal("s1");
+    stage.pass(Time.KEPT_MS + 300_000);
+    stage.heal("s0");
+    stage.pass(60_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    long endMs = stage.alerts().get(0).endMs();
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap -> gap.site().equals("s0") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
+  void aRevisionThatWaitsForASiteIsNotEvaluatedAgainMeanwhile() {
+    stage = new Stage(COSTLY_RULES);
+    stage.cut("s0");
+    IntStream.range(0, 100).forEach(batch -> stage.call("s0", 80, 0.48 + batch * 1e-4));
+    stage.pass(3_000);
+    stage.call("s1", 8_000, 0.5);
+    stage.pass(10_000);
+    stage.cut("s1");
+    takeOver();
+    stage.heal("s0");
+    stage.pass(20_000);
+    long before = costlyTasks();
+    stage.pass(30_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(costlyTasks()).isPositive().isEqualTo(before);
+
+    stage.heal("s1");
+    stage.pass(20_000);
+    assertThat(stage.alerts()).last().matches(last -> last.revision() && last.unheard().isEmpty());
+  }
+
+  private void alertAndLoseTheSecondSite() {
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(300_000);
+    stage.cut("s1");
+    stage.pass(3_000);
+  }
+
+  private void returnBriefly(String site) {
+    stage.heal(site);
+    stage.pass(10_000);
+    stage.cut(site);
+    stage.pass(3_000);
+  }
+
+  private void takeOver() {
+    stage.restartCoordinators();
+    stage.pass(10_000);
+  }
+
+  private long costlyTasks() {
+    return stage.world.coordinators.stream().mapToLong(CoordinatorMachine::costlyTasks).sum();
+  }
+
+  private void assertRevised() {
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+    assertThat(stage.alerts().get(1).probability()).isCloseTo(0.972, within(1e-9));
+  }
+}
