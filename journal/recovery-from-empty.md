@@ -78,7 +78,7 @@ The hot number and the lost sites were both absent from the runs by hand, whose 
 
 ## What reviews found
 
-- Two owners that asked in the same millisecond gave a site the same scan id. One scan then replaced the other, and a page could in rare cases end the wrong lookup. Ids now end in the coordinator's number.
+- Two owners that asked in the same millisecond gave a site the same scan id. One scan then replaced the other, and a page could in rare cases end the wrong lookup. Ids now end in the coordinator's number. At first that was its place in the list of members, which two could share after a removal and an addition. It now comes from its team and seat.
 - A site that kept coming and going restarted the replay each time, and its snapshot waited behind the replay for ever. The two now take turns.
 - A new gateway that began further back than an owner could make it count an event twice, and raise a false alert. That flaw was older than this design.
 

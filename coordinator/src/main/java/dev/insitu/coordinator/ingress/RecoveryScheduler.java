@@ -82,7 +82,7 @@ public final class RecoveryScheduler {
       SiteStreams streams,
       ShardDispatcher dispatcher) {
     this.topology = topology;
-    this.ids = new ScanIds(topology.coordinators().indexOf(node));
+    this.ids = new ScanIds(node, topology);
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;

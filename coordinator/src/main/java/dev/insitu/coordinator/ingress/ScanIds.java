@@ -1,9 +1,14 @@
 package dev.insitu.coordinator.ingress;
 
+import dev.insitu.protocol.Topology;
+
 /**
  * Numbers one coordinator's scans. An id follows the clock, so that an answer to an earlier life of
  * this process fits nothing. It ends in the coordinator's number, since a site tells scans apart by
  * their ids, and owners tend to ask in the same millisecond.
+ *
+ * <p>That number comes from its team and its seat, which no other member has while it is one. A
+ * later member may get the seat, but by then the clock has moved on.
  */
 final class ScanIds {
   private static final int BITS_PER_MILLISECOND = 8;
@@ -12,8 +17,11 @@ final class ScanIds {
   private final int coordinator;
   private long last;
 
-  ScanIds(int coordinator) {
-    this.coordinator = Math.floorMod(coordinator, 1 << COORDINATOR_BITS);
+  ScanIds(String node, Topology topology) {
+    int number =
+        topology.membership().seatOf(node).number() * topology.teams().size()
+            + Topology.indexOf(topology.teams(), node);
+    this.coordinator = number % (1 << COORDINATOR_BITS);
   }
 
   long next(long nowMs) {

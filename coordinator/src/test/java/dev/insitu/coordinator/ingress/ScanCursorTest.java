@@ -6,6 +6,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,12 +35,23 @@ class ScanCursorTest {
   }
 
   @Test
-  void twoCoordinatorsNeverGiveTheSameId() {
-    ScanIds one = new ScanIds(0);
-    ScanIds other = new ScanIds(1);
+  void twoCoordinatorsNeverGiveTheSameIdWhicheverMembersTheyStartedWith() {
+    Topology first =
+        new Topology(
+            List.of(),
+            List.of(
+                new Topology.Group("east", List.of("a", "b", "c")),
+                new Topology.Group("west", List.of("d")),
+                new Topology.Group("south", List.of("e"))),
+            Topology.DEFAULT_BEAT_MS);
+    Topology later = first.removing("b").adding("f", "east").adding("g", "east");
+    List<Long> given = new ArrayList<>();
+    for (String node : later.coordinators()) {
+      ScanIds ids = new ScanIds(node, first.coordinators().contains(node) ? first : later);
+      given.addAll(List.of(ids.next(7), ids.next(7)));
+    }
 
-    assertThat(List.of(one.next(7), one.next(7), other.next(7), other.next(7)))
-        .doesNotHaveDuplicates();
+    assertThat(given).doesNotHaveDuplicates();
   }
 
   @Test
