@@ -124,7 +124,9 @@ final class DeadlineCheck {
             .filter(it -> it.fromMs() <= endMs + Time.EVALUATED_MS && delays(it, window))
             .toList();
     if (seenMs < Time.MAX_TIME) {
-      String detail = "%s was seen %d ms later".formatted(name, seenMs - completedMs);
+      String detail =
+          "%s was seen %d ms later, %d ms after it was due"
+              .formatted(name, seenMs - completedMs, seenMs - dueMs(window, completedMs, seenMs));
       found.add(new Violation(Kind.LATE, detail));
     } else if (outages.isEmpty()) {
       found.add(new Violation(Kind.MISSED, name + " has no alert"));
@@ -134,6 +136,14 @@ final class DeadlineCheck {
       found.add(new Violation(Kind.GAP, name + " has neither an alert nor a gap record"));
     }
     return true;
+  }
+
+  /** For a late alert, the end of its 2 s or of the last outage that excused it. */
+  private long dueMs(List<Saved> window, long completedMs, long seenMs) {
+    return evidence.faults.stream()
+        .filter(fault -> fault.recoveredMs() < seenMs && delays(fault, window))
+        .mapToLong(Fault::recoveredMs)
+        .reduce(completedMs + Fault.DEADLINE_MS, Math::max);
   }
 
   private boolean hasGap(Fault outage, long endMs) {

@@ -157,9 +157,10 @@ final class TruthCheck {
   }
 
   /**
-   * Whether the revision could not be worked out: a site whose events the alert counted was away
-   * from then until the window was over an hour old, a coordinator, which may have had those
-   * events, failed meanwhile, and a gap record owns up to it.
+   * Whether the revision could not be worked out: a site with events in the window was away from
+   * then until the window was over an hour old, a coordinator, which may have had those events,
+   * failed meanwhile, and a gap record owns up to it. The events must be ones that the site can
+   * have sent, since only those make the window wait for it.
    */
   private boolean expiredWaiting(Alert alert, long allBackMs) {
     long expiryMs = alert.endMs() + Time.LATEST_MS;
@@ -169,7 +170,9 @@ final class TruthCheck {
             cut ->
                 !alert.unheard().contains(cut.site())
                     && window(alert).stream()
-                        .anyMatch(it -> it.site().equals(cut.site()) && isAsOf(alert, it)))
+                        .filter(it -> it.site().equals(cut.site()))
+                        .anyMatch(
+                            it -> isAsOf(alert, it) || it.saved().savedAtMs() <= cut.fromMs()))
         .filter(
             cut ->
                 evidence.faults.stream()

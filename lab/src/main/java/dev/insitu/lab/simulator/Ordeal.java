@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alertlog.RuleVersion;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.Command;
@@ -129,6 +130,7 @@ public final class Ordeal {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
     }
     world.timeline.runUntil(spanMs + CALM_MS);
+    awaitLevelLogs();
     readBack();
     Usage usage = Usage.sum(world.meter.minutes());
     return new Result(
@@ -231,13 +233,28 @@ public final class Ordeal {
     }
   }
 
+  /**
+   * Clients may still be repeating old batches, so an alert may be on its way from the log's leader
+   * just now. Copies that are not level within a round trip are left for the checker to report.
+   */
+  private void awaitLevelLogs() {
+    for (long waitedMs = 0; waitedMs < Timeouts.ROUND_TRIP_MS && !logsAreLevel(); waitedMs++) {
+      world.timeline.runUntil(world.timeline.nowMs() + 1);
+    }
+  }
+
+  private boolean logsAreLevel() {
+    return world.coordinators.stream().map(Ordeal::logEndOf).distinct().count() == 1;
+  }
+
+  private static long logEndOf(CoordinatorMachine machine) {
+    return machine.coordinator().alertLog().records().nextOffset();
+  }
+
   private void readBack() {
     RuleEdits.record(
         world, world.coordinators.get(0).coordinator().alertLog().catalog().streams(), history);
-    world.coordinators.forEach(
-        machine ->
-            history.logEnded(
-                machine.name, machine.coordinator().alertLog().records().nextOffset()));
+    world.coordinators.forEach(machine -> history.logEnded(machine.name, logEndOf(machine)));
     String stream = world.script.streams().get(0).name();
     if (spanMs < Time.LATEST_MS) {
       world.sites.forEach(

@@ -225,6 +225,18 @@ class CheckerTest {
   }
 
   @Test
+  void letsARevisionWaitForALateEventThatItsSiteSavedBeforeItWasCutOff() {
+    alertWithoutACutSitesEvent();
+    history.saved("calls", List.of(new SavedEvent(0, 15_000, call("s3", 9_500))), 15_010);
+    fault(Fault.Kind.SITE_CUT, "s3", 18_000, 2 * HOUR_MS);
+    publish(new Command.Gap("s3", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.REVISION);
+
+    fault(Fault.Kind.COORDINATORS_DOWN, "", 30_000, 31_000);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void takesNoLaterFaultAsAnExcuseForARevision() {
     alertWithoutACutSitesEvent();
     fault(Fault.Kind.SITE_MACHINE, "s2", 2 * HOUR_MS, 2 * HOUR_MS + 1_000);
