@@ -262,10 +262,13 @@ public final class Coordinator {
   public void receive(String from, Message message, long nowMs) {
     receiver.setTime(nowMs);
     followView(nowMs);
-    if (router.route(from, message, nowMs)) {
-      return;
-    }
-    if (message instanceof Message.KeyAnswer answer) {
+    if (router.handles(from, message)) {
+      // Nobody counts on a coordinator that is not fit. After a pause it reads all that had queued
+      // up, and answering that or passing it on would fill a site's line.
+      if (liveness.isFit()) {
+        router.route(from, message, nowMs);
+      }
+    } else if (message instanceof Message.KeyAnswer answer) {
       queryClient.receive(answer);
     } else if (message instanceof Message.PendingAnswer answer) {
       queryClient.receive(answer);

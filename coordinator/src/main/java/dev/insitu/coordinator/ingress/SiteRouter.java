@@ -54,8 +54,13 @@ public final class SiteRouter {
     sites.all().forEach(site -> positions.put(site, positions.size()));
   }
 
-  /** Routes a message if it is from or for a site, and returns whether it was. */
-  public boolean route(String from, Message message, long nowMs) {
+  /** Whether a message is from or for a site. */
+  public boolean handles(String from, Message message) {
+    return message instanceof Message.Relay || sites.ofMember(from) != null;
+  }
+
+  /** Routes a message that it {@link #handles}. */
+  public void route(String from, Message message, long nowMs) {
     SiteId sender = sites.ofMember(from);
     if (message instanceof Message.Relay relay) {
       if (sender == null || relay.from().equals(from)) {
@@ -64,7 +69,6 @@ public final class SiteRouter {
     } else if (sender != null) {
       gateway.fromSite(sender, from, node, message, nowMs);
     }
-    return sender != null || message instanceof Message.Relay;
   }
 
   /** Sends a message to a site's leader, by way of the site's gateway. */

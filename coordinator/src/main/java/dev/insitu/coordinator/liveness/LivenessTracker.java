@@ -95,7 +95,7 @@ public final class LivenessTracker {
     return view;
   }
 
-  /** Whether this coordinator has caught up with the alert log, and has listened to the others. */
+  /** Whether this coordinator has caught up with the alert log, and knows what the others know. */
   public boolean isFit() {
     return fit;
   }
@@ -165,7 +165,7 @@ public final class LivenessTracker {
     boolean wasStale = stale;
     stale = awakeMs - servedMs > Timeouts.ALERT_DEADLINE_MS;
     // A member that has just started listens first, so that it knows what the others know.
-    fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS;
+    fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS && !mayBeDeposed();
     fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.MAX_TIME;
     // It does not take over before it can have heard from others that became fit at the same time,
     // or from a new active location of which it has only been told.
@@ -184,6 +184,20 @@ public final class LivenessTracker {
       decide(heard());
     }
     sendHeartbeats(awakeMs);
+  }
+
+  /**
+   * Whether this location is the active one, and no longer hears a majority that could have
+   * replaced it. It must then stop, as a Raft leader without a quorum does. What it believes of the
+   * sites grows stale, and its alerts could reach the log before it learns of its successor.
+   */
+  private boolean mayBeDeposed() {
+    int locations = topology.teams().size();
+    int silent = 0;
+    for (int other = 0; elector.active() == location && other < locations; other++) {
+      silent += other != location && table.distant(other, idleTimeoutMs()).isEmpty() ? 1 : 0;
+    }
+    return 2 * silent > locations;
   }
 
   private void decide(List<List<MemberStatus>> heard) {
@@ -222,13 +236,14 @@ public final class LivenessTracker {
     return Timeouts.SESSION_TIMEOUT_MS - 3 * Timeouts.HEARTBEAT_INTERVAL_MS / 2;
   }
 
+  private static long idleTimeoutMs() {
+    return Timeouts.IDLE_FACTOR * suspicionMs();
+  }
+
   private List<List<MemberStatus>> heard() {
     List<List<MemberStatus>> heard = new ArrayList<>();
     for (int other = 0; other < topology.teams().size(); other++) {
-      long timeoutMs =
-          other == elector.active()
-              ? Timeouts.SESSION_TIMEOUT_MS
-              : Timeouts.IDLE_FACTOR * suspicionMs();
+      long timeoutMs = other == elector.active() ? Timeouts.SESSION_TIMEOUT_MS : idleTimeoutMs();
       heard.add(
           other == location
               ? table.near(own, Timeouts.SESSION_TIMEOUT_MS)

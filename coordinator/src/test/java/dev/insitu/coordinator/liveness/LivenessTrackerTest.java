@@ -27,6 +27,7 @@ class LivenessTrackerTest {
   private final Map<String, LivenessTracker> trackers = new LinkedHashMap<>();
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private final LivenessTracker active;
+  private String cutOff = "";
   private long nowMs;
 
   LivenessTrackerTest() {
@@ -65,12 +66,34 @@ class LivenessTrackerTest {
     assertThat(trackers.values()).allMatch(tracker -> tracker.view().unheard().isEmpty());
   }
 
+  @Test
+  void anActiveLocationThatIsCutOffStopsAndThenFollowsItsSuccessor() {
+    cutOff = active.view().assignment().lead();
+    pass(3_000, true);
+    assertThat(active.view().assignment().active()).isFalse();
+
+    cutOff = "";
+    pass(1_500, true);
+    assertThat(active.isFit()).isTrue();
+    assertThat(trackers.values()).allMatch(tracker -> tracker.view().assignment().isServing());
+    assertThat(active.view().assignment().active()).isFalse();
+  }
+
+  @Test
+  void anActiveLocationGoesOnWithoutOneOther() {
+    String lead = active.view().assignment().lead();
+    cutOff = NODES.stream().filter(node -> !node.equals(lead)).findAny().orElseThrow();
+    pass(5_000, true);
+
+    assertThat(active.view().assignment().active()).isTrue();
+  }
+
   private void pass(long spanMs, boolean healthy) {
     for (long untilMs = nowMs + spanMs; nowMs < untilMs; nowMs += 10) {
       trackers.values().forEach(tracker -> tracker.poll(healthy, nowMs, nowMs));
       for (Sent sent; (sent = inFlight.poll()) != null; ) {
         LivenessTracker receiver = trackers.get(sent.to());
-        if (receiver != null) {
+        if (receiver != null && !sent.from().equals(cutOff) && !sent.to().equals(cutOff)) {
           receiver.receive(sent.from(), sent.message());
         }
       }

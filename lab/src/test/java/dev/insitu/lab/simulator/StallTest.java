@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Message;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +71,30 @@ class StallTest {
     }
     teams.pass(3_000);
     assertThat(slacksMs).isNotEmpty().allMatch(slackMs -> slackMs <= 9 * 30);
+  }
+
+  @Test
+  void aCoordinatorThatResumesDoesNotAnswerTheReportsThatQueuedUp() {
+    stage.pass(10_000);
+    CoordinatorMachine paused = stage.active();
+    // The site does not learn of the next gateway, and goes on reporting to this one.
+    stage.world.topology.teams().forEach(team -> stage.world.fabric.cut(team.name(), "s0"));
+    paused.pause();
+    stage.pass(60_000);
+    stage.world.topology.teams().forEach(team -> stage.world.fabric.heal(team.name(), "s0"));
+    stage.pass(5_000);
+    List<Message> sent = new ArrayList<>();
+    stage.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (from.equals(paused.name) && to.startsWith("s0")) {
+            sent.add(message);
+          }
+        });
+
+    paused.resume();
+    stage.pass(1_000);
+
+    assertThat(sent).allMatch(Message.Pong.class::isInstance);
   }
 
   private void assertTakeoverIsPrompt() {
