@@ -23,12 +23,24 @@ The [vote gate](vote-gate.md) already tells a member's own, [intact](accepting-a
 nothing is lost while a majority are intact. Otherwise each doubtful member appends a `Restored` command before it counts as caught up. A crash in
 between leaves it doubtful, so the command can't be skipped. It names the index at which the log ended, and so the three of one restore make one gap.
 
+A member whose vote is forced may look intact, so after a crash nothing showed that it still owed the command. It now syncs a file named `forced` before it
+may vote, and removes it once the command is applied. A crash between those last two steps can cause a second gap, which does no harm.
+
 Empty disks look like a new cluster. There the sites still give it away, by a catalog that the log doesn't know.
 
 A volume that was rolled back looks just like one that has lost power. Our first version took both for a restore, so every power cut of the voters made offsets jump and reported a loss
 that had not happened. 74b0e67 took both for a restart, and a review showed that a reader then silently misses alerts after a rollback. We prefer a needless gap to that, so a reboot of most
 voters counts as a restore again. A file system that is rolled back without a reboot is still missed, unless a rule had changed or the operator deletes the marks.
 For that case the Kafka sink keeps its own check of when its newest record was raised. Only a witness outside the voters could tell the two apart.
+
+We looked again for a cheap witness, by reasoning alone. Only the last of these was built, and it finds only a part of the cases.
+
+| witness of a rollback without a reboot | what decided |
+| --- | --- |
+| A copy of the last index in `/dev/shm` | A node writes nothing outside its data folder, and a new container would start with an empty one. |
+| The id of the mount | Every restart of a container changes it, so each would leave a gap. ZFS rolls back without unmounting. |
+| A gap whenever most voters restart together | It is sound, but a crash or a stop of all would then always report a loss. |
+| The device under the files | It costs nothing, and is now part of the mark. It shows a snapshot that is mounted as a volume of its own, but no rollback in place. |
 
 Two restores leave the mark of an intact disk valid, and are found by the mark of the last write. A tool such as `rsync -a` skips unchanged files, but gives that mark
 a modification time before its change time. And a log that has lost its end stops short of the entry that the mark names.

@@ -116,6 +116,7 @@ final class Member {
     appends.tick();
     if (raft.isPresent() && !gate.isOpen() && caughtUp.isDone()) {
       if (caughtUp.join()) {
+        store.clearForced();
         // The mark comes first, so that a member that has ever served is intact after any crash.
         store.markAsCurrent();
         gate.open();
@@ -140,7 +141,7 @@ final class Member {
     }
   }
 
-  /** Until this is done the member neither serves nor marks its files, so no crash can skip it. */
+  /** Until this is done the member does not serve, and its files show that it is still owed. */
   private CompletableFuture<?> announceRestore() {
     return restoredAt.stream()
         .mapToObj(queue::restoreEntry)
@@ -151,7 +152,7 @@ final class Member {
   }
 
   private void startRaft(long termFloor) throws IOException {
-    restoredAt = monitor.restores.restoredAt(gate.isForced());
+    restoredAt = monitor.restores.restoredAt(store.isForced());
     // A vote for itself stands in for any that this member may have cast in that term.
     if (termFloor == 0 || termFloor < store.term() || store.saveTerm(termFloor, settings.self())) {
       raft = Optional.of(new RaftNode(settings, store, peers, monitor, queue, workers, this::fail));

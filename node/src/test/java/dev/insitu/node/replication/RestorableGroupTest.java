@@ -25,6 +25,10 @@ class RestorableGroupTest {
     UNPOWERED,
     /** A snapshot of the volume is rolled back, which only the new boot id shows. */
     REBOOTED,
+    /**
+     * A snapshot is mounted in the volume's place without a reboot, which only its device shows.
+     */
+    SWAPPED,
     COPY,
     /** A copy that is put back with its times, by a tool that skips unchanged files. */
     SYNCED,
@@ -42,6 +46,7 @@ class RestorableGroupTest {
     "COPY, UNPOWERED, UNPOWERED, false",
     "REBOOTED, OWN, OWN, false",
     "REBOOTED, REBOOTED, REBOOTED, true",
+    "SWAPPED, SWAPPED, SWAPPED, true",
     "COPY, COPY, COPY, true",
     "COPY, EMPTY, OWN, true",
     "SYNCED, SYNCED, SYNCED, true",
@@ -71,24 +76,33 @@ class RestorableGroupTest {
   @Test
   void aForcedVoteIsRecordedEvenOnADiskThatLooksIntact() throws Exception {
     try (Group group = restorableGroup()) {
-      group.startAll();
-      group.assertAllHold(group.writeSeries("m0", "early", 3, 100));
-      group.stop("m2");
-      Files.move(root.resolve("m2"), root.resolve("unplugged"));
-      group.start("m2");
-      group.awaitCaughtUp(group.names);
-      group.setLinks("m1", Relay.State.CUT);
-      group.write("m0", "lost");
-      group.stop("m0");
-      group.stop("m2");
-      group.wipeDisk("m2");
-      Files.move(root.resolve("unplugged"), root.resolve("m2"));
-      group.setLinks("m1", Relay.State.OPEN);
-      group.start("m2");
-
+      loseAnEntryToAnOldDisk(group);
       await("the forced vote", () -> group.log("m2").forceVote());
+
       group.awaitCaughtUp(List.of("m2"));
       assertThat(group.tape("m2").texts()).contains(Tape.RESTORED).doesNotContain("lost");
+    }
+  }
+
+  @Test
+  void aForcedVoteIsRecordedOnceEvenIfItsMemberCrashesRightAfterIt() throws Exception {
+    try (Group group = restorableGroup()) {
+      loseAnEntryToAnOldDisk(group);
+      group.tape("m2").failsToRecordRestores = true;
+      await("the forced vote", () -> group.log("m2").forceVote());
+      group.write("m1", "after the vote");
+      group.stop("m2");
+      group.start("m0");
+      group.start("m2");
+
+      group.assertAllHold(List.of("after the vote", Tape.RESTORED));
+      assertThat(group.tape("m0").texts()).doesNotContain("lost");
+
+      List<String> before = group.tape("m2").texts();
+      group.stop("m2");
+      group.start("m2");
+      group.awaitCaughtUp(List.of("m2"));
+      assertThat(group.tape("m2").texts()).isEqualTo(before);
     }
   }
 
@@ -105,6 +119,26 @@ class RestorableGroupTest {
       }
       assertThat(Files.exists(mark)).isTrue();
     }
+  }
+
+  /**
+   * Only m0, which is left stopped, then holds the last entry. m2 is back on an intact, old disk.
+   */
+  private void loseAnEntryToAnOldDisk(Group group) throws Exception {
+    group.startAll();
+    group.assertAllHold(group.writeSeries("m0", "early", 3, 100));
+    group.stop("m2");
+    Files.move(root.resolve("m2"), root.resolve("unplugged"));
+    group.start("m2");
+    group.awaitCaughtUp(group.names);
+    group.setLinks("m1", Relay.State.CUT);
+    group.write("m0", "lost");
+    group.stop("m0");
+    group.stop("m2");
+    group.wipeDisk("m2");
+    Files.move(root.resolve("unplugged"), root.resolve("m2"));
+    group.setLinks("m1", Relay.State.OPEN);
+    group.start("m2");
   }
 
   private Group restorableGroup() throws IOException {
@@ -124,6 +158,12 @@ class RestorableGroupTest {
         Path intact = filesOf(name).resolve("intact");
         String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
         Files.writeString(intact, Files.readString(intact).replace(bootId, "an earlier boot"));
+        Files.write(mark, new byte[0]);
+      }
+      case SWAPPED -> {
+        Path intact = filesOf(name).resolve("intact");
+        String device = "device " + Files.getAttribute(intact, "unix:dev");
+        Files.writeString(intact, Files.readString(intact).replace(device, "another device"));
         Files.write(mark, new byte[0]);
       }
       case COPY -> group.copyDisk(name + ".copy", name);

@@ -29,6 +29,9 @@ final class Tape implements ReplicatedLog.Replica {
   /** Whether it has the log record a restore, as the coordinators do. */
   boolean recordsRestores;
 
+  /** Whether the entry for a restore is one that the log never takes. */
+  volatile boolean failsToRecordRestores;
+
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
@@ -51,6 +54,9 @@ final class Tape implements ReplicatedLog.Replica {
 
   @Override
   public Optional<byte[]> restoreEntry(long lastIndex) {
+    if (failsToRecordRestores) {
+      return Optional.of(new byte[(int) RaftLog.MAX_IN_FLIGHT_BYTES + 1]);
+    }
     return recordsRestores ? Optional.of(Group.bytes(RESTORED)) : Optional.empty();
   }
 

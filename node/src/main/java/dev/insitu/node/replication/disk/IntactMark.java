@@ -22,8 +22,9 @@ final class IntactMark {
   /**
    * The mark of these files.
    *
-   * @param forOneBoot whether a reboot voids it. A snapshot of the volume that was rolled back
-   *     looks just like a reboot, so a group that can afford to record a loss takes it for one.
+   * @param forOneBoot whether a reboot voids it, and so does another device under the files. A
+   *     snapshot of the volume that was put in its place shows no more than that, so a group that
+   *     can afford to record a loss takes either for one.
    */
   IntactMark(LogFolder files, boolean forOneBoot) {
     this.forOneBoot = forOneBoot;
@@ -52,6 +53,10 @@ final class IntactMark {
   }
 
   private String content() throws IOException {
-    return Files.getAttribute(origin, "unix:ctime") + (forOneBoot ? WriteMark.bootId() : "");
+    return Files.getAttribute(origin, "unix:ctime") + (forOneBoot ? volume() : "");
+  }
+
+  private String volume() throws IOException {
+    return WriteMark.bootId() + "device " + Files.getAttribute(origin, "unix:dev");
   }
 }

@@ -33,6 +33,14 @@ public final class LogFolder {
     return root.resolve("damaged");
   }
 
+  Path forcedMark() {
+    return root.resolve("forced");
+  }
+
+  void syncRoot() throws IOException {
+    sync(root);
+  }
+
   /** Keeps other processes out until the channel is closed. */
   public FileChannel lock() throws IOException {
     Files.createDirectories(root);

@@ -158,6 +158,30 @@ public final class LogStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Notes that the operator has forced this member's vote, and tells whether that is durable. The
+   * note outlives a crash, and a rebuild of damaged files, until {@link #clearForced}.
+   */
+  public boolean markAsForced() {
+    return isForced()
+        || change(
+            () -> {
+              LogFolder.sync(Files.createFile(folder.forcedMark()));
+              folder.syncRoot();
+            });
+  }
+
+  public boolean isForced() {
+    return Files.exists(folder.forcedMark());
+  }
+
+  /** Call once the log has recorded the loss. */
+  public void clearForced() throws IOException {
+    if (Files.deleteIfExists(folder.forcedMark())) {
+      folder.syncRoot();
+    }
+  }
+
   /** Call once the files are known to hold every promise of this member, and from then on. */
   public void markAsCurrent() throws IOException {
     if (mark == null) {

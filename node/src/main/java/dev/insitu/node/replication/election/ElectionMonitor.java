@@ -102,7 +102,8 @@ public final class ElectionMonitor {
       boolean allReachable = poll.awaitedSince(settledMs).isEmpty();
       Collection<MemberStatus> settled = poll.answersSince(settledMs).values();
       gate.learn(status(false), settled, settledMs);
-      if (allReachable) {
+      // The mark comes before any vote, so that no crash can skip the record of the loss.
+      if (allReachable && gate.mayCarryOutOverride(settled) && store.markAsForced()) {
         gate.learnOfAllReachable(status(false), settled);
       }
     }

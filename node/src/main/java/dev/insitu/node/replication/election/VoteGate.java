@@ -88,7 +88,7 @@ public class VoteGate {
 
   /** Carries out an override. The answers must be those of all members that can be reached. */
   synchronized void learnOfAllReachable(MemberStatus own, Collection<MemberStatus> answers) {
-    if (overridden && !trustsDisk() && answers.size() >= majority - 1) {
+    if (mayCarryOutOverride(answers)) {
       bestLog = bestOf(answers);
       if (!forced) {
         forced = true;
@@ -96,6 +96,10 @@ public class VoteGate {
             OptionalLong.of(LogPosition.nextGeneration(Math.max(own.term(), highestTerm(answers))));
       }
     }
+  }
+
+  synchronized boolean mayCarryOutOverride(Collection<MemberStatus> answers) {
+    return overridden && !trustsDisk() && answers.size() >= majority - 1;
   }
 
   public boolean isRestorable() {
