@@ -8,6 +8,7 @@ import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.WorkBudget;
@@ -34,7 +35,7 @@ final class LaneEvaluator {
 
   private static final long UNITS_PER_RULE = 200;
 
-  /** A deleted rule still answers for its windows, unless a verdict takes longer than this. */
+  /** A deleted rule still answers for its windows. A gap stands for a verdict that takes longer. */
   private static final long DELETED_RULE_PATIENCE_MS = 10_000;
 
   final LaneState state;
@@ -106,7 +107,7 @@ final class LaneEvaluator {
   void wakeWaiting() {
     EvaluationContext context = state.context();
     for (OpenKey key : state.openKeys()) {
-      if (key.abandonBackground(this::isAbandoned)) {
+      if (key.abandonBackground(costly -> isAbandoned(costly) && isCoveredByGaps(key, costly))) {
         state.wake(key);
       }
       boolean asked = key.fetch != null || !key.pulls.isEmpty();
@@ -122,8 +123,31 @@ final class LaneEvaluator {
 
   private boolean isAbandoned(OpenKey.Background costly) {
     return state.context().nowMs() - costly.sinceMs > DELETED_RULE_PATIENCE_MS
+        && costly.member.untilMs() < Time.MAX_TIME
         && environment.alertLog().rules().stream()
             .noneMatch(known -> known.rule().name().equals(costly.ruleName()));
+  }
+
+  /**
+   * Whether the log has a gap for these windows at each site that may take part. If not, it
+   * proposes one. The bounds are rough, so that the rule's other keys mostly need no further gap.
+   */
+  private boolean isCoveredByGaps(OpenKey key, OpenKey.Background costly) {
+    if (costly.gapTicket != null && !costly.gapTicket.isDone()) {
+      return false;
+    }
+    long fromMs = owedFromMs(key.state, costly.ends.hull(costly.deferred)) & -Time.COARSE_GRAIN_MS;
+    long untilMs = costly.member.untilMs();
+    boolean covered = true;
+    for (KeyState.Party party : key.state.parties()) {
+      String site = party.site.name();
+      if (party.contributes() && !environment.alertLog().hasGap(site, fromMs, untilMs)) {
+        Command.Gap gap = new Command.Gap(site, fromMs, untilMs, state.context().nowMs());
+        costly.gapTicket = environment.proposer().propose(gap);
+        covered = false;
+      }
+    }
+    return covered;
   }
 
   void cancelBackground() {

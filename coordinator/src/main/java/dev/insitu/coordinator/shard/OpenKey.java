@@ -33,6 +33,9 @@ final class OpenKey {
     /** The ends that new statements have borne on since it began. */
     @Nullable Span deferred;
 
+    /** The last gap that was proposed in place of its verdict. */
+    AlertProposer.@Nullable Ticket gapTicket;
+
     Background(LaneRule member, Span ends, long sinceMs) {
       this.member = member;
       this.ends = ends;

@@ -23,6 +23,9 @@ final class CoordinatorMachine extends Machine implements Workers {
   private static final long POLL_MS = 20;
   private static final long TURN_MS = 4;
 
+  /** How many times slower than usual its background work is. */
+  int backgroundSlowdown = 1;
+
   private Coordinator coordinator;
   private AlertProposer proposer;
   private boolean inTurn;
@@ -103,7 +106,11 @@ final class CoordinatorMachine extends Machine implements Workers {
   @Override
   public void executeCostly(int level, String rule, CostlyTask task) {
     costlyTasks++;
-    after(0, () -> after(task.run() / WorkBudget.UNITS_PER_MILLISECOND, task::finish));
+    after(
+        0,
+        () ->
+            after(
+                backgroundSlowdown * task.run() / WorkBudget.UNITS_PER_MILLISECOND, task::finish));
   }
 
   /** The voter that it follows, if it has no vote. */

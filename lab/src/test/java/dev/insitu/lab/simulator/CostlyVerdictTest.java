@@ -100,6 +100,28 @@ class CostlyVerdictTest {
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
   }
 
+  @Test
+  void aGapStandsForAVerdictThatADeletedRuleGivesUp() {
+    Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
+    stage.world.coordinators.forEach(machine -> machine.backgroundSlowdown = 100);
+    stage.pass(300_000);
+    long endMs = stage.active().nowMs();
+    save(stage, longCalls(stage));
+    append(stage, new Command.DeleteRule("heavy", endMs + 2_000));
+    stage.pass(20_000);
+
+    assertThat(evaluating(stage)).isEmpty();
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(stage.gaps())
+        .singleElement()
+        .satisfies(
+            gap -> {
+              assertThat(gap.site()).isEqualTo("s0");
+              assertThat(gap.fromMs()).isBetween(endMs - 180_000, endMs);
+              assertThat(gap.untilMs()).isEqualTo(endMs + 2_000);
+            });
+  }
+
   private static List<PendingWindow> evaluating(Stage stage) {
     List<PendingWindow> seen = new ArrayList<>();
     for (int look = 0; look < 3; look++) {
