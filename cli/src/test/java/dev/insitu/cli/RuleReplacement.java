@@ -113,7 +113,7 @@ final class RuleReplacement {
       JsonNode change =
           cluster.run("rules", "put", cluster.file("rule.sql", text), "--json").json();
       assertThat(change.get("version").asInt()).isEqualTo(version);
-      effectiveMs.put(rule.getKey(), change.get("effective_at").asLong());
+      effectiveMs.put(rule.getKey(), change.get("live_from").asLong());
     }
     return effectiveMs;
   }

@@ -2,7 +2,6 @@ package dev.insitu.coordinator;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
-import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.ingress.CatalogBootstrap;
 import dev.insitu.coordinator.ingress.Checkpointer;
 import dev.insitu.coordinator.ingress.FilterPlanner;
@@ -12,6 +11,7 @@ import dev.insitu.coordinator.ingress.OverloadDetector;
 import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.RecoveryScheduler;
 import dev.insitu.coordinator.ingress.ReportReceiver;
+import dev.insitu.coordinator.ingress.RuleSupervisor;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteGateway;
 import dev.insitu.coordinator.ingress.SiteRouter;
@@ -35,7 +35,6 @@ import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -62,11 +61,6 @@ public final class Coordinator {
   /** The slow chores come once in so many beats. */
   private static final int BEATS_PER_ROUND = 2;
 
-  /**
-   * A rule, and the sites that it covers and that can't be heard. It is pending if there are any.
-   */
-  public record RuleStatus(String name, List<String> unreachable) {}
-
   /** Whether a site can be heard, and the last instant that it has reported on. */
   public record Contact(String site, boolean reachable, OptionalLong closedMs) {}
 
@@ -84,6 +78,7 @@ public final class Coordinator {
   private final ShardDispatcher dispatcher;
   private final GapTracker gaps;
   private final FilterPlanner planner;
+  private final RuleSupervisor supervisor;
   private final ReportReceiver receiver;
   private final CatalogBootstrap bootstrap;
   private final SiteGateway gateway;
@@ -126,6 +121,7 @@ public final class Coordinator {
             streams);
     gaps = new GapTracker(topology, alertLog, proposer, streams);
     planner = new FilterPlanner(sites, alertLog, proposer);
+    supervisor = new RuleSupervisor(alertLog, proposer, dispatcher);
     overload = new OverloadDetector(budgetBytes, topology, sites);
     recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
@@ -198,24 +194,7 @@ public final class Coordinator {
         > Timeouts.ALERT_DEADLINE_MS - Timeouts.ROUND_TRIP_MS) {
       return Optional.empty();
     }
-    List<Rule> outgoing = alertLog.ruleSet().held().outgoing(nowMs);
-    return Optional.of(
-        alertLog.rules().stream()
-            .map(RuleVersion::rule)
-            .map(
-                rule ->
-                    new RuleStatus(
-                        rule.name(),
-                        latest.unheard().stream()
-                            .filter(site -> covers(rule, outgoing, site))
-                            .toList()))
-            .toList());
-  }
-
-  /** The version that a rule replaces stays in force for a moment, and may cover other sites. */
-  private static boolean covers(Rule rule, List<Rule> outgoing, String site) {
-    return rule.covers(site)
-        || outgoing.stream().anyMatch(old -> old.name().equals(rule.name()) && old.covers(site));
+    return Optional.of(RuleStatus.ofAll(alertLog, latest.unheard(), nowMs));
   }
 
   /** The verdict on a key's last window. It fails if the key's owner does not answer in time. */
@@ -369,13 +348,16 @@ public final class Coordinator {
 
   private void startRound(long nowMs) {
     Assignment assignment = view.assignment();
+    boolean lead =
+        assignment.active() && assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
+    supervisor.poll(lead, nowMs);
     if (!assignment.active()) {
       return;
     }
     dispatcher.dispatch(Shards.ALL, nowMs);
     Shards.forEach(dispatcher.owned(), shard -> dispatcher.shard(shard).tick());
     checkpointer.poll(nowMs);
-    boolean lead = assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
+
     gaps.poll(lead && alertLog.isFounded(), nowMs);
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =

@@ -168,7 +168,7 @@ class NodeTest {
     assertThat(call("x", "PUT", path, wide).get("version").asInt()).isEqualTo(5);
     String rule =
         "CREATE RULE twice ON calls PARTITION BY caller WITHIN 10 MINUTES WHERE plan = 'prepaid' HAVING COUNT(*) >= 2 AND COUNT(DISTINCT cell) >= 1 WITH PROBABILITY >= 1";
-    long effectiveMs = call("y", "PUT", "/v1/rules/twice", rule).get("effective_at").asLong();
+    long effectiveMs = putAndAwait("y", "twice", rule);
 
     nodes.values().forEach(Node::close);
     Files.writeString(deployment.rules(), "CREATE STREAM calls (duration INT, caller TEXT);");
@@ -188,6 +188,21 @@ class NodeTest {
     awaitMetric("c", "insitu_rules_file_conflicts 1");
   }
 
+  /** Returns the first window end that the new version answers for. */
+  private long putAndAwait(String node, String name, String text) throws Exception {
+    JsonNode version = call(node, "PUT", "/v1/rules/" + name, text).get("version");
+    while (true) {
+      for (JsonNode rule : call(node, "GET", "/v1/rules", "").get("rules")) {
+        if (rule.get("name").asText().equals(name)
+            && rule.get("version").equals(version)
+            && rule.hasNonNull("live_from")) {
+          return rule.get("live_from").asLong();
+        }
+      }
+      Thread.sleep(100);
+    }
+  }
+
   @Test
   void coordinatorsThatAllGoBackInTimeRecoverFromTheSites(@TempDir Path attic) throws Exception {
     List<String> coordinators = NAMES.subList(3, 6);
@@ -197,7 +212,7 @@ class NodeTest {
     }
     startAll(coordinators);
     String changed = RULES.substring(RULES.indexOf("CREATE RULE")).replace("1000", "2000");
-    call("x", "PUT", "/v1/rules/long_talk", changed);
+    putAndAwait("x", "long_talk", changed);
     // This waits until the site has had time to hear of both changes.
     call("x", "PUT", "/v1/streams/texts", "CREATE STREAM texts (sender TEXT)");
 

@@ -86,8 +86,32 @@ public sealed interface Command {
    */
   record Restored(long lastIndex, long atMs) implements Command {}
 
-  /** Creates or replaces a rule, for the windows that end from {@code fromMs} on. */
-  record PutRule(String text, long fromMs) implements Command {}
+  /**
+   * Begins to prepare a new version of a rule, while the version in force stays. The text that is
+   * in force instead cancels a preparation, or clears a refusal.
+   */
+  record PutRule(String text, long atMs) implements Command {}
+
+  /**
+   * Makes a preparing version answer for the windows that end from {@code fromMs} on. The version
+   * before it ends there.
+   */
+  record ActivateRule(String name, int version, long fromMs) implements Command {}
+
+  /** Ends the preparation of a version, and leaves the version in force as it is. */
+  record RefuseRule(String name, int version, String reason, long atMs) implements Command {}
+
+  /**
+   * What users are shown of a version that is preparing or in force. No verdict depends on it.
+   *
+   * @param percent how much of its preparation is done
+   * @param lagMs how far its verdicts are behind, or 0 if they are on time
+   * @param statementsPerSecond its measured cost, summed over the sites, or {@link #UNMEASURED}
+   */
+  record RuleProgress(String name, int version, int percent, long lagMs, double statementsPerSecond)
+      implements Command {
+    public static final double UNMEASURED = -1;
+  }
 
   record DeleteRule(String name, long fromMs) implements Command {}
 

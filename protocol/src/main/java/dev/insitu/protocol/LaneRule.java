@@ -76,7 +76,12 @@ public final class LaneRule {
     return spec.version();
   }
 
-  /** The first window end that it answers for. */
+  /** Whether it must raise no alert yet. See {@link LaneSpec.Member}. */
+  public boolean isPreparing() {
+    return spec.preparing();
+  }
+
+  /** The first window end that it answers for. It rises when a preparing member is activated. */
   public long fromMs() {
     return spec.fromMs();
   }

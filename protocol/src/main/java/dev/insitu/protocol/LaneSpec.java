@@ -16,14 +16,26 @@ public record LaneSpec(int id, Plan plan, List<Member> members) {
    * @param id what statements and requests call it; never used again in the lane
    * @param text its CREATE RULE statement, which a {@link CatalogDelta} may leave out
    * @param filter the position of the filter in use, among those derived from it
+   * @param preparing whether it is filtered and evaluated, but answers for no window yet. Its span
+   *     then begins when it was put, and it may leave the lane at any moment.
    */
-  public record Member(int id, String text, int version, int filter, long fromMs, long untilMs) {
+  public record Member(
+      int id, String text, int version, int filter, long fromMs, long untilMs, boolean preparing) {
     public Member endingBy(long endMs) {
-      return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs));
+      return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs), preparing);
+    }
+
+    /** The member once it is activated. Its span may only shrink. */
+    public Member liveFrom(long liveFromMs) {
+      return new Member(id, text, version, filter, Math.max(fromMs, liveFromMs), untilMs, false);
+    }
+
+    public Member withVersion(int other) {
+      return new Member(id, text, other, filter, fromMs, untilMs, preparing);
     }
 
     Member withText(String other) {
-      return new Member(id, other, version, filter, fromMs, untilMs);
+      return new Member(id, other, version, filter, fromMs, untilMs, preparing);
     }
   }
 
@@ -37,7 +49,8 @@ public record LaneSpec(int id, Plan plan, List<Member> members) {
         id,
         plan,
         IntStream.range(0, rules.size())
-            .mapToObj(i -> new Member(i, rules.get(i).text(), 1, 0, Time.MIN_TIME, Time.MAX_TIME))
+            .mapToObj(
+                i -> new Member(i, rules.get(i).text(), 1, 0, Time.MIN_TIME, Time.MAX_TIME, false))
             .toList());
   }
 }

@@ -222,7 +222,7 @@ class SiteTest {
         List<LaneSpec.Member> members = new ArrayList<>(lane.spec().members());
         members.add(
             new LaneSpec.Member(
-                id, SCRIPT.rules().get(id).text(), 1, 0, harness.nowMs, Time.MAX_TIME));
+                id, SCRIPT.rules().get(id).text(), 1, 0, harness.nowMs, Time.MAX_TIME, false));
         lane = new Lane(LANE.with(members), SCRIPT.streams());
         harness.offer(lane.spec());
       }

@@ -1,6 +1,7 @@
 package dev.insitu.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.rules.Filter;
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -23,16 +25,20 @@ import picocli.CommandLine.Parameters;
     description = "Checks and tests rules, and changes those of a running cluster.",
     subcommands = RulesTestCommand.class)
 public final class RulesCommand {
-  @Command(description = "Lists a cluster's rules, and the sites that they can't hear.")
+  @Command(description = "Lists a cluster's rules, each with its status and the reason for it.")
   void list(@Mixin Target target, @Mixin Output output) throws IOException, InterruptedException {
     JsonNode answer = target.coordinators().get("/v1/rules");
     output.result(answer, () -> output.table(rows(answer.get("rules"))));
   }
 
-  @Command(description = "Creates or replaces the rules of a file, in a running cluster.")
-  void put(
+  @Command(
+      description =
+          "Creates or replaces the rules of a file in a running cluster, and waits until they are live. Exits with 3 if one is refused.")
+  int put(
       @Mixin Target target,
       @Mixin Output output,
+      @Option(names = "--no-wait", description = "Returns while the rules are still preparing.")
+          boolean noWait,
       @Parameters(paramLabel = "FILE", description = "A rules file, or one CREATE RULE.") Path file,
       @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this rule of the file.")
           @Nullable String name)
@@ -54,16 +60,28 @@ public final class RulesCommand {
                 .formatted(rule.stream().name(), file));
       }
     }
+    List<JsonNode> puts = new ArrayList<>();
     for (Rule rule : rules) {
-      report(output, "applies", coordinators.call("PUT", path(rule.name()), rule.text()));
+      puts.add(coordinators.call("PUT", path(rule.name()), rule.text()));
     }
+    boolean allLive = true;
+    for (JsonNode put : puts) {
+      if (noWait) {
+        output.result(put, () -> output.line(title(put) + " was put"));
+      } else {
+        allLive &= new RulePreparation(coordinators, output, put).await();
+      }
+    }
+    return allLive ? 0 : Failures.FOUND_WANTING;
   }
 
   @Command(description = "Deletes a rule from a running cluster. Its alerts stay.")
   void delete(
       @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    report(output, "no longer applies", target.coordinators().call("DELETE", path(name), ""));
+    JsonNode deletion = target.coordinators().call("DELETE", path(name), "");
+    String from = Output.time(deletion.get("effective_at").asLong());
+    output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
   }
 
   @Command(description = "Finds mistakes in rules files. Needs no cluster.")
@@ -86,7 +104,7 @@ public final class RulesCommand {
 
   static List<List<String>> rows(JsonNode rules) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("RULE", "VERSION", "STATUS", "UNREACHABLE"));
+    rows.add(List.of("RULE", "VERSION", "STATUS", "UNREACHABLE", "NOTE"));
     for (JsonNode rule : rules) {
       rows.add(
           List.of(
@@ -96,26 +114,36 @@ public final class RulesCommand {
               rule.get("unreachable")
                   .valueStream()
                   .map(JsonNode::asText)
-                  .collect(Collectors.joining(" "))));
+                  .collect(Collectors.joining(" ")),
+              note(rule)));
     }
     return rows;
+  }
+
+  private static String note(JsonNode rule) {
+    List<String> parts = new ArrayList<>();
+    if (rule.has("lag_ms")) {
+      parts.add("%,d ms behind".formatted(rule.get("lag_ms").asLong()));
+    }
+    if (rule.has("preparing")) {
+      parts.add(
+          "version %s is %s%% prepared"
+              .formatted(rule.at("/preparing/version"), rule.at("/preparing/percent")));
+    } else if (rule.has("refused")) {
+      parts.add(
+          "version %s was refused: %s"
+              .formatted(rule.at("/refused/version"), rule.get("reason").asText()));
+    } else {
+      RulePreparation.cost(rule).ifPresent(parts::add);
+    }
+    return String.join("; ", parts);
   }
 
   private static String path(String rule) {
     return "/v1/rules/" + Nodes.segment(rule);
   }
 
-  private static void report(Output output, String effect, JsonNode change) {
-    long fromMs = change.get("effective_at").asLong();
-    output.result(
-        change,
-        () ->
-            output.line(
-                "version %s of %s %s from %s"
-                    .formatted(
-                        change.get("version"),
-                        change.get("name").asText(),
-                        effect,
-                        fromMs == 0 ? "the start" : Output.time(fromMs))));
+  private static String title(JsonNode change) {
+    return "version %s of %s".formatted(change.get("version"), change.get("name").asText());
   }
 }

@@ -52,7 +52,9 @@ public final class StatusCommand implements Callable<Integer> {
     long reachable =
         status.get("sites").valueStream().filter(site -> site.get("reachable").asBoolean()).count();
     output.result(status, () -> print(status, nodes, reachable));
-    return nodes.isWell() && reachable == status.get("sites").size() ? 0 : Failures.FOUND_WANTING;
+    return nodes.isWell() && reachable == status.get("sites").size() && lagging(status).isEmpty()
+        ? 0
+        : Failures.FOUND_WANTING;
   }
 
   private void print(JsonNode status, NodeReport nodes, long reachable) {
@@ -78,6 +80,21 @@ public final class StatusCommand implements Callable<Integer> {
     output.table(rows);
     output.line("");
     output.table(RulesCommand.rows(status.get("rules")));
+    if (!lagging(status).isEmpty()) {
+      output.line("");
+      output.line(
+          "The alerts of these rules come late: " + String.join(", ", lagging(status)) + ".");
+    }
+  }
+
+  /** Another status may outrank {@code lagging}, so this goes by the lag itself. */
+  private static List<String> lagging(JsonNode status) {
+    return status
+        .get("rules")
+        .valueStream()
+        .filter(rule -> rule.has("lag_ms"))
+        .map(rule -> rule.get("name").asText())
+        .toList();
   }
 
   private static String figure(JsonNode site, String field, String format) {

@@ -68,6 +68,8 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
   private final CommandMap<Command.Register> sites = map("sites", Command.Register.class);
+  private final CommandMap<Command.RuleProgress> ruleProgress =
+      map("rule progress", Command.RuleProgress.class);
   private final KnownEvents knownEvents = new KnownEvents(map("known", Command.Known.class));
 
   private Rulebook rulebook;
@@ -130,6 +132,20 @@ public final class AlertLogStateMachine {
     return ruleSet.current();
   }
 
+  /** What was last logged of a version that is preparing or in force. */
+  public Command.RuleProgress progressOf(RuleVersion version) {
+    String name = version.rule().name();
+    return Objects.requireNonNullElseGet(
+        ruleProgress.get(progressId(name, version.version())),
+        () ->
+            new Command.RuleProgress(
+                name, version.version(), 0, 0, Command.RuleProgress.UNMEASURED));
+  }
+
+  private static String progressId(String name, int version) {
+    return version + "/" + name;
+  }
+
   /** Whether a rule has this name, or once had it. */
   public boolean hasHadRule(String name) {
     return ruleSet.history().of(name).lastVersion() > 0;
@@ -148,14 +164,19 @@ public final class AlertLogStateMachine {
     return alerted.of(rule, key);
   }
 
-  /** Whether the alert's rule is known, its window is not pending, and its match has no alert. */
+  /**
+   * Whether the alert's version is known and not superseded, its window is not pending, and its
+   * match has no alert.
+   */
   public boolean isDue(Command.Alert alert) {
     return isDue(alert, alertedEnds(alert.rule(), alert.key()));
   }
 
   private boolean isDue(Command.Alert alert, AlertedEnds ends) {
     Rule rule = ruleOf(alert).orElse(null);
-    if (rule == null || evidence.contradicts(alert, rule.withinMs())) {
+    if (rule == null
+        || ruleSet.isSuperseded(alert)
+        || evidence.contradicts(alert, rule.withinMs())) {
       return false;
     }
     Long near = ends.higher(alert.endMs() - rule.quietMs());
@@ -311,6 +332,10 @@ public final class AlertLogStateMachine {
       if (progress.count() > posted()) {
         posted.put(batch, LATEST, progress);
       }
+    } else if (command instanceof Command.RuleProgress progress) {
+      if (rulebook.isRunning(progress.name(), progress.version())) {
+        ruleProgress.put(batch, progressId(progress.name(), progress.version()), progress);
+      }
     } else if (command instanceof Command.Trim trim) {
       records.trimBefore(batch, trim.firstOffset());
     } else if (command instanceof Command.Restored restore) {
@@ -352,7 +377,12 @@ public final class AlertLogStateMachine {
     if (next.followsLoss()) {
       // What was never settled may be part of an earlier loss, of which the site could not tell.
       long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settledBeat(site)));
-      long withinMs = rules().stream().mapToLong(it -> it.rule().withinMs()).max().orElse(0);
+      long withinMs =
+          ruleSet.named().values().stream()
+              .flatMap(rule -> rule.running().stream())
+              .mapToLong(it -> it.rule().withinMs())
+              .max()
+              .orElse(0);
       publish(
           batch,
           new Command.Gap(
@@ -374,6 +404,7 @@ public final class AlertLogStateMachine {
     if (rulebook.catalog().version() != catalog().version()) {
       rulebook.save(batch);
       votes.removeIf(batch, vote -> true);
+      ruleProgress.removeIf(batch, old -> !rulebook.isRunning(old.name(), old.version()));
     } else if (command instanceof Command.Found vote && !isFounded()) {
       votes.put(batch, vote.voter(), vote);
     }
@@ -388,6 +419,10 @@ public final class AlertLogStateMachine {
       rulebook.recover(recover);
     } else if (command instanceof Command.PutRule put) {
       rulebook.put(put);
+    } else if (command instanceof Command.ActivateRule activate) {
+      rulebook.activate(activate);
+    } else if (command instanceof Command.RefuseRule refuse) {
+      rulebook.refuse(refuse);
     } else if (command instanceof Command.DeleteRule delete) {
       rulebook.delete(delete);
     } else if (command instanceof Command.Refilter change) {

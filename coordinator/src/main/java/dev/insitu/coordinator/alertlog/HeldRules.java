@@ -32,7 +32,15 @@ public record HeldRules(List<Held> all) {
   public static final int MAX_TEXT_BYTES = 1_536 << 10;
 
   /** A member of a lane. */
-  public record Held(int lane, Rule rule, long untilMs) {}
+  public record Held(int lane, Rule rule, long untilMs, boolean preparing) {}
+
+  /** What is left once a put of this rule has ended the preparation of an earlier one. */
+  public HeldRules overtaking(String name) {
+    return new HeldRules(
+        all.stream()
+            .filter(held -> !(held.preparing() && held.rule().name().equals(name)))
+            .toList());
+  }
 
   public Set<String> names() {
     return all.stream().map(held -> held.rule().name()).collect(Collectors.toSet());
@@ -65,11 +73,13 @@ public record HeldRules(List<Held> all) {
     long othersInForce =
         all.stream()
             .filter(held -> held.untilMs() == Time.MAX_TIME && !isVersionOf(rule, held))
+            .map(held -> held.rule().name())
+            .distinct()
             .count();
     if (othersInForce >= MAX_IN_FORCE) {
       return Optional.of("a cluster has at most " + MAX_IN_FORCE + " rules: delete one first");
     }
-    Held added = new Held(laneFor(rule, fromMs).orElse(-1), rule, Time.MAX_TIME);
+    Held added = new Held(laneFor(rule, fromMs).orElse(-1), rule, Time.MAX_TIME, true);
     List<Held> ofStream =
         all.stream()
             .filter(held -> held.rule().stream().name().equals(rule.stream().name()))

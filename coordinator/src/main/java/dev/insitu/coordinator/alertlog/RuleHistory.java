@@ -32,11 +32,12 @@ final class RuleHistory {
 
   /**
    * @param lastVersion 0 if no rule has had this name
-   * @param changedMs when an operator's last change of the rule took effect
+   * @param requestedMs when an operator asked for the last change of the rule that took effect
+   * @param changedMs when it did
    * @param reachMs how long after its end an alert still bears on windows. It stands for the hits
    *     of every version within QUIET, and its evidence keeps windows pending for one WITHIN.
    */
-  record OfName(int lastVersion, long changedMs, long reachMs) {}
+  record OfName(int lastVersion, long requestedMs, long changedMs, long reachMs) {}
 
   private final KeyValueStore store;
   private final Map<VersionId, Rule> held;
@@ -74,25 +75,36 @@ final class RuleHistory {
     long reachMs = Math.max(old.reachMs(), Math.max(rule.quietMs(), rule.withinMs()));
     unwritten.put(
         NAMES + rule.name(),
-        Rows.of(Math.max(old.lastVersion(), version), old.changedMs(), reachMs));
+        Rows.of(Math.max(old.lastVersion(), version), old.requestedMs(), old.changedMs(), reachMs));
   }
 
   OfName of(String name) {
     byte[] row = get(NAMES + name);
     return row == null
-        ? new OfName(0, Time.MIN_TIME, 0)
-        : new OfName((int) Rows.number(row, 3), Rows.number(row, 2), Rows.number(row, 1));
+        ? new OfName(0, Time.MIN_TIME, Time.MIN_TIME, 0)
+        : new OfName(
+            (int) Rows.number(row, 4),
+            Rows.number(row, 3),
+            Rows.number(row, 2),
+            Rows.number(row, 1));
   }
 
   /** Changes may cross on their way to the log. None takes effect before the one ahead of it. */
-  long changeInTurn(String name, long fromMs) {
+  long changeInTurn(String name, long requestedMs, long fromMs) {
     OfName old = of(name);
     long changedMs = Math.max(old.changedMs(), fromMs);
-    unwritten.put(NAMES + name, Rows.of(old.lastVersion(), changedMs, old.reachMs()));
+    unwritten.put(
+        NAMES + name,
+        Rows.of(
+            old.lastVersion(), Math.max(old.requestedMs(), requestedMs), changedMs, old.reachMs()));
     return changedMs;
   }
 
-  /** The rules that earlier commands have changed after this instant, and when they last did. */
+  /**
+   * The rules whose last change was requested after this instant, and when it took effect. A
+   * restored log may activate a version that was put long before, and that is no new wish of an
+   * operator.
+   */
   SortedMap<String, Long> changedAfter(long timeMs) {
     SortedMap<String, Long> changes = new TreeMap<>();
     byte[] from = Rows.of(NAMES);
@@ -103,7 +115,7 @@ final class RuleHistory {
         from,
         until,
         (key, row) -> {
-          if (Rows.number(row, 2) > timeMs) {
+          if (Rows.number(row, 3) > timeMs) {
             changes.put(new String(key, UTF_8).substring(NAMES.length()), Rows.number(row, 2));
           }
           return true;

@@ -1,22 +1,37 @@
 package dev.insitu.coordinator.alertlog;
 
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
  * An immutable copy of the {@link Rulebook}, for other threads to read.
  *
+ * @param named by name, every rule that is in force, preparing or refused
+ * @param current the version of each that was activated last
  * @param history may already show later changes
  * @param lossFoundMs when a site last showed that the log had gone back in time
  */
 public record RuleSet(
     Message.Catalog catalog,
+    Map<String, NamedRule> named,
     List<RuleVersion> current,
     HeldRules held,
     RuleHistory history,
     FoundingVotes votes,
     OptionalLong lossFoundMs) {
+
+  /**
+   * Whether another version has been activated for the alert's window. The alert's proposer may not
+   * have heard so in time.
+   */
+  boolean isSuperseded(Command.Alert alert) {
+    NamedRule rule = named.get(alert.rule());
+    RuleVersion last = rule == null ? null : rule.current();
+    return last != null && last.version() != alert.version() && last.fromMs() <= alert.endMs();
+  }
 
   /**
    * The first version of the catalog under which a site's reports can be read, given the version

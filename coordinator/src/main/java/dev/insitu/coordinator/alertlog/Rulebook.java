@@ -13,6 +13,8 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,24 +23,25 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
  * The cluster's streams, its rules and the lanes that filter for them, as the replicated log has
  * them. It depends on nothing but its commands.
+ *
+ * <p>A version that is put joins its lane as a preparing member. It is then activated, and retires
+ * the version before it, or else it leaves again without a trace in the lanes.
  */
 final class Rulebook {
+  /** Refusals count against no limit, so only those of the latest puts are kept. */
+  static final int MAX_REFUSALS = 100;
 
   private final Map<String, Schema> streams = new LinkedHashMap<>();
-  private final Map<String, RuleVersion> current = new LinkedHashMap<>();
+  private final Map<String, NamedRule> rules = new LinkedHashMap<>();
   private final RuleHistory history;
-  private final Map<Integer, LaneSpec> lanes = new TreeMap<>();
-
-  /** For each lane, the id of the next member. */
-  private final Map<Integer, Integer> nextMembers = new HashMap<>();
+  private final LaneTable lanes = new LaneTable();
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -48,7 +51,7 @@ final class Rulebook {
   private Plan plan = Plan.ADAPTIVE;
   private Message.Catalog catalog = Message.Catalog.NONE;
   private FoundingVotes votes = FoundingVotes.NONE;
-  private int nextLane;
+
   private long foundedMs;
 
   /** When the newest catalog that was taken back from a site had last been changed. */
@@ -59,25 +62,14 @@ final class Rulebook {
   /** Starts from what the store holds. */
   Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
-    StoredRulebook.read(store).ifPresent(this::restore);
+    StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
   private void restore(StoredRulebook stored) {
     catalog = stored.catalog();
     catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
-    for (LaneSpec lane : catalog.lanes()) {
-      nextMembers.put(lane.id(), stored.nextMembers().get(lanes.size()));
-      lanes.put(lane.id(), lane);
-    }
-    for (StoredRulebook.InForce rule : stored.current()) {
-      current.put(
-          rule.name(),
-          new RuleVersion(
-              history.rule(rule.name(), rule.version()).orElseThrow(),
-              rule.version(),
-              rule.fromMs()));
-    }
-    nextLane = stored.nextLane();
+    lanes.restore(catalog.lanes(), stored.nextMembers(), stored.nextLane());
+    stored.rules().forEach(this::keep);
     plan = stored.plan();
     foundedMs = stored.foundedMs();
     recoveredThroughMs = stored.recoveredThroughMs();
@@ -89,11 +81,9 @@ final class Rulebook {
     history.flush(batch);
     new StoredRulebook(
             catalog,
-            current.values().stream()
-                .map(it -> new StoredRulebook.InForce(it.rule().name(), it.version(), it.fromMs()))
-                .toList(),
-            lanes.keySet().stream().map(nextMembers::get).toList(),
-            nextLane,
+            List.copyOf(rules.values()),
+            lanes.nextMembers(),
+            lanes.nextLane(),
             plan,
             foundedMs,
             recoveredThroughMs,
@@ -113,14 +103,25 @@ final class Rulebook {
     return catalog;
   }
 
+  /** Whether this version is preparing, or is the current one. */
+  boolean isRunning(String name, int version) {
+    return named(name).running().stream().anyMatch(running -> running.version() == version);
+  }
+
   RuleSet ruleSet() {
     Set<RuleHistory.VersionId> ids =
-        lanes.values().stream()
-            .flatMap(lane -> lane.members().stream())
+        lanes
+            .members()
             .map(member -> new RuleHistory.VersionId(ruleOf(member).name(), member.version()))
             .collect(Collectors.toSet());
     return new RuleSet(
-        catalog, List.copyOf(current.values()), held(), history.view(ids), votes, lossFoundMs);
+        catalog,
+        Collections.unmodifiableMap(new LinkedHashMap<>(rules)),
+        rules.values().stream().map(NamedRule::current).filter(Objects::nonNull).toList(),
+        held(),
+        history.view(ids),
+        votes,
+        lossFoundMs);
   }
 
   void found(Command.Found found) {
@@ -136,7 +137,7 @@ final class Rulebook {
     found.streams().forEach(stream -> streams.put(stream.name(), stream));
     found.rules().stream()
         .flatMap(text -> parse(text).stream())
-        .forEach(rule -> join(rule, enter(rule, Time.MIN_TIME), 0, Time.MIN_TIME));
+        .forEach(rule -> putInForce(enter(rule, Time.MIN_TIME)));
     publish(foundedMs);
   }
 
@@ -155,38 +156,74 @@ final class Rulebook {
 
   void put(Command.PutRule put) {
     Rule rule = parse(put.text()).orElse(null);
-    if (rule == null) {
+    if (rule == null || named(rule.name()).isAlready(rule.text())) {
       return;
     }
-    RuleVersion old = current.get(rule.name());
-    boolean isNew = old == null || !old.rule().text().equals(rule.text());
-    if (isNew && held().refusal(rule, put.fromMs()).isEmpty()) {
-      long fromMs = history.changeInTurn(rule.name(), put.fromMs());
-      retire(rule.name(), fromMs);
-      join(rule, enter(rule, fromMs), 0, fromMs);
+    if (named(rule.name()).hasCurrent(rule.text())) {
+      dropCandidate(rule.name());
+      publish(put.atMs());
+    } else if (held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()) {
+      prepare(enter(rule, put.atMs()));
+      publish(put.atMs());
+    }
+  }
+
+  void activate(Command.ActivateRule activate) {
+    String name = activate.name();
+    RuleVersion next = named(name).preparing();
+    if (next != null && next.version() == activate.version()) {
+      long fromMs =
+          history.changeInTurn(name, next.fromMs(), Math.max(next.fromMs(), activate.fromMs()));
+      endCurrent(name, fromMs);
+      lanes.change(isPreparing(next), member -> member.liveFrom(fromMs));
+      keep(named(name).withCandidate(null).withCurrent(next.from(fromMs)));
       publish(fromMs);
     }
   }
 
+  void refuse(Command.RefuseRule refuse) {
+    NamedRule rule = named(refuse.name());
+    RuleVersion next = rule.preparing();
+    if (next != null && next.version() == refuse.version()) {
+      lanes.remove(isPreparing(next));
+      keep(rule.refused(refuse.reason()));
+      forgetOldRefusals();
+      publish(refuse.atMs());
+    }
+  }
+
+  private void forgetOldRefusals() {
+    rules.values().stream()
+        .filter(rule -> rule.refusal() != null)
+        .map(rule -> Objects.requireNonNull(rule.candidate()))
+        .sorted(Comparator.comparingLong(RuleVersion::fromMs).reversed())
+        .skip(MAX_REFUSALS)
+        .toList()
+        .forEach(old -> dropCandidate(old.rule().name()));
+  }
+
   void delete(Command.DeleteRule delete) {
-    if (current.containsKey(delete.name())) {
-      long fromMs = history.changeInTurn(delete.name(), delete.fromMs());
-      retire(delete.name(), fromMs);
+    if (rules.containsKey(delete.name())) {
+      long fromMs =
+          named(delete.name()).current() == null
+              ? delete.fromMs()
+              : history.changeInTurn(delete.name(), delete.fromMs(), delete.fromMs());
+      remove(delete.name(), fromMs);
       publish(fromMs);
     }
   }
 
   void refilter(Command.Refilter change) {
-    LaneSpec lane = lanes.get(change.lane());
-    for (LaneSpec.Member old : lane == null ? List.<LaneSpec.Member>of() : lane.members()) {
-      if (old.id() == change.rule()
-          && old.untilMs() == Time.MAX_TIME
-          && old.fromMs() < change.fromMs()
-          && held().refusal(ruleOf(old), Time.MIN_TIME).isEmpty()) {
-        changeMembers(each -> each.equals(old) ? old.endingBy(change.fromMs()) : each);
-        add(change.lane(), old.text(), old.version(), change.filter(), change.fromMs());
-        publish(catalog.changedMs());
-      }
+    LaneSpec.Member old = lanes.member(change.lane(), change.rule()).orElse(null);
+    if (old != null
+        && !old.preparing()
+        && old.untilMs() == Time.MAX_TIME
+        && old.fromMs() < change.fromMs()
+        && held().refusal(ruleOf(old), Time.MIN_TIME).isEmpty()) {
+      lanes.change(old::equals, member -> member.endingBy(change.fromMs()));
+      RuleVersion successor = new RuleVersion(ruleOf(old), old.version(), change.fromMs());
+      lanes.add(change.lane(), successor, change.filter(), false);
+      publish(catalog.changedMs());
     }
   }
 
@@ -196,7 +233,7 @@ final class Rulebook {
    */
   void reopenLanes() {
     if (isFounded()) {
-      reopen(List.copyOf(lanes.values()));
+      lanes.reopen(lanes.all());
       publish(catalog.changedMs());
     }
   }
@@ -204,19 +241,9 @@ final class Rulebook {
   /** Drops the members, and then the lanes, whose last window is no longer judged. */
   void expire(long nowMs) {
     long floorMs = nowMs - Time.KEPT_MS;
-    if (lanes.values().stream()
-        .flatMap(lane -> lane.members().stream())
-        .anyMatch(member -> member.untilMs() < floorMs)) {
-      lanes.replaceAll(
-          (id, lane) ->
-              lane.with(
-                  lane.members().stream().filter(member -> member.untilMs() >= floorMs).toList()));
-      lanes.values().removeIf(lane -> lane.members().isEmpty());
-      nextMembers.keySet().retainAll(lanes.keySet());
-      parsed
-          .keySet()
-          .retainAll(
-              held().all().stream().map(held -> held.rule().text()).collect(Collectors.toSet()));
+    if (lanes.members().anyMatch(member -> member.untilMs() < floorMs)) {
+      lanes.remove(member -> member.untilMs() < floorMs);
+      rules.replaceAll((name, rule) -> rule.forgetBefore(floorMs));
       publish(catalog.changedMs());
     }
   }
@@ -246,13 +273,13 @@ final class Rulebook {
                   parse(member.text()).ifPresent(rule -> history.put(rule, member.version())));
     }
     int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
-    nextLane = Math.max(nextLane, firstFree);
+    lanes.skipTo(firstFree);
     if (newest) {
       recoveredThroughMs = lost.changedMs();
       lossFoundMs = OptionalLong.of(recover.atMs());
       rebaseOnto(lost);
-    } else if (lanes.keySet().stream().anyMatch(id -> id < firstFree)) {
-      reopen(List.copyOf(lanes.values()));
+    } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
+      lanes.reopen(lanes.all());
     }
     publish(
         Math.max(catalog.version(), lost.version()),
@@ -262,9 +289,9 @@ final class Rulebook {
 
   /** Takes the lost catalog's rules, and then repeats the changes that were made after it. */
   private void rebaseOnto(Message.Catalog lost) {
-    Map<String, RuleVersion> own = Map.copyOf(current);
-    current.clear();
-    reopen(
+    Map<String, NamedRule> own = new LinkedHashMap<>(rules);
+    rules.clear();
+    lanes.reopen(
         lost.lanes().stream()
             .map(this::readopt)
             .filter(lane -> !lane.members().isEmpty())
@@ -273,13 +300,21 @@ final class Rulebook {
         .changedAfter(lost.changedMs())
         .forEach(
             (name, fromMs) -> {
-              retire(name, fromMs);
-              RuleVersion later = own.get(name);
+              remove(name, fromMs);
+              RuleVersion later = own.getOrDefault(name, NamedRule.none(name)).current();
               if (later != null) {
-                current.put(name, later);
-                join(later.rule(), later.version(), 0, fromMs);
+                putInForce(later);
               }
             });
+    for (NamedRule rule : own.values()) {
+      RuleVersion later = rule.preparing();
+      if (later != null && later.fromMs() > lost.changedMs()) {
+        dropCandidate(rule.name());
+        if (!named(rule.name()).hasCurrent(later.rule().text())) {
+          prepare(later);
+        }
+      }
+    }
   }
 
   /**
@@ -296,32 +331,17 @@ final class Rulebook {
         if (history.rule(rule.name(), version).isEmpty()) {
           history.put(rule, version);
         }
-        members.add(
-            new LaneSpec.Member(
-                member.id(),
-                rule.text(),
-                version,
-                member.filter(),
-                member.fromMs(),
-                member.untilMs()));
-        if (member.untilMs() == Time.MAX_TIME) {
-          current.putIfAbsent(rule.name(), new RuleVersion(rule, version, member.fromMs()));
+        members.add(member.withVersion(version));
+        NamedRule known = named(rule.name());
+        RuleVersion adopted = new RuleVersion(rule, version, member.fromMs());
+        if (member.preparing()) {
+          keep(known.withCandidate(adopted));
+        } else if (member.untilMs() == Time.MAX_TIME && known.current() == null) {
+          keep(known.withCurrent(adopted));
         }
       }
     }
     return lane.with(members);
-  }
-
-  /** Replaces all lanes with these, under new ids. */
-  private void reopen(List<LaneSpec> specs) {
-    lanes.clear();
-    nextMembers.clear();
-    for (LaneSpec lane : specs) {
-      lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members()));
-      nextMembers.put(
-          nextLane, lane.members().stream().mapToInt(LaneSpec.Member::id).max().orElseThrow() + 1);
-      nextLane++;
-    }
   }
 
   /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */
@@ -333,27 +353,74 @@ final class Rulebook {
     }
   }
 
-  /** Makes a rule the current one of its name, and returns its version. */
-  private int enter(Rule rule, long fromMs) {
+  /** Gives a rule the next version of its name. */
+  private RuleVersion enter(Rule rule, long fromMs) {
     int version = history.of(rule.name()).lastVersion() + 1;
     history.put(rule, version);
-    current.put(rule.name(), new RuleVersion(rule, version, fromMs));
-    return version;
+    return new RuleVersion(rule, version, fromMs);
+  }
+
+  /** Only for a rule that has no current version. */
+  private void putInForce(RuleVersion version) {
+    join(version, false);
+    keep(named(version.rule().name()).withCurrent(version));
+  }
+
+  private void prepare(RuleVersion version) {
+    dropCandidate(version.rule().name());
+    join(version, true);
+    keep(named(version.rule().name()).withCandidate(version));
   }
 
   /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
-  private void join(Rule rule, int version, int filter, long fromMs) {
-    int id = held().laneFor(rule, fromMs).orElseGet(() -> nextLane++);
-    parsed.put(rule.text(), rule);
-    lanes.putIfAbsent(id, new LaneSpec(id, plan, List.of()));
-    add(id, rule.text(), version, filter, fromMs);
+  private void join(RuleVersion version, boolean preparing) {
+    int lane = held().laneFor(version.rule(), version.fromMs()).orElseGet(() -> lanes.open(plan));
+    parsed.put(version.rule().text(), version.rule());
+    lanes.add(lane, version, 0, preparing);
+  }
+
+  /** Cancels a preparation, or forgets a refusal. */
+  private void dropCandidate(String name) {
+    RuleVersion preparing = named(name).preparing();
+    if (preparing != null) {
+      lanes.remove(isPreparing(preparing));
+    }
+    keep(named(name).withCandidate(null));
+  }
+
+  private void endCurrent(String name, long untilMs) {
+    NamedRule rule = named(name);
+    lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
+  }
+
+  private void remove(String name, long untilMs) {
+    dropCandidate(name);
+    endCurrent(name, untilMs);
+    rules.remove(name);
+  }
+
+  private static Predicate<LaneSpec.Member> isPreparing(RuleVersion version) {
+    return member -> member.preparing() && member.text().equals(version.rule().text());
+  }
+
+  private NamedRule named(String name) {
+    return rules.getOrDefault(name, NamedRule.none(name));
+  }
+
+  private void keep(NamedRule rule) {
+    if (rule.current() == null && rule.candidate() == null) {
+      rules.remove(rule.name());
+    } else {
+      rules.put(rule.name(), rule);
+    }
   }
 
   private HeldRules held() {
     List<HeldRules.Held> all = new ArrayList<>();
-    for (LaneSpec lane : lanes.values()) {
+    for (LaneSpec lane : lanes.all()) {
       for (LaneSpec.Member member : lane.members()) {
-        all.add(new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs()));
+        all.add(
+            new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing()));
       }
     }
     return new HeldRules(all);
@@ -363,32 +430,6 @@ final class Rulebook {
     return parsed.computeIfAbsent(member.text(), text -> parse(text).orElseThrow());
   }
 
-  private void add(int id, String text, int version, int filter, long fromMs) {
-    LaneSpec lane = Objects.requireNonNull(lanes.get(id));
-    List<LaneSpec.Member> members = new ArrayList<>(lane.members());
-    members.add(
-        new LaneSpec.Member(
-            nextMembers.merge(id, 1, Integer::sum) - 1,
-            text,
-            version,
-            filter,
-            fromMs,
-            Time.MAX_TIME));
-    lanes.put(id, lane.with(List.copyOf(members)));
-  }
-
-  private void retire(String name, long untilMs) {
-    RuleVersion old = current.remove(name);
-    if (old != null) {
-      changeMembers(
-          member -> member.text().equals(old.rule().text()) ? member.endingBy(untilMs) : member);
-    }
-  }
-
-  private void changeMembers(UnaryOperator<LaneSpec.Member> change) {
-    lanes.replaceAll((id, lane) -> lane.with(lane.members().stream().map(change).toList()));
-  }
-
   private void publish(long atMs) {
     publish(catalog.version(), atMs);
   }
@@ -396,7 +437,10 @@ final class Rulebook {
   private void publish(long afterVersion, long atMs) {
     long changed = Math.max(catalog.changedMs(), atMs);
     List<Schema> schemas = List.copyOf(streams.values());
-    List<LaneSpec> specs = List.copyOf(lanes.values());
+    List<LaneSpec> specs = lanes.all();
+    parsed
+        .keySet()
+        .retainAll(lanes.members().map(LaneSpec.Member::text).collect(Collectors.toSet()));
     ByteWriter content = new ByteWriter();
     Plain.writeCatalog(content, new Message.Catalog(afterVersion, changed, schemas, specs));
     CRC32C checksum = new CRC32C();

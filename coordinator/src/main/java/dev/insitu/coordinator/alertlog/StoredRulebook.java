@@ -11,6 +11,7 @@ import dev.insitu.protocol.wire.Plain;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row from which a founded {@link Rulebook} starts, so that a start replays no earlier change.
@@ -19,7 +20,7 @@ import java.util.OptionalLong;
  */
 record StoredRulebook(
     Message.Catalog catalog,
-    List<InForce> current,
+    List<NamedRule> rules,
     List<Integer> nextMembers,
     int nextLane,
     Plan plan,
@@ -27,18 +28,17 @@ record StoredRulebook(
     long recoveredThroughMs,
     OptionalLong lossFoundMs) {
   private static final byte[] ROW = Rows.of("rulebook");
+  private static final int NO_VERSION = 0;
 
-  record InForce(String name, int version, long fromMs) {}
-
-  static Optional<StoredRulebook> read(KeyValueStore store) {
+  /** The history has the texts of the versions. */
+  static Optional<StoredRulebook> read(KeyValueStore store, RuleHistory history) {
     return Optional.ofNullable(store.get(STATE, ROW))
         .map(ByteReader::new)
         .map(
             in ->
                 new StoredRulebook(
                     Plain.readCatalog(in),
-                    in.readList(
-                        () -> new InForce(in.readString(), in.readVarInt(), in.readSignedLong())),
+                    in.readList(() -> readRule(in, history)),
                     in.readList(in::readVarInt),
                     in.readVarInt(),
                     Plan.valueOf(in.readString()),
@@ -52,13 +52,7 @@ record StoredRulebook(
   void write(Batch batch) {
     ByteWriter out = new ByteWriter();
     Plain.writeCatalog(out, catalog);
-    out.writeList(
-        current,
-        rule -> {
-          out.writeString(rule.name());
-          out.writeVarLong(rule.version());
-          out.writeSignedLong(rule.fromMs());
-        });
+    out.writeList(rules, rule -> writeRule(out, rule));
     out.writeList(nextMembers, id -> out.writeVarLong(id));
     out.writeVarLong(nextLane);
     out.writeString(plan.name());
@@ -67,5 +61,41 @@ record StoredRulebook(
     out.writeBoolean(lossFoundMs.isPresent());
     lossFoundMs.ifPresent(out::writeSignedLong);
     batch.put(STATE, ROW, out.toByteArray());
+  }
+
+  private static NamedRule readRule(ByteReader in, RuleHistory history) {
+    String name = in.readString();
+    return new NamedRule(
+        name,
+        readVersion(in, name, history),
+        readVersion(in, name, history),
+        readVersion(in, name, history),
+        in.readBoolean() ? in.readString() : null);
+  }
+
+  private static void writeRule(ByteWriter out, NamedRule rule) {
+    out.writeString(rule.name());
+    writeVersion(out, rule.replaced());
+    writeVersion(out, rule.current());
+    writeVersion(out, rule.candidate());
+    out.writeBoolean(rule.refusal() != null);
+    if (rule.refusal() != null) {
+      out.writeString(rule.refusal());
+    }
+  }
+
+  private static @Nullable RuleVersion readVersion(
+      ByteReader in, String name, RuleHistory history) {
+    int version = in.readVarInt();
+    return version == NO_VERSION
+        ? null
+        : new RuleVersion(history.rule(name, version).orElseThrow(), version, in.readSignedLong());
+  }
+
+  private static void writeVersion(ByteWriter out, @Nullable RuleVersion version) {
+    out.writeVarLong(version == null ? NO_VERSION : version.version());
+    if (version != null) {
+      out.writeSignedLong(version.fromMs());
+    }
   }
 }

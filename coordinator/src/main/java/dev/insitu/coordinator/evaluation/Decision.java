@@ -6,11 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of evaluating some of a key's windows under one rule. An end that is in neither span
- * is ruled out, or has an alert that stands for it.
+ * The outcome of evaluating some of a key's windows under one rule. An end that is in none of the
+ * spans is ruled out, or has an alert that stands for it.
  *
  * @param waiting the ends that wait for a pull, for the watermark, or for their turn
  * @param pending the ends that only the return of unheard sites can decide
+ * @param deferred the ends that only the activation of a preparing rule can decide
  * @param needsBeat whether some end waits for something other than the pull
  * @param cutShort whether the budget ran out after some alerts, so that another turn may raise more
  * @param quietUntilMs the first instant from now on that no alert stands for
@@ -19,6 +20,7 @@ public record Decision(
     List<Raised> alerts,
     @Nullable Span waiting,
     @Nullable Span pending,
+    @Nullable Span deferred,
     @Nullable PullPlan pull,
     boolean needsBeat,
     boolean cutShort,

@@ -60,6 +60,7 @@ public final class KeyEvaluation {
   private final List<Decision.Raised> alerts = new ArrayList<>(0);
 
   private @Nullable Span waiting;
+  private @Nullable Span deferred;
   private boolean needsBeat;
   private boolean cutShort;
 
@@ -108,7 +109,8 @@ public final class KeyEvaluation {
     return new Decision(
         alerts,
         waiting,
-        pending,
+        member.isPreparing() ? null : pending,
+        member.isPreparing() ? Span.hull(deferred, pending) : null,
         planner.plan(),
         needsBeat || cutShort,
         cutShort,
@@ -130,10 +132,11 @@ public final class KeyEvaluation {
       boolean complete = heard.isComplete(endMs);
       boolean held = rule.waitsForAllSites() && !context.unheard().isEmpty();
       // A held hit is still pulled, as only a known window can be listed as pending.
-      if (held && (complete || isCertain(endMs))) {
+      if ((held || member.isPreparing()) && (complete || isCertain(endMs))) {
+        deferred = new Span(endMs, ends.lastMs());
         return;
       }
-      boolean known = !held && all.isKnownHit(endMs);
+      boolean known = !held && !member.isPreparing() && all.isKnownHit(endMs);
       boolean lacksEvidence = known && planner.mayPullEvidence() && heard.lacksExhibits(endMs);
       if (known && !lacksEvidence && raise(endMs, complete)) {
         continue;

@@ -81,7 +81,9 @@ public final class FilterPlanner {
       Set<RuleId> running = new HashSet<>();
       for (EvaluationContext context : lanes) {
         for (LaneRule rule : context.lane().members()) {
-          if (rule.untilMs() == Time.MAX_TIME && context.lane().plan() == Plan.ADAPTIVE) {
+          if (rule.untilMs() == Time.MAX_TIME
+              && !rule.isPreparing()
+              && context.lane().plan() == Plan.ADAPTIVE) {
             running.add(new RuleId(context.lane().id(), rule.id()));
             reconsider(context, rule, nowMs);
             if (tallyDue) {

@@ -33,8 +33,10 @@ public record Progress(
     for (EvaluationContext lane : dispatcher.contexts(nowMs)) {
       boolean recovering = (lane.recovering() & dispatcher.owned()) != Shards.NONE;
       for (LaneRule rule : lane.lane().members()) {
-        long beat = recovering ? EvaluationContext.NOT_YET : lane.forRule(rule).asOfBeat();
-        watermarks.merge(rule.rule().name(), timeOf(beat, topology), Math::min);
+        if (!rule.isPreparing()) {
+          long beat = recovering ? EvaluationContext.NOT_YET : lane.forRule(rule).asOfBeat();
+          watermarks.merge(rule.rule().name(), timeOf(beat, topology), Math::min);
+        }
       }
     }
     return new Progress(closed, watermarks, dispatcher.delayMs(nowMs));

@@ -125,6 +125,14 @@ public final class ShardDispatcher {
                         !stream.heard || stream.isComplete() && hasOpenedAllLanes(stream.site)));
   }
 
+  /** Whether some shard has yet to finish a rescan that the statements so far call for. */
+  boolean isRescanning() {
+    return IntStream.range(0, Shards.COUNT)
+        .filter(id -> Shards.contains(owned, id))
+        .anyMatch(
+            id -> gathered.get(id).rescanFromMs < Time.MAX_TIME || shards.get(id).isRescanning());
+  }
+
   /** The lanes as they are now. */
   public List<EvaluationContext> contexts(long nowMs) {
     return contexts(sites.positions(), nowMs);
@@ -258,13 +266,15 @@ public final class ShardDispatcher {
     return environment.alertLog().ruleSet().readableSince(siteCatalog) <= catalogVersion;
   }
 
+  /** No verdict waits for a rule that is preparing, so that does not count. */
   boolean hasOpenedAllLanes(SiteId site) {
     return lanes.values().stream()
         .allMatch(
             entry ->
                 !entry.lane.covers(site.name())
                     || entry.lane.members().stream()
-                        .allMatch(rule -> entry.allowances.of(rule, site) != null));
+                        .allMatch(
+                            rule -> rule.isPreparing() || entry.allowances.of(rule, site) != null));
   }
 
   /** A replay from the given beat would reopen all that the statements open. */

@@ -88,6 +88,10 @@ final class LaneEvaluator {
     if (before.lane() != later.lane()) {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
       state.openKeys().forEach(key -> key.cancelBackground(rule -> !isUnchanged(rule)));
+      if (before.lane().members().stream()
+          .anyMatch(rule -> rule.isPreparing() && !isUnchanged(rule))) {
+        state.openKeys().forEach(OpenKey::resumeAfterPreparation);
+      }
     }
     if (before.lane() != later.lane() || !before.unheard().equals(later.unheard())) {
       state.openKeys().forEach(state::wake);
@@ -217,22 +221,24 @@ final class LaneEvaluator {
       if (key.background.containsKey(member.id())) {
         continue;
       }
+      // The versions of a rule take turns to raise alerts. One that is preparing raises none.
+      Set<String> ahead = member.isPreparing() ? new HashSet<>() : undecided;
       if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
         key.waiting = own.hull(key.waiting);
-        undecided.add(rule);
+        ahead.add(rule);
       } else {
-        boolean inTurn =
-            !undecided.contains(rule)
-                && lanes.stream()
-                    .noneMatch(other -> other != this && other.holdsUp(key.state.key, member));
         KeyEvaluation.Input input =
-            input(key, member, own, inTurn && !environment.proposer().isFull(rule));
+            input(
+                key,
+                member,
+                own,
+                member.isPreparing() || !ahead.contains(rule) && mayRaise(key, member));
         WorkBudget work = WorkBudget.of(budget);
         try {
           Decision decision = KeyEvaluation.decide(input, work);
           act(key, input, decision);
           if (decision.waiting() != null) {
-            undecided.add(rule);
+            ahead.add(rule);
           }
         } catch (WorkBudget.Exceeded overrun) {
           moveToBackground(key, input);
@@ -242,6 +248,11 @@ final class LaneEvaluator {
       }
     }
     return units;
+  }
+
+  private boolean mayRaise(OpenKey key, LaneRule member) {
+    return lanes.stream().noneMatch(other -> other != this && other.holdsUp(key.state.key, member))
+        && !environment.proposer().isFull(member.rule().name());
   }
 
   KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
@@ -308,6 +319,7 @@ final class LaneEvaluator {
     decision.alerts().forEach(alert -> proposals.propose(key, alert));
     key.waiting = Span.hull(decision.waiting(), key.waiting);
     key.pending = Span.hull(decision.pending(), key.pending);
+    key.awaitingActivation = Span.hull(decision.deferred(), key.awaitingActivation);
     key.needsBeat |= decision.needsBeat();
     if (decision.cutShort()) {
       state.wake(key);

@@ -76,6 +76,12 @@ final class OpenKey {
   @Nullable Span pending;
 
   /**
+   * The ends at which a preparing rule would raise an alert, or wait for an unheard site. Nothing
+   * is done about them until it is activated or leaves.
+   */
+  @Nullable Span awaitingActivation;
+
+  /**
    * The ends that pulled events bear on. They were ruled out, but the sites now have room for more
    * under their ceilings. Looking at them can take further rounds, so they wait for the others.
    */
@@ -131,6 +137,12 @@ final class OpenKey {
     }
   }
 
+  /** Has the ends that waited for an activation evaluated at the key's next turn. */
+  void resumeAfterPreparation() {
+    fresh = Span.hull(fresh, awaitingActivation);
+    awaitingActivation = null;
+  }
+
   /** Stops the background work of these members. Its ends are evaluated at the key's next turn. */
   void cancelBackground(Predicate<LaneRule> chosen) {
     for (Background costly : background.values()) {
@@ -157,10 +169,11 @@ final class OpenKey {
 
   /** The first end that is not decided, or {@link Time#MAX_TIME}. */
   long openFromMs() {
-    return Math.min(inProgressFromMs(), pending == null ? Time.MAX_TIME : pending.firstMs());
+    Span idle = Span.hull(pending, awaitingActivation);
+    return Math.min(inProgressFromMs(), idle == null ? Time.MAX_TIME : idle.firstMs());
   }
 
-  /** The same, but for the ends that only wait for unheard sites. */
+  /** The same, but for the ends that only wait for unheard sites or for an activation. */
   long inProgressFromMs() {
     Span open = Span.hull(Span.hull(fresh, recheck), waiting);
     for (Background costly : background.values()) {

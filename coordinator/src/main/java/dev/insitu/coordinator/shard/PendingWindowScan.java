@@ -76,7 +76,8 @@ final class PendingWindowScan {
   private PriorityQueue<Place> findPlaces() {
     PriorityQueue<Place> all = new PriorityQueue<>(Place.ORDER);
     for (LaneEvaluator lane : lanes) {
-      List<LaneRule> members = lane.state.lane().members();
+      List<LaneRule> members =
+          lane.state.lane().members().stream().filter(rule -> !rule.isPreparing()).toList();
       for (OpenKey key :
           page.key().isEmpty()
               ? lane.state.openKeys()

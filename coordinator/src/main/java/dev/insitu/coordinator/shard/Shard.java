@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,11 @@ public final class Shard {
   /** When each batch in the mailbox was delivered. */
   private final Queue<Long> deliveredMs = new ConcurrentLinkedQueue<>();
 
+  /** How many rescans are in the mailbox. */
+  private final AtomicInteger postedRescans = new AtomicInteger();
+
   private @Nullable ShardProcessor processor;
+  private volatile boolean rescanning;
 
   private volatile Interest interest = Interest.STATEMENTS;
   private volatile long dueSinceMs = Time.MAX_TIME;
@@ -89,7 +94,20 @@ public final class Shard {
 
   /** Has the notable keys evaluated again, because an allowance has risen since a beat. */
   public void rescan(long fromMs, long sinceBeat) {
-    whileOwned(owned -> owned.rescan(fromMs, sinceBeat));
+    postedRescans.incrementAndGet();
+    post(
+        () -> {
+          if (processor != null) {
+            processor.rescan(fromMs, sinceBeat);
+            rescanning = true;
+          }
+          postedRescans.decrementAndGet();
+        });
+  }
+
+  /** Whether a {@link #rescan} that was asked for before this call is unfinished. */
+  public boolean isRescanning() {
+    return postedRescans.get() > 0 || rescanning;
   }
 
   /** Does the slow chores. Call it about once a second. */
@@ -158,6 +176,7 @@ public final class Shard {
     boolean more = processor != null && processor.work();
     interest = processor == null ? Interest.STATEMENTS : processor.interest();
     dueSinceMs = processor == null ? Time.MAX_TIME : processor.urgentSinceMs();
+    rescanning = processor != null && processor.isRescanning();
     scheduled.set(false);
     if (more || !mailbox.isEmpty()) {
       schedule();

@@ -157,6 +157,10 @@ final class ShardProcessor {
     rescan = new KeyScan(anyKey ? KeyStateStore.Selection.ALL : KeyStateStore.Selection.NOTABLE);
   }
 
+  boolean isRescanning() {
+    return rescan != null;
+  }
+
   void close() {
     evaluators.values().forEach(LaneEvaluator::cancelBackground);
     revisions.restart();

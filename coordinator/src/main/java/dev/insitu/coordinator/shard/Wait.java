@@ -33,8 +33,10 @@ public record Wait(Cause cause, long ms) {
     Wait ofAllRules = new Wait(Cause.TURN, lane.delayMs());
     for (OpenKey key : lane.openKeys()) {
       for (OpenKey.Background costly : key.background.values()) {
-        Wait wait = new Wait(Cause.COSTLY_KEY, nowMs - costly.sinceMs);
-        byRule.merge(costly.ruleName(), wait, Wait::longer);
+        if (!costly.member.isPreparing()) {
+          Wait wait = new Wait(Cause.COSTLY_KEY, nowMs - costly.sinceMs);
+          byRule.merge(costly.ruleName(), wait, Wait::longer);
+        }
       }
       if (key.waiting == null || !key.urgent) {
         continue;
@@ -48,7 +50,10 @@ public record Wait(Cause cause, long ms) {
       key.pulls.forEach(
           (id, pull) -> {
             LaneRule rule = lane.lane().member(id);
-            if (rule != null && pull.plan.urgent() && !key.background.containsKey(id)) {
+            if (rule != null
+                && !rule.isPreparing()
+                && pull.plan.urgent()
+                && !key.background.containsKey(id)) {
               byRule.merge(rule.rule().name(), answers, Wait::longer);
             }
           });

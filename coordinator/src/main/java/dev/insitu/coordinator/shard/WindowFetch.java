@@ -83,6 +83,7 @@ final class WindowFetch {
     for (LaneState state : lanes) {
       for (LaneRule member : state.lane().members()) {
         if (member.rule().name().equals(rule)
+            && !member.isPreparing()
             && endMs >= member.fromMs()
             && endMs < member.untilMs()) {
           return new WindowFetch(state, member, key, endMs, environment, shard);

@@ -95,9 +95,10 @@ class AlertLogStateMachineTest {
   @Test
   void aReplacedRuleEndsWhereItsSuccessorBegins() {
     Command.PutRule put =
-        new Command.PutRule(SCRIPT.rules().get(2).text().replace(">= 3", ">= 4"), 7_000);
+        new Command.PutRule(SCRIPT.rules().get(2).text().replace(">= 3", ">= 4"), 5_000);
     apply(put);
     apply(put);
+    apply(new Command.ActivateRule("dialed", 2, 7_000));
 
     assertThat(state.rules()).extracting(RuleVersion::version).containsExactly(1, 1, 2);
     assertThat(state.catalog().lanes()).hasSize(2);
@@ -109,8 +110,10 @@ class AlertLogStateMachineTest {
   @Test
   void changesThatCrossOnTheirWayToTheLogLeaveOneVersionForEachWindow() {
     String text = SCRIPT.rules().get(2).text();
-    apply(new Command.PutRule(text.replace(">= 3", ">= 4"), 7_000));
-    apply(new Command.PutRule(text.replace(">= 3", ">= 5"), 6_000));
+    apply(new Command.PutRule(text.replace(">= 3", ">= 4"), 5_000));
+    apply(new Command.ActivateRule("dialed", 2, 7_000));
+    apply(new Command.PutRule(text.replace(">= 3", ">= 5"), 4_000));
+    apply(new Command.ActivateRule("dialed", 3, 6_000));
 
     List<LaneSpec.Member> members = state.catalog().lanes().get(1).members();
     assertThat(members.get(2).fromMs()).isEqualTo(members.get(0).untilMs());

@@ -167,6 +167,7 @@ class HeldRulesTest {
   private boolean put(String name, int site, String value) {
     long before = log.catalog().version();
     apply(new Command.PutRule(rule(name, site, value), ++nowMs));
+    apply(TestLog.activation(log, name, nowMs));
     return log.catalog().version() != before;
   }
 

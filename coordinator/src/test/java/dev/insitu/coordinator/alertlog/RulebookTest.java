@@ -26,8 +26,10 @@ class RulebookTest {
       assertThat(state.apply(state.appliedIndex() + 1, CommandCodec.encode(List.of(command))))
           .isEmpty();
       Message.Catalog live = state.catalog();
+      List<String> before = rules();
       state.load();
       assertThat(state.catalog()).isEqualTo(live);
+      assertThat(rules()).isEqualTo(before);
       return this;
     }
 
@@ -47,7 +49,15 @@ class RulebookTest {
     }
 
     Log put(String name, String where, long atMs) {
+      return prepare(name, where, atMs).activate(name, atMs);
+    }
+
+    Log prepare(String name, String where, long atMs) {
       return then(new Command.PutRule(rule(name, where), atMs));
+    }
+
+    Log activate(String name, long fromMs) {
+      return then(TestLog.activation(state, name, fromMs));
     }
 
     /** Also checks that nothing the site has said can be taken for a statement on a live lane. */

@@ -58,4 +58,11 @@ final class TestLog {
     }
     return items;
   }
+
+  /** Activates the version that is preparing. The command has no effect if there is none. */
+  static Command activation(AlertLogStateMachine state, String name, long fromMs) {
+    NamedRule rule = state.ruleSet().named().get(name);
+    RuleVersion next = rule == null ? null : rule.preparing();
+    return new Command.ActivateRule(name, next == null ? 0 : next.version(), fromMs);
+  }
 }

@@ -53,6 +53,7 @@ public final class Checker {
     List<Violation> violations = new ArrayList<>();
     SavedCheck.run(history, violations);
     StatusCheck.run(history, violations);
+    PreparationCheck.run(history, endMs, violations);
     List<Sighting> log = agreedLog(history, violations);
     int alerts = 0;
     for (Sighting sighting : log) {

@@ -22,6 +22,10 @@ public final class History {
   /** A version of a rule, which holds for the windows that end from one time and before another. */
   record Term(Rule rule, int version, long fromMs, long untilMs) {}
 
+  /** A version was preparing from its put until it was live, refused or dropped. */
+  public record Preparation(
+      String rule, int version, long putMs, long untilMs, boolean activated) {}
+
   record Source(String stream, String site) {}
 
   record Saved(SavedEvent saved, long ackedAtMs) {
@@ -42,6 +46,7 @@ public final class History {
   record KeyAnswer(String rule, String key, KeyStatus status, long askedMs, long answeredMs) {}
 
   final List<Term> terms = new ArrayList<>();
+  final List<Preparation> preparations = new ArrayList<>();
   final Map<Source, List<Saved>> saved = new LinkedHashMap<>();
 
   /** Fingerprints by seq, which spares a second copy of every event. */
@@ -55,14 +60,18 @@ public final class History {
 
   /** The history of a cluster that starts with these rules. */
   public History(List<Rule> rules) {
-    rules.forEach(rule -> rulePut(rule, Time.MIN_TIME));
+    rules.forEach(rule -> ruleActivated(rule, 1, Time.MIN_TIME));
   }
 
-  /** The next version of a rule, which takes over the windows that end from this time on. */
-  public synchronized void rulePut(Rule rule, long fromMs) {
+  /** A version of a rule takes over the windows that end from this time on. */
+  public synchronized void ruleActivated(Rule rule, int version, long fromMs) {
     ruleDeleted(rule.name(), fromMs);
-    long earlier = terms.stream().filter(term -> term.rule().name().equals(rule.name())).count();
-    terms.add(new Term(rule, (int) earlier + 1, fromMs, Time.MAX_TIME));
+    terms.add(new Term(rule, version, fromMs, Time.MAX_TIME));
+  }
+
+  /** One that never ended lasts until {@code Time.MAX_TIME}. */
+  public synchronized void prepared(Preparation preparation) {
+    preparations.add(preparation);
   }
 
   /** No version of the rule holds for the windows that end from this time on. */

@@ -1,7 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.alertlog.RuleVersion;
+import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
@@ -202,17 +201,12 @@ public final class Ordeal {
       return;
     }
     long askedMs = nowMs();
-    for (Coordinator.RuleStatus status :
+    for (RuleStatus status :
         machine.coordinator().ruleStatuses(machine.nowMs()).orElse(List.of())) {
       history.ruleStatus(
           status.name(), !status.unreachable().isEmpty(), status.unreachable(), askedMs, askedMs);
-      if (random.nextInt(8) == 0) {
-        Rule rule =
-            machine.coordinator().alertLog().rules().stream()
-                .map(RuleVersion::rule)
-                .filter(one -> one.name().equals(status.name()))
-                .findFirst()
-                .orElseThrow();
+      if (random.nextInt(8) == 0 && status.live() != null) {
+        Rule rule = status.live().rule();
         String key = workload.keyOf(rule, random.nextInt(4));
         machine
             .coordinator()
@@ -228,8 +222,7 @@ public final class Ordeal {
     Rule rule = Script.parseRule(workload.ruleText("added"), world.script.streams());
     if (machine.isReady()) {
       world.alertLog.append(
-          machine,
-          CommandCodec.encode(List.of(new Command.PutRule(rule.text(), machine.nowMs() + 2_000))));
+          machine, CommandCodec.encode(List.of(new Command.PutRule(rule.text(), machine.nowMs()))));
     }
   }
 
@@ -252,8 +245,9 @@ public final class Ordeal {
   }
 
   private void readBack() {
-    RuleEdits.record(
-        world, world.coordinators.get(0).coordinator().alertLog().catalog().streams(), history);
+    new CommittedRules(
+            world, world.coordinators.get(0).coordinator().alertLog().catalog().streams())
+        .record(history);
     world.coordinators.forEach(machine -> history.logEnded(machine.name, logEndOf(machine)));
     String stream = world.script.streams().get(0).name();
     if (spanMs < Time.LATEST_MS) {

@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Fault;
@@ -189,7 +189,7 @@ public final class RecoveryRun {
     long nowMs = world.timeline.nowMs();
     for (CoordinatorMachine machine : world.coordinators) {
       if (nowMs >= 0 && machine.isReady()) {
-        for (Coordinator.RuleStatus status :
+        for (RuleStatus status :
             machine.coordinator().ruleStatuses(machine.nowMs()).orElse(List.of())) {
           List<String> named = status.unreachable();
           statuses.ruleStatus(status.name(), !named.isEmpty(), named, nowMs, nowMs);

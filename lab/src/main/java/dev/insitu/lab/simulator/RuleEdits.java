@@ -1,17 +1,12 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +80,7 @@ final class RuleEdits {
       Command command =
           random.nextInt(4) == 0
               ? new Command.DeleteRule(name, fromMs)
-              : new Command.PutRule(texts.compute(name, this::nextText), fromMs);
+              : new Command.PutRule(texts.compute(name, this::nextText), machine.nowMs());
       diary.accept("the operator sends " + command);
       world.alertLog.append(machine, CommandCodec.encode(List.of(command)));
     }
@@ -131,30 +126,6 @@ final class RuleEdits {
       batches.add(events);
     }
     return batches;
-  }
-
-  /**
-   * Tells the history which version of a rule held when, whoever made the change. It reads the
-   * committed commands, and trusts nothing that the coordinators derive from them.
-   */
-  static void record(World world, List<Schema> streams, History history) {
-    Map<String, String> current = new HashMap<>();
-    Map<String, Long> changedMs = new HashMap<>();
-    world.script.rules().forEach(rule -> current.put(rule.name(), rule.text()));
-    for (byte[] entry : world.alertLog.entries()) {
-      for (Command command : CommandCodec.decode(entry)) {
-        if (command instanceof Command.PutRule put) {
-          Rule rule = Script.parseRule(put.text(), streams);
-          if (!rule.text().equals(current.put(rule.name(), rule.text()))) {
-            history.rulePut(rule, changedMs.merge(rule.name(), put.fromMs(), Math::max));
-          }
-        } else if (command instanceof Command.DeleteRule delete
-            && current.remove(delete.name()) != null) {
-          history.ruleDeleted(
-              delete.name(), changedMs.merge(delete.name(), delete.fromMs(), Math::max));
-        }
-      }
-    }
   }
 
   private <T> T pick(List<T> choices) {

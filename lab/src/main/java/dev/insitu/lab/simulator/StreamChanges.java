@@ -82,7 +82,7 @@ final class StreamChanges {
           Script.parseStream(others.get(random.nextInt(others.size()))), nowMs);
     }
     return added == ADDED.size() && !rule.isEmpty()
-        ? new Command.PutRule(rule, nowMs + 2_000)
+        ? new Command.PutRule(rule, nowMs)
         : new Command.PutStream(
             version(Math.min(ADDED.size(), added + random.nextInt(1, 5))), nowMs);
   }

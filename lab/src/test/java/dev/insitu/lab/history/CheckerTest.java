@@ -57,7 +57,7 @@ class CheckerTest {
 
   @Test
   void wantsTheAlertFromTheVersionThatHeldAtItsEnd() {
-    history.rulePut(history.terms.get(0).rule(), 9_500);
+    history.ruleActivated(history.terms.get(0).rule(), 2, 9_500);
     publish(alert, 10_700);
     assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
     assertThat(Checker.checkKeys(history, HOUR_MS, delay -> {}))
@@ -67,7 +67,7 @@ class CheckerTest {
 
   @Test
   void findsAnAlertThatALaterVersionMissed() {
-    history.rulePut(history.terms.get(0).rule(), 9_500);
+    history.ruleActivated(history.terms.get(0).rule(), 2, 9_500);
     assertThat(broken()).containsExactly(Kind.MISSED);
   }
 
@@ -82,7 +82,7 @@ class CheckerTest {
   @Test
   void holdsQuietAcrossVersions() {
     publish(alert, 10_700);
-    history.rulePut(history.terms.get(0).rule(), 15_000);
+    history.ruleActivated(history.terms.get(0).rule(), 2, 15_000);
     history.saved("calls", List.of(event("s2", 0, 20_000)), 20_010);
     assertThat(broken()).isEmpty();
     publish(

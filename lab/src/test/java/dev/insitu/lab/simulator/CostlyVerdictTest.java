@@ -53,7 +53,7 @@ class CostlyVerdictTest {
           RULE.formatted("other", "COUNT(*) > %d WITH PROBABILITY >= 0.9".formatted(1_000 + edit)));
       stage.pass(100);
     }
-    assertThat(stage.active().coordinator().alertLog().rules()).hasSize(2);
+    assertThat(stage.active().coordinator().alertLog().ruleSet().named()).hasSize(2);
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
   }
 
@@ -147,7 +147,7 @@ class CostlyVerdictTest {
   }
 
   private static void put(Stage stage, String rule) {
-    append(stage, new Command.PutRule(rule, stage.active().nowMs() + 2_000));
+    append(stage, new Command.PutRule(rule, stage.active().nowMs()));
   }
 
   private static void append(Stage stage, Command command) {

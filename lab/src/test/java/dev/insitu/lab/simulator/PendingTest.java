@@ -114,7 +114,7 @@ class PendingTest {
     String stricter =
         Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE")).replace("0.6;", "0.61");
     stage.world.alertLog.append(
-        judge, CommandCodec.encode(List.of(new Command.PutRule(stricter, judge.nowMs() + 2_000))));
+        judge, CommandCodec.encode(List.of(new Command.PutRule(stricter, judge.nowMs()))));
     stage.pass(6_000);
     stage.cut("s0");
     stage.pass(3_000);

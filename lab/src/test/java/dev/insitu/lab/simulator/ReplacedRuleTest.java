@@ -72,7 +72,6 @@ class ReplacedRuleTest {
     String replacement = stage.world.script.rules().get(0).text().replace(old, part);
     stage.world.alertLog.append(
         stage.active(),
-        CommandCodec.encode(
-            List.of(new Command.PutRule(replacement, stage.active().nowMs() + 2_000))));
+        CommandCodec.encode(List.of(new Command.PutRule(replacement, stage.active().nowMs()))));
   }
 }

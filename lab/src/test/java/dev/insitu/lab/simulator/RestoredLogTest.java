@@ -173,7 +173,7 @@ class RestoredLogTest {
   }
 
   private void putRule(String name, String where) {
-    send(nowMs -> new Command.PutRule(RULE.formatted(name, where), nowMs + 2_000));
+    send(nowMs -> new Command.PutRule(RULE.formatted(name, where), nowMs));
   }
 
   private void send(LongFunction<Command> command) {

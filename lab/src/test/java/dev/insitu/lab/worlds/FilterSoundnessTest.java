@@ -88,7 +88,8 @@ class FilterSoundnessTest {
                 1,
                 trial.random().nextInt(Filter.of(hit).size()),
                 Time.MIN_TIME,
-                Time.MAX_TIME),
+                Time.MAX_TIME,
+                false),
             hit);
     List<Event> known = new ArrayList<>();
     List<Event> hidden = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.insitu.node.api;
 
+import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
@@ -16,11 +17,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of a coordinator. */
 public interface CoordinatorApi extends NodeApi {
-  /** A rule in force, and the sites that it covers but can't hear. */
-  record RuleState(String name, int version, String text, List<String> unreachable) {}
-
-  /** The version that was created or deleted, and the first window end that the change affects. */
-  record RuleChange(int version, long fromMs) {}
+  /** The version that was deleted, and the first window end that it no longer answers for. */
+  record Deletion(int version, long fromMs) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}
@@ -38,14 +36,15 @@ public interface CoordinatorApi extends NodeApi {
   /** The offset that the next record will get, as far as this coordinator knows. */
   long nextOffset();
 
-  CompletableFuture<List<RuleState>> rules();
+  CompletableFuture<List<RuleStatus>> rules();
 
   /** Creates a stream or adds columns to it, and gives the stream as it then is. */
   CompletableFuture<Schema> putStream(Schema stream);
 
-  CompletableFuture<RuleChange> putRule(Rule rule);
+  /** Gives the number of the version with this text, which may still be preparing. */
+  CompletableFuture<Integer> putRule(Rule rule);
 
-  CompletableFuture<RuleChange> deleteRule(String name);
+  CompletableFuture<Deletion> deleteRule(String name);
 
   /** Completes when this coordinator knows of every change that was confirmed before the call. */
   CompletableFuture<?> catchUp();

@@ -2,17 +2,21 @@ package dev.insitu.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.node.http.Json;
 import dev.insitu.node.http.Problem;
 import dev.insitu.node.http.Reply;
 import dev.insitu.node.http.Request;
 import dev.insitu.node.http.Route;
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -42,21 +46,54 @@ final class RuleRoutes {
     return coordinator.rules().thenApply(RuleRoutes::listing);
   }
 
-  private static Reply listing(List<CoordinatorApi.RuleState> rules) {
+  private static Reply listing(List<RuleStatus> rules) {
     return Reply.json(
         json -> {
           json.writeArrayFieldStart("rules");
-          for (CoordinatorApi.RuleState rule : rules) {
-            json.writeStartObject();
-            json.writeStringField("name", rule.name());
-            json.writeStringField("status", rule.unreachable().isEmpty() ? "live" : "pending");
-            Json.writeNames(json, "unreachable", rule.unreachable());
-            json.writeNumberField("version", rule.version());
-            json.writeStringField("text", rule.text());
-            json.writeEndObject();
+          for (RuleStatus rule : rules) {
+            write(json, rule);
           }
           json.writeEndArray();
         });
+  }
+
+  /** A rule that has no version in force shows the number and the text of its next one. */
+  private static void write(JsonGenerator json, RuleStatus rule) throws IOException {
+    RuleStatus.Version live = rule.live();
+    RuleStatus.Version next = rule.next();
+    json.writeStartObject();
+    json.writeStringField("name", rule.name());
+    json.writeStringField("status", rule.state().name().toLowerCase(Locale.ROOT));
+    Json.writeNames(json, "unreachable", rule.unreachable());
+    write(json, Objects.requireNonNull(live != null ? live : next));
+    if (live == null) {
+      json.writeNullField("live_from");
+    } else {
+      json.writeNumberField("live_from", Math.max(0, live.fromMs()));
+      if (live.progress().statementsPerSecond() != Command.RuleProgress.UNMEASURED) {
+        json.writeNumberField("statements_per_second", live.progress().statementsPerSecond());
+      }
+    }
+    if (rule.lagMs() > 0) {
+      json.writeNumberField("lag_ms", rule.lagMs());
+    }
+    if (next != null) {
+      json.writeObjectFieldStart(rule.refusal() == null ? "preparing" : "refused");
+      write(json, next);
+      if (rule.refusal() == null) {
+        json.writeNumberField("percent", next.progress().percent());
+      }
+      json.writeEndObject();
+    }
+    if (rule.refusal() != null) {
+      json.writeStringField("reason", rule.refusal());
+    }
+    json.writeEndObject();
+  }
+
+  private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
+    json.writeNumberField("version", version.number());
+    json.writeStringField("text", version.rule().text());
   }
 
   /**
@@ -72,7 +109,15 @@ final class RuleRoutes {
     if (!rule.name().equals(name)) {
       throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
     }
-    return coordinator.putRule(rule).thenApply(change -> changed(name, change));
+    return coordinator
+        .putRule(rule)
+        .thenApply(
+            version ->
+                Reply.json(
+                    json -> {
+                      json.writeStringField("name", name);
+                      json.writeNumberField("version", version);
+                    }));
   }
 
   private CompletableFuture<Reply> explain(Request request) {
@@ -105,10 +150,10 @@ final class RuleRoutes {
 
   private CompletableFuture<Reply> delete(Request request) {
     String name = request.arguments().get(0);
-    return coordinator.deleteRule(name).thenApply(change -> changed(name, change));
+    return coordinator.deleteRule(name).thenApply(change -> deleted(name, change));
   }
 
-  private static Reply changed(String name, CoordinatorApi.RuleChange change) {
+  private static Reply deleted(String name, CoordinatorApi.Deletion change) {
     return Reply.json(
         json -> {
           json.writeStringField("name", name);

@@ -86,7 +86,7 @@ public final class RulesFileCheck {
   private static boolean isInForce(Rule rule, Message.Catalog catalog) {
     return catalog.lanes().stream()
         .flatMap(lane -> lane.members().stream())
-        .filter(member -> member.untilMs() == Time.MAX_TIME)
+        .filter(member -> member.untilMs() == Time.MAX_TIME && !member.preparing())
         .map(LaneSpec.Member::text)
         .anyMatch(rule.text()::equals);
   }

@@ -3,17 +3,16 @@ package dev.insitu.node.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RuleSet;
-import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.CoordinatorApi;
-import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.chassis.CoreThread;
 import dev.insitu.node.chassis.NodeMetrics;
@@ -151,10 +150,14 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   /** The alert log, for a question about rules. */
   private AlertLogStateMachine alertLog() {
+    requireBegun();
+    return coordinator.alertLog();
+  }
+
+  private void requireBegun() {
     if (!begun) {
       throw Problem.unavailable(hindrance().orElse(NO_ACTIVE_LOCATION));
     }
-    return coordinator.alertLog();
   }
 
   @Override
@@ -339,23 +342,15 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<List<RuleState>> rules() {
-    return askAndWait(() -> completedFuture(ruleStates()));
+  public CompletableFuture<List<RuleStatus>> rules() {
+    return askAndWait(() -> completedFuture(ruleStatuses()));
   }
 
-  private List<RuleState> ruleStates() {
-    AlertLogStateMachine alertLog = alertLog();
+  private List<RuleStatus> ruleStatuses() {
+    requireBegun();
     return coordinator
         .ruleStatuses(chassis.nowMs())
-        .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_LOCATION))
-        .stream()
-        .map(
-            status -> {
-              RuleVersion known = RuleChanges.find(alertLog, status.name());
-              return new RuleState(
-                  status.name(), known.version(), known.rule().text(), status.unreachable());
-            })
-        .toList();
+        .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_LOCATION));
   }
 
   @Override
@@ -364,7 +359,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<RuleChange> putRule(Rule rule) {
+  public CompletableFuture<Integer> putRule(Rule rule) {
     return ruleChanges.put(rule);
   }
 
@@ -374,7 +369,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<RuleChange> deleteRule(String name) {
+  public CompletableFuture<Deletion> deleteRule(String name) {
     return ruleChanges.delete(name);
   }
 
@@ -382,7 +377,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
     return askActiveLocation(
         () -> {
-          RuleChanges.find(alertLog(), rule);
+          RuleChanges.requireLive(alertLog(), rule);
           return coordinator.keyStatus(rule, key, chassis.nowMs());
         });
   }

@@ -3,10 +3,11 @@ package dev.insitu.node.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.NamedRule;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.alertlog.StreamLimit;
-import dev.insitu.node.api.CoordinatorApi.RuleChange;
+import dev.insitu.node.api.CoordinatorApi.Deletion;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
@@ -16,10 +17,12 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Puts clients' changes of streams and rules into the coordinators' log. Safe for concurrent use.
@@ -40,11 +43,18 @@ final class RuleChanges {
     this.alertLog = alertLog;
   }
 
-  static RuleVersion find(AlertLogStateMachine alertLog, String name) {
-    return alertLog.rules().stream()
-        .filter(known -> known.rule().name().equals(name))
-        .findFirst()
+  private static NamedRule find(AlertLogStateMachine alertLog, String name) {
+    return Optional.ofNullable(alertLog.ruleSet().named().get(name))
         .orElseThrow(() -> Problem.notFound("there is no rule named " + name));
+  }
+
+  static void requireLive(AlertLogStateMachine alertLog, String name) {
+    NamedRule rule = find(alertLog, name);
+    if (rule.current() == null) {
+      throw rule.refusal() == null
+          ? Problem.unavailable(name + " is still preparing")
+          : Problem.conflict(name + " was refused: " + rule.refusal());
+    }
   }
 
   /** Refuses a rule that names a site which the cluster lacks. */
@@ -59,56 +69,60 @@ final class RuleChanges {
     }
   }
 
-  /** Putting the rule that is already in force changes nothing, and answers with its version. */
-  CompletableFuture<RuleChange> put(Rule rule) {
+  /** Answers with the version that has this text. Putting the same text again changes nothing. */
+  CompletableFuture<Integer> put(Rule rule) {
     checkSites(rule);
     return readLatest(
             before -> {
-              Command.PutRule put = new Command.PutRule(rule.text(), chassis.nowMs() + NOTICE_MS);
-              if (effectOf(put, before.ruleSet()).isEmpty()) {
-                requireRoom(before.ruleSet(), rule, put.fromMs());
+              if (runningVersion(rule, before.ruleSet()).isEmpty()) {
+                requireRoom(before.ruleSet(), rule, chassis.nowMs());
               }
-              return put;
+              return new Command.PutRule(rule.text(), chassis.nowMs());
             })
         .thenCompose(
             put ->
                 append(put)
                     .thenCompose(
-                        appended -> readLatest(after -> outcome(rule, put, after.ruleSet()))));
+                        appended ->
+                            readLatest(after -> outcome(rule, put.atMs(), after.ruleSet()))));
   }
 
-  /** The log checks a change again in its turn, and ignores it if others have taken its room. */
-  static RuleChange outcome(Rule rule, Command.PutRule put, RuleSet after) {
-    Optional<RuleChange> effect = effectOf(put, after);
-    if (effect.isEmpty()) {
-      requireRoom(after, rule, put.fromMs());
+  /**
+   * The log checks a change again in its turn, and ignores it if others have taken its room. A
+   * version that is preparing may also be overtaken at once.
+   */
+  static int outcome(Rule rule, long putMs, RuleSet after) {
+    Optional<RuleVersion> version =
+        runningVersion(rule, after).or(() -> refusedVersion(rule, putMs, after));
+    if (version.isEmpty()) {
+      requireRoom(after, rule, putMs);
     }
-    return effect.orElseThrow(
-        () ->
-            Problem.conflict(
-                "another change reached the log first, and this one was not made; send it again"));
+    return version
+        .orElseThrow(
+            () ->
+                Problem.conflict(
+                    "another change of this rule crossed this one, which has no effect; send it again"))
+        .version();
   }
 
-  /** The version with this text that is in force, or was until a later change replaced it. */
-  private static Optional<RuleChange> effectOf(Command.PutRule put, RuleSet rules) {
-    return rules.current().stream()
-        .filter(known -> known.rule().text().equals(put.text()))
-        .map(known -> new RuleChange(known.version(), Math.max(0, known.fromMs())))
-        .findFirst()
-        .or(
-            () ->
-                rules.catalog().lanes().stream()
-                    .flatMap(lane -> lane.members().stream())
-                    .filter(
-                        member ->
-                            member.text().equals(put.text()) && member.fromMs() >= put.fromMs())
-                    .map(member -> new RuleChange(member.version(), member.fromMs()))
-                    .findFirst());
+  private static Optional<RuleVersion> runningVersion(Rule rule, RuleSet rules) {
+    return Stream.ofNullable(rules.named().get(rule.name()))
+        .flatMap(named -> named.running().stream())
+        .filter(known -> known.rule().text().equals(rule.text()))
+        .findFirst();
+  }
+
+  /** The version that this very put has made, if it was refused before the answer. */
+  private static Optional<RuleVersion> refusedVersion(Rule rule, long putMs, RuleSet rules) {
+    return Optional.ofNullable(rules.named().get(rule.name()))
+        .map(NamedRule::candidate)
+        .filter(known -> known.fromMs() == putMs && known.rule().text().equals(rule.text()));
   }
 
   private static void requireRoom(RuleSet rules, Rule rule, long fromMs) {
     rules
         .held()
+        .overtaking(rule.name())
         .refusal(rule, fromMs)
         .ifPresent(
             reason -> {
@@ -168,13 +182,17 @@ final class RuleChanges {
             });
   }
 
-  CompletableFuture<RuleChange> delete(String name) {
+  CompletableFuture<Deletion> delete(String name) {
     return readLatest(
-            before -> new RuleChange(find(before, name).version(), chassis.nowMs() + NOTICE_MS))
+            before -> new Deletion(deletedVersion(find(before, name)), chassis.nowMs() + NOTICE_MS))
         .thenCompose(
             change ->
                 append(new Command.DeleteRule(name, change.fromMs()))
                     .thenCompose(appended -> readLatest(after -> change)));
+  }
+
+  private static int deletedVersion(NamedRule rule) {
+    return Objects.requireNonNullElse(rule.current(), rule.candidate()).version();
   }
 
   private CompletableFuture<byte[]> append(Command command) {

@@ -148,6 +148,16 @@ class CoordinatorRoutesTest {
     assertThat(client.get("/v1/rules").body())
         .contains("\"name\":\"a\",\"status\":\"live\",\"unreachable\":[]")
         .contains("\"name\":\"b\",\"status\":\"pending\",\"unreachable\":[\"s3\"]");
+    JsonNode rules = client.get("/v1/rules").json().get("rules");
+    assertThat(rules.findValuesAsText("status"))
+        .containsExactly("live", "pending", "refused", "lagging");
+    assertThat(rules.findValuesAsText("live_from")).containsExactly("0", "null", "5000", "5000");
+    assertThat(rules.at("/0/statements_per_second").asDouble()).isEqualTo(12.5);
+    assertThat(rules.at("/1/preparing/percent").asInt()).isEqualTo(40);
+    assertThat(rules.at("/2/version").asInt()).isOne();
+    assertThat(rules.at("/2/refused/version").asInt()).isEqualTo(2);
+    assertThat(rules.at("/2/reason").asText()).isEqualTo("too costly");
+    assertThat(rules.at("/3/lag_ms").asInt()).isEqualTo(3000);
   }
 
   @Test
@@ -156,7 +166,7 @@ class CoordinatorRoutesTest {
         "CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTES\n"
             + "WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.5;";
     assertThat(client.call("PUT", "/v1/rules/busy", rule).body())
-        .isEqualTo("{\"name\":\"busy\",\"version\":3,\"effective_at\":2000}");
+        .isEqualTo("{\"name\":\"busy\",\"version\":3}");
     assertThat(client.call("PUT", "/v1/rules/idle", rule).status()).isEqualTo(400);
     JsonNode mistake = client.call("PUT", "/v1/rules/busy", rule.replace("premium", "x")).json();
     assertThat(List.of(mistake.get("line").asInt(), mistake.get("column").asInt()))

@@ -3,6 +3,7 @@ package dev.insitu.node.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
@@ -17,6 +18,7 @@ import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
+import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -73,9 +75,21 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<List<RuleState>> rules() {
+  public CompletableFuture<List<RuleStatus>> rules() {
     return completedFuture(
-        List.of(new RuleState("a", 1, "A", List.of()), new RuleState("b", 2, "B", List.of("s3"))));
+        List.of(
+            new RuleStatus("a", List.of(), version(1, Time.MIN_TIME, 0), null, null),
+            new RuleStatus("b", List.of("s3"), null, version(2, 7000, 0), null),
+            new RuleStatus("c", List.of(), version(1, 5000, 0), version(2, 7000, 0), "too costly"),
+            new RuleStatus("d", List.of(), version(1, 5000, 3000), null, null)));
+  }
+
+  private RuleStatus.Version version(int number, long fromMs, long lagMs) {
+    return new RuleStatus.Version(
+        Script.parseRule(TWO_PREMIUM_CALLS, streams()),
+        number,
+        fromMs,
+        new Command.RuleProgress("two", number, 40, lagMs, 12.5));
   }
 
   @Override
@@ -84,8 +98,8 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<RuleChange> putRule(Rule rule) {
-    return completedFuture(new RuleChange(3, 2000));
+  public CompletableFuture<Integer> putRule(Rule rule) {
+    return completedFuture(3);
   }
 
   @Override
@@ -94,7 +108,7 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<RuleChange> deleteRule(String name) {
+  public CompletableFuture<Deletion> deleteRule(String name) {
     return CompletableFuture.failedFuture(Problem.notFound("no such rule"));
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
-import dev.insitu.node.api.CoordinatorApi.RuleChange;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
@@ -33,6 +32,7 @@ class RuleChangesTest {
   void aChangeThatTheLogHadNoRoomForIsRefused() {
     for (int site = 1; site <= 17; site++) {
       apply(put(site));
+      apply(new Command.ActivateRule("r", site, site));
     }
 
     assertThatExceptionOfType(Problem.class)
@@ -42,16 +42,26 @@ class RuleChangesTest {
   }
 
   @Test
-  void aChangeThatWasReplacedAtOnceGetsItsOwnVersion() {
+  void aChangeThatWasOvertakenAtOnceIsNotTakenForTheLaterOne() {
     apply(put(1));
     apply(put(2));
 
-    assertThat(outcome(1)).isEqualTo(new RuleChange(1, 1));
-    assertThat(outcome(2)).isEqualTo(new RuleChange(2, 2));
+    assertThatExceptionOfType(Problem.class)
+        .isThrownBy(() -> outcome(1))
+        .satisfies(problem -> assertThat(problem.status()).isEqualTo(409));
+    assertThat(outcome(2)).isEqualTo(2);
   }
 
-  private RuleChange outcome(int site) {
-    return RuleChanges.outcome(rule(site), put(site), log.ruleSet());
+  @Test
+  void aChangeThatWasRefusedAtOnceGetsItsVersion() {
+    apply(put(1));
+    apply(new Command.RefuseRule("r", 1, "too costly", 2));
+
+    assertThat(outcome(1)).isOne();
+  }
+
+  private int outcome(int site) {
+    return RuleChanges.outcome(rule(site), put(site).atMs(), log.ruleSet());
   }
 
   private void apply(Command command) {

@@ -35,6 +35,9 @@ public final class CommandCodec {
   private static final int OWED = 8;
   private static final int POSTED = 9;
   private static final int KNOWN = 10;
+  private static final int ACTIVATE_RULE = 11;
+  private static final int REFUSE_RULE = 12;
+  private static final int RULE_PROGRESS = 13;
   private static final int REGISTER = 15;
   private static final int CHECKPOINT = 16;
   private static final int TRIM = 20;
@@ -103,7 +106,25 @@ public final class CommandCodec {
       } else if (command instanceof Command.PutRule put) {
         out.writeByte(PUT_RULE);
         out.writeString(put.text());
-        time(put.fromMs());
+        time(put.atMs());
+      } else if (command instanceof Command.ActivateRule activate) {
+        out.writeByte(ACTIVATE_RULE);
+        name(activate.name());
+        out.writeVarLong(activate.version());
+        time(activate.fromMs());
+      } else if (command instanceof Command.RefuseRule refuse) {
+        out.writeByte(REFUSE_RULE);
+        name(refuse.name());
+        out.writeVarLong(refuse.version());
+        out.writeString(refuse.reason());
+        time(refuse.atMs());
+      } else if (command instanceof Command.RuleProgress progress) {
+        out.writeByte(RULE_PROGRESS);
+        name(progress.name());
+        out.writeVarLong(progress.version());
+        out.writeVarLong(progress.percent());
+        out.writeSignedLong(progress.lagMs());
+        out.writeDouble(progress.statementsPerSecond());
       } else if (command instanceof Command.DeleteRule delete) {
         out.writeByte(DELETE_RULE);
         name(delete.name());
@@ -239,6 +260,12 @@ public final class CommandCodec {
         case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
         case RESTORED -> new Command.Restored(in.readVarLong(), time());
         case PUT_RULE -> new Command.PutRule(in.readString(), time());
+        case ACTIVATE_RULE -> new Command.ActivateRule(name(), in.readVarInt(), time());
+        case REFUSE_RULE ->
+            new Command.RefuseRule(name(), in.readVarInt(), in.readString(), time());
+        case RULE_PROGRESS ->
+            new Command.RuleProgress(
+                name(), in.readVarInt(), in.readVarInt(), in.readSignedLong(), in.readDouble());
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
         case REFILTER ->
             new Command.Refilter(in.readVarInt(), in.readVarInt(), in.readVarInt(), time());

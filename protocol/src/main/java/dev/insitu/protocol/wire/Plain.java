@@ -240,6 +240,7 @@ public final class Plain {
     out.writeVarLong(member.filter());
     out.writeSignedLong(member.fromMs());
     out.writeSignedLong(member.untilMs());
+    out.writeBoolean(member.preparing());
   }
 
   private static LaneSpec.Member readMember(ByteReader in) {
@@ -249,6 +250,7 @@ public final class Plain {
         in.readVarInt(),
         in.readVarInt(),
         in.readSignedLong(),
-        in.readSignedLong());
+        in.readSignedLong(),
+        in.readBoolean());
   }
 }

@@ -178,7 +178,7 @@ final class Samples {
 
   Message.Catalog catalog() {
     Supplier<LaneSpec.Member> member =
-        () -> new LaneSpec.Member(integer(), text(), integer(), integer(), time(), time());
+        () -> new LaneSpec.Member(integer(), text(), integer(), integer(), time(), time(), flag());
     return new Message.Catalog(
         number(),
         time(),
@@ -254,9 +254,19 @@ final class Samples {
       case 1 ->
           new Command.Found(
               text(), integer(), oneOf(Plan.values()), few(this::stream), texts(), time());
-      case 2 -> new Command.PutRule(text(), time());
-      case 3 -> new Command.DeleteRule(text(), time());
-      case 4 -> new Command.Refilter(lane(), lane(), integer(), time());
+      case 2 ->
+          flag()
+              ? new Command.PutRule(text(), time())
+              : new Command.ActivateRule(text(), integer(), time());
+      case 3 ->
+          flag()
+              ? new Command.DeleteRule(text(), time())
+              : new Command.RefuseRule(text(), integer(), text(), time());
+      case 4 ->
+          flag()
+              ? new Command.Refilter(lane(), lane(), integer(), time())
+              : new Command.RuleProgress(
+                  text(), integer(), integer(), number(), random.nextDouble());
 
       case 6 ->
           flag()

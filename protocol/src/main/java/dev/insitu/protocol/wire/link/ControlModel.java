@@ -22,7 +22,7 @@ import java.util.List;
 /** Codes the messages that keep a cluster going. Each number is coded against its last value. */
 final class ControlModel {
   private static final LaneSpec BLANK_LANE = new LaneSpec(0, Plan.ADAPTIVE, List.of());
-  private static final LaneSpec.Member BLANK_MEMBER = new LaneSpec.Member(0, "", 0, 0, 0, 0);
+  private static final LaneSpec.Member BLANK_MEMBER = new LaneSpec.Member(0, "", 0, 0, 0, 0, false);
 
   private static final SlotSet BLANK_SLOTS = SlotSet.of();
   private static final Schema BLANK_STREAM = new Schema("", List.of());
@@ -47,6 +47,7 @@ final class ControlModel {
     LANE,
     MEMBER,
     RULE_VERSION,
+    PREPARING,
     FILTER
   }
 
@@ -145,7 +146,8 @@ final class ControlModel {
         (int) number(Field.RULE_VERSION, given.version()),
         (int) number(Field.FILTER, given.filter()),
         bound(given.fromMs()),
-        bound(given.untilMs()));
+        bound(given.untilMs()),
+        number(Field.PREPARING, given.preparing() ? 1 : 0) != 0);
   }
 
   private long bound(long givenMs) {

@@ -1,0 +1,117 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.lab.history.History;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out which version of a rule held when, whoever made the change. It reads the committed
+ * commands, and trusts nothing that the coordinators derive from them.
+ */
+final class CommittedRules {
+  private record Candidate(Rule rule, int version, long putMs) {}
+
+  /** From this instant on a version is in force under the name, or none if the rule is null. */
+  private record Change(String name, @Nullable Rule rule, int version, long fromMs) {}
+
+  private final Map<String, String> inForce = new HashMap<>();
+  private final Map<String, Candidate> preparing = new LinkedHashMap<>();
+  private final Map<String, Integer> lastVersions = new HashMap<>();
+  private final Map<String, Long> changedMs = new HashMap<>();
+  private final List<Change> changes = new ArrayList<>();
+  private final List<History.Preparation> preparations = new ArrayList<>();
+
+  CommittedRules(World world, List<Schema> streams) {
+    for (Rule rule : world.script.rules()) {
+      inForce.put(rule.name(), rule.text());
+      lastVersions.put(rule.name(), 1);
+    }
+    for (byte[] entry : world.alertLog.entries()) {
+      CommandCodec.decode(entry).forEach(command -> apply(command, streams));
+    }
+    List.copyOf(preparing.keySet()).forEach(name -> endPreparation(name, Time.MAX_TIME, false));
+  }
+
+  List<History.Preparation> preparations() {
+    return preparations;
+  }
+
+  /** Tells a history of the changes of some rules. */
+  void recordVersions(History history, Predicate<Rule> chosen) {
+    for (Change change : changes) {
+      if (change.rule() != null && chosen.test(change.rule())) {
+        history.ruleActivated(change.rule(), change.version(), change.fromMs());
+      } else {
+        history.ruleDeleted(change.name(), change.fromMs());
+      }
+    }
+  }
+
+  /** Tells a history of all changes, and of how long each was prepared. */
+  void record(History history) {
+    recordVersions(history, rule -> true);
+    preparations.forEach(history::prepared);
+  }
+
+  private void apply(Command command, List<Schema> streams) {
+    if (command instanceof Command.PutRule put) {
+      put(Script.parseRule(put.text(), streams), put.atMs());
+    } else if (command instanceof Command.ActivateRule activate
+        && isPreparing(activate.name(), activate.version())) {
+      Candidate next = Objects.requireNonNull(preparing.get(activate.name()));
+      long fromMs = inTurn(activate.name(), Math.max(next.putMs(), activate.fromMs()));
+      endPreparation(activate.name(), fromMs, true);
+      inForce.put(activate.name(), next.rule().text());
+      changes.add(new Change(activate.name(), next.rule(), next.version(), fromMs));
+    } else if (command instanceof Command.RefuseRule refuse
+        && isPreparing(refuse.name(), refuse.version())) {
+      endPreparation(refuse.name(), refuse.atMs(), false);
+    } else if (command instanceof Command.DeleteRule delete) {
+      endPreparation(delete.name(), delete.fromMs(), false);
+      if (inForce.remove(delete.name()) != null) {
+        changes.add(new Change(delete.name(), null, 0, inTurn(delete.name(), delete.fromMs())));
+      }
+    }
+  }
+
+  private void put(Rule rule, long atMs) {
+    Candidate earlier = preparing.get(rule.name());
+    if (earlier == null || !earlier.rule().text().equals(rule.text())) {
+      endPreparation(rule.name(), atMs, false);
+      if (!rule.text().equals(inForce.get(rule.name()))) {
+        preparing.put(
+            rule.name(),
+            new Candidate(rule, lastVersions.merge(rule.name(), 1, Integer::sum), atMs));
+      }
+    }
+  }
+
+  private boolean isPreparing(String name, int version) {
+    Candidate next = preparing.get(name);
+    return next != null && next.version() == version;
+  }
+
+  private void endPreparation(String name, long untilMs, boolean activated) {
+    Candidate ended = preparing.remove(name);
+    if (ended != null) {
+      preparations.add(
+          new History.Preparation(name, ended.version(), ended.putMs(), untilMs, activated));
+    }
+  }
+
+  private long inTurn(String name, long fromMs) {
+    return changedMs.merge(name, fromMs, Math::max);
+  }
+}
