@@ -31,3 +31,17 @@ If the shard moves once more, no owner ever has both. So an owner that finds an 
 case it returns too late. The log does not record that a returning site had no part in an alert, so after a takeover such a `gap` can begin earlier than it needs to.
 
 `RevisionTest` has the four cases.
+
+## An alert that ends after its version does
+
+Events may be dated a minute ahead, so a version can alert on a window that ends after its own replacement. Sites read no such event for a retired version, and the alert was never revised.
+These options were also weighed by reasoning.
+
+| option | what decided |
+| --- | --- |
+| Retired versions go on filtering for another minute | Deleting a costly rule would not end its cost. |
+| Put the change off until the last such alert has ended | A sender's wrong clock would hold up a change of rules. |
+| Revise under the version that took over the window | The revision has the alert's `id`, which names the old version. A deleted rule has no successor. |
+| **A retired version still reads what was saved before its end** | It had read those events already while it was in force, so later traffic costs nothing. |
+
+The revision is then as of the last beat before the version ended. The checker used to excuse a missing revision of such an alert, and no longer does.

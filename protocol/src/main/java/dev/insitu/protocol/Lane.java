@@ -121,7 +121,7 @@ public final class Lane {
     return withinMs;
   }
 
-  /** No rule reads an event from this instant on. It is finite once all rules are retired. */
+  /** No rule needs an event dated and saved from this instant on. Finite once all are retired. */
   public long untilMs() {
     return untilMs;
   }

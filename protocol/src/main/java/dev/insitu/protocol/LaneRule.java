@@ -146,14 +146,18 @@ public final class LaneRule {
     return inUse().mostAtOneSite() < Double.POSITIVE_INFINITY;
   }
 
-  /** Whether the event counts in some window that this member answers for. */
+  /** Whether the event counts in some window that this member may alert on or revise. */
   public boolean isRelevant(Event event) {
     return reads(event.time()) && evaluator.isRelevant(event);
   }
 
-  /** Whether this instant lies in some window that this member answers for. */
+  /**
+   * Whether this instant lies in such a window. While it was in force, the member may have alerted
+   * on one that was dated ahead of its end. That counts only the events saved before the end, so
+   * sites need keep no ceiling for the others.
+   */
   public boolean reads(long timeMs) {
-    return timeMs > fromMs() - withinMs() && timeMs < untilMs();
+    return timeMs > fromMs() - withinMs() && timeMs < untilMs() + 2 * Time.EARLIEST_MS;
   }
 
   /** What the weights of the filter at this position are multiplied by. */

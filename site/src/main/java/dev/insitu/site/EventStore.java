@@ -183,14 +183,15 @@ final class EventStore {
     scan(stream, fromSeq, untilSeq, Time.MAX_TIME, visitor);
   }
 
-  /** The same, but passes over the batches whose events all lie at or after {@code untilMs}. */
+  /** The same, but passes over the batches of which no event precedes {@code untilMs}. */
   void scan(
       Schema stream, long fromSeq, long untilSeq, long untilMs, Predicate<SavedEvent> visitor) {
     for (int i = batchOf(fromSeq);
         i < batches.size() && batches.get(i).firstSeq() < untilSeq;
         i++) {
       Stored stored = batches.get(i);
-      if (!stored.isOf(stream.name()) || stored.oldestMs() >= untilMs) {
+      if (!stored.isOf(stream.name())
+          || Math.min(stored.oldestMs(), stored.savedAtMs()) >= untilMs) {
         continue;
       }
       long seq = Math.max(fromSeq, stored.firstSeq());

@@ -80,7 +80,7 @@ final class EventWeigher {
     Arrays.fill(amounts, -1);
   }
 
-  /** A retired rule's condition is tested only on the events that are late enough for it. */
+  /** A retired rule's condition is tested only on the events that it reads. */
   boolean isRelevant(int position, LaneRule rule) {
     if (!rule.reads(event.time())) {
       return false;

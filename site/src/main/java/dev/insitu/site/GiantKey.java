@@ -58,7 +58,7 @@ final class GiantKey {
           && saved.event().time() >= fromMs
           && saved.event().time() < untilMs
           && key.equals(cache.lane().keyOf(saved.event()))
-          && member.isRelevant(saved.event())) {
+          && saved.countsFor(member)) {
         filter.pushes().add(rule, saved, true);
         slice.charge(saved.event(), List.of(rule.state()));
         pushed++;

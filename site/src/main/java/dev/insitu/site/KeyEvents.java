@@ -142,6 +142,7 @@ final class KeyEvents {
         RuleState state = rules.get(position);
         if (ageMs < state.withinMs
             && state.withinMs <= spanMs
+            && saved.precedes(state.rule.untilMs())
             && weigher.isRelevant(position, state.rule)) {
           for (int slot = state.firstSlot; slot < state.endSlot(); slot++) {
             sums[slot] += weigher.weight(slot);

@@ -107,8 +107,7 @@ final class KeyFilter {
         fresh.stream()
             .filter(
                 saved ->
-                    rule.rule().isRelevant(saved.event())
-                        && !pushes.isKnownTo(rule.rule(), saved.seq()))
+                    saved.countsFor(rule.rule()) && !pushes.isKnownTo(rule.rule(), saved.seq()))
             .forEach(saved -> push(rule, saved));
       } else if (fromMs < Time.MAX_TIME) {
         enforce(rule, Math.max(fromMs, nowMs - Time.KEPT_MS - rule.rule().withinMs()));
@@ -133,7 +132,7 @@ final class KeyFilter {
     for (SavedEvent saved : fresh) {
       long timeMs = saved.event().time();
       if (timeMs >= fromMs && !watched && !rule.pushesAll() && limit.at(timeMs) > Level.NONE
-          || !rule.rule().isRelevant(saved.event())
+          || !saved.countsFor(rule.rule())
           || pushes.isKnownTo(rule.rule(), saved.seq())) {
         continue;
       }

@@ -172,7 +172,7 @@ final class LaneCache {
     for (int position = 0; position < ruleList.size(); position++) {
       RuleState state = ruleList.get(position);
       LaneRule rule = state.rule;
-      if (weigher.isRelevant(position, rule)) {
+      if (saved.precedes(rule.untilMs()) && weigher.isRelevant(position, rule)) {
         state.indexed++;
         for (int filter = 0; filter < state.mostWeight.length; filter++) {
           heaviest = Math.max(heaviest, weigher.weight(state.firstSlot + filter));

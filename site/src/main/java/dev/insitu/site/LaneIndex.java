@@ -95,8 +95,7 @@ final class LaneIndex {
     if (saved.seq() < resumeSeq) {
       return false;
     }
-    boolean unread =
-        saved.event().time() >= lane.untilMs() && unserved.isEmpty() && earlier == null;
+    boolean unread = !saved.precedes(lane.untilMs()) && unserved.isEmpty() && earlier == null;
     isSparse |= unread;
     return !unread;
   }

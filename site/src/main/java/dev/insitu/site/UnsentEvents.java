@@ -45,7 +45,7 @@ final class UnsentEvents {
   UnsentEvents(LaneRule rule, List<SavedEvent> all, long fromMs, LongPredicate isKnown) {
     this.rule = rule;
     for (SavedEvent saved : all.subList(indexOf(all, fromMs), all.size())) {
-      if (!rule.isRelevant(saved.event())) {
+      if (!saved.countsFor(rule)) {
         continue;
       }
       if (isKnown.test(saved.seq())) {

@@ -197,17 +197,22 @@ class SiteTest {
     Harness harness = new Harness();
     Lane lane = new Lane(LANE, SCRIPT.streams());
     TreeMap<Long, Event> saved = new TreeMap<>();
+    Map<Long, Long> savedAtMs = new HashMap<>();
     Map<Long, Projection> pushed = new HashMap<>();
     Map<String, Terms> terms = new HashMap<>();
     Map<Integer, Steps> allowances = new HashMap<>();
     for (int beat = 0; beat < weather.beats(); beat++) {
       for (int count = random.nextInt(4); count > 0; count--) {
+        long aheadMs = deletes && random.nextInt(5) == 0 ? random.nextLong(Time.EARLIEST_MS) : 0;
         Event event =
             call(
-                harness.nowMs - random.nextLong(random.nextInt(5) == 0 ? weather.latestMs() : 400),
+                harness.nowMs
+                    + aheadMs
+                    - random.nextLong(random.nextInt(5) == 0 ? weather.latestMs() : 400),
                 "k" + random.nextInt(weather.keys()),
                 weather.highestChance() * Math.pow(random.nextDouble(0.3, 1), 12));
         if (saved.putIfAbsent(event.time(), event) == null) {
+          savedAtMs.put(event.time(), harness.nowMs);
           harness.append(harness.entry(null, event));
         }
       }
@@ -256,6 +261,7 @@ class SiteTest {
         LaneRule rule = lane.members().get(opened.getKey());
         saved.values().stream()
             .filter(rule::isRelevant)
+            .filter(event -> Math.min(event.time(), savedAtMs.get(event.time())) < rule.untilMs())
             .filter(
                 event ->
                     !pushed.containsKey(event.time())

@@ -102,6 +102,11 @@ public record EvaluationContext(
         rest);
   }
 
+  /** The context of the last beat before this instant, unless the watermark is earlier. */
+  public EvaluationContext before(long timeMs) {
+    return asOf(Math.min(asOfBeat, Math.floorDiv(timeMs - 1, beatMs)), unheard);
+  }
+
   public SitePosition positionOf(SiteId site) {
     return positions.get(site.seat());
   }

@@ -181,14 +181,9 @@ final class Revisions {
     task.window.cancel();
   }
 
-  /**
-   * An alert whose events were dated ahead may end after its version of the rule does. Sites no
-   * longer report such a window to that version, so it can't be revised.
-   */
   private void start(long offset, Command.Alert alert) {
-    WindowFetch window =
-        WindowFetch.of(lanes, alert.rule(), alert.key(), alert.endMs(), environment, shard);
-    if (window == null || window.member.version() != alert.version()) {
+    WindowFetch window = WindowFetch.of(lanes, alert, environment, shard);
+    if (window == null || window.outlastsMember() && alert.asOfMs() >= window.member.untilMs()) {
       return;
     }
     Task task = new Task(offset, alert, window);
@@ -252,7 +247,9 @@ final class Revisions {
         live.unheard().stream()
             .filter(site -> isKnownInFull(task, site, live) && task.window.involves(site))
             .toList();
-    EvaluationContext context = live.before(lost);
+    EvaluationContext context =
+        live.before(lost)
+            .before(task.window.outlastsMember() ? task.window.member.untilMs() : Time.MAX_TIME);
     WindowFetch.Finding finding =
         task.window.advance(context, false, event -> back.contains(event.site()));
     if (finding == null || !finding.context().unheard().equals(context.unheard())) {
@@ -261,7 +258,8 @@ final class Revisions {
     boolean tookPart = finding.counted().stream().anyMatch(event -> back.contains(event.site()));
     boolean moreMayCount =
         finding.awaitsBeat()
-            && (lost.isEmpty() || finding.context().asOfBeat() < context.asOfBeat());
+            && (context.asOfBeat() == live.asOfBeat() && lost.isEmpty()
+                || finding.context().asOfBeat() < context.asOfBeat());
     if (tookPart && !finding.missesKnownEvent() && task.window.isHit(finding)) {
       task.ticket = environment.proposer().propose(finding.revision());
     } else if (!tookPart && !finding.awaitsBeat()) {

@@ -93,10 +93,38 @@ final class WindowFetch {
     return null;
   }
 
-  /** Whether its member still answers for the window, which may end after a change of the rule. */
+  /**
+   * For the window of an alert, under the version that raised it, if that is still held. If its
+   * events were dated ahead, the window may end after the version does.
+   */
+  static @Nullable WindowFetch of(
+      Collection<LaneState> lanes,
+      Command.Alert alert,
+      ShardEnvironment environment,
+      Executor shard) {
+    WindowFetch latest = null;
+    for (LaneState state : lanes) {
+      for (LaneRule member : state.lane().members()) {
+        if (member.rule().name().equals(alert.rule())
+            && member.version() == alert.version()
+            && member.fromMs() <= alert.endMs()
+            && (latest == null || member.untilMs() > latest.member.untilMs())) {
+          latest = new WindowFetch(state, member, alert.key(), alert.endMs(), environment, shard);
+        }
+      }
+    }
+    return latest;
+  }
+
+  /** Whether its member is still held, and ends where it did. */
   boolean isCurrent() {
     LaneRule now = lane.lane().member(member.id());
-    return now != null && span.lastMs() < now.untilMs();
+    return now != null && now.untilMs() == member.untilMs();
+  }
+
+  /** Whether the window ends after its member does, so that only what was saved before counts. */
+  boolean outlastsMember() {
+    return span.lastMs() >= member.untilMs();
   }
 
   /** What a verdict on the window can rest on now. */

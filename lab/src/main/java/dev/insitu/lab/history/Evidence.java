@@ -72,7 +72,8 @@ final class Evidence {
     return alert.rule().equals(term.rule().name())
         && alert.version() == term.version()
         && term.fromMs() <= alert.endMs()
-        && Math.min(alert.endMs(), alert.raisedAtMs()) < term.untilMs();
+        && Math.min(alert.endMs(), alert.revision() ? alert.asOfMs() : alert.raisedAtMs())
+            < term.untilMs();
   }
 
   /** All that was ever saved in this window. */

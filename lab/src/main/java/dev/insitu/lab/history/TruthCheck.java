@@ -130,8 +130,7 @@ final class TruthCheck {
   /** The last word on a match must not leave out events of sites that are back. */
   private void checkNeedsNoRevision(Seen last) {
     Alert alert = last.alert();
-    // A window that its version no longer answers for is owed nothing more by that version.
-    if (alert.unheard().isEmpty() || alert.endMs() >= evidence.term.untilMs()) {
+    if (alert.unheard().isEmpty()) {
       return;
     }
     long allBackMs = firstCalmMs(alert, last.atMs() + Fault.DEADLINE_MS);

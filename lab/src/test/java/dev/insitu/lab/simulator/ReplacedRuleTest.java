@@ -1,32 +1,45 @@
 package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rule is replaced while a site is cut off. */
 class ReplacedRuleTest {
-  @Test
-  void anAlertIsNotRevisedUnderTheVersionThatTookOverItsWindow() {
+  @ParameterizedTest
+  @CsvSource({"0.6, 0.7", "ON calls, 'ON calls AT SITES (s0, s1)'"})
+  void anAlertThatWasDatedAheadIsRevisedUnderItsOwnVersion(String old, String part) {
     Stage stage = new Stage(Stage.RULES);
     stage.cut("s2");
     stage.pass(3_000);
     long aheadMs = stage.active().nowMs() + 30_000;
     stage.call("s0", 2, 0.9, aheadMs);
-    stage.call("s2", 1, 0.9, aheadMs);
+    stage.call("s2", 1, 0.1, aheadMs);
     stage.pass(3_000);
-    replace(stage, "0.6", "0.7");
-    stage.pass(3_000);
+    replace(stage, old, part);
+    stage.pass(10_000);
+    // The first version had ended when this one was saved.
+    stage.call("s1", 1, 0.9, aheadMs);
+    stage.restartCoordinators();
+    stage.pass(10_000);
     stage.heal("s2");
     stage.pass(10_000);
 
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::revision, Command.Alert::version, Command.Alert::unheard)
+        .containsExactly(tuple(false, 1, List.of("s2")), tuple(true, 1, List.of()));
+    assertThat(stage.alerts().get(1).probability()).isCloseTo(0.828, within(1e-9));
     assertThat(
             stage.world.alertLog.entries().stream().flatMap(it -> CommandCodec.decode(it).stream()))
         .filteredOn(Command.Alert.class::isInstance)
-        .containsExactly(stage.alerts().get(0));
+        .containsExactlyElementsOf(stage.alerts());
   }
 
   @Test
