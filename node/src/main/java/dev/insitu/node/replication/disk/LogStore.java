@@ -11,6 +11,8 @@ import java.security.SecureRandom;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,11 @@ public final class LogStore implements AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final AtomicInteger changesUnderWay = new AtomicInteger();
   private final AtomicLong changesDone = new AtomicLong();
+
+  /** Changes share it, and closing waits for them. */
+  private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+  private boolean closed;
   private volatile LogPosition snapshot;
   private final IntactMark intactMark;
   private volatile boolean intact;
@@ -124,10 +131,17 @@ public final class LogStore implements AutoCloseable {
     snapshot = snapshot.max(position);
   }
 
-  /** Makes a change and tells whether it worked. A failure is also reported to the member. */
+  /**
+   * Makes a change and tells whether it worked. A failure is also reported to the member. Once the
+   * store is closed the files may belong to the next run, so no change is made.
+   */
   public boolean change(Change change) {
+    closing.readLock().lock();
     changesUnderWay.incrementAndGet();
     try {
+      if (closed) {
+        return false;
+      }
       change.run();
       updateMark();
       return true;
@@ -137,6 +151,7 @@ public final class LogStore implements AutoCloseable {
     } finally {
       changesDone.incrementAndGet();
       changesUnderWay.decrementAndGet();
+      closing.readLock().unlock();
     }
   }
 
@@ -211,6 +226,12 @@ public final class LogStore implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    closing.writeLock().lock();
+    try {
+      closed = true;
+    } finally {
+      closing.writeLock().unlock();
+    }
     log.close();
     if (mark != null) {
       mark.close();
