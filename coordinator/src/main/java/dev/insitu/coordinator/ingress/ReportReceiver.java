@@ -94,6 +94,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     SiteStream stream = streams.of(site);
     stream.reconnectedMs = nowMs;
     stream.reconnections++;
+    stream.leastRoundTripMs = Long.MAX_VALUE;
     dispatcher.onMoved();
   }
 

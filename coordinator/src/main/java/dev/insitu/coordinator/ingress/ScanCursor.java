@@ -158,6 +158,10 @@ final class ScanCursor {
     nextSlot = page.nextSlot();
     progressMs = nowMs;
     asked &= !page.last();
+    if (repeated && page.last()) {
+      // A second answer may follow, and must not be taken for a very quick one to the next request.
+      askAnew();
+    }
     retain(Slots.shardsFrom(nextSlot));
     return true;
   }

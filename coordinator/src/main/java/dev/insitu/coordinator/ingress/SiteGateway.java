@@ -145,7 +145,7 @@ public final class SiteGateway {
       subscription.onCatalog();
       bootstrap.receive(site.name(), catalog, nowMs);
     } else if (message instanceof Message.Restatements restated
-        && subscription.onRestatements(restated.next(), clock.awakeMs())) {
+        && subscription.onRestatements(member, via, restated.next(), clock.awakeMs())) {
       deal(site, member, restated.page().shards(), restated.statements(), restated::share);
     }
   }

@@ -192,8 +192,17 @@ final class SiteSubscription {
    * Restatements come only when the feed is up to date, and answer whatever was asked before.
    * Returns whether they are in their place, just after the last report.
    */
-  boolean onRestatements(long next, long nowMs) {
+  boolean onRestatements(String from, String via, long next, long nowMs) {
     if (next != cursor) {
+      if (next > cursor
+          && from.equals(leader)
+          && via.equals(path)
+          && nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS) {
+        // The reports before them were lost.
+        subscribedMs = nowMs;
+        confirmed = false;
+        subscribe(Subscribe.Action.TRY, path, leader);
+      }
       return false;
     }
     busyUntilMs = Time.MIN_TIME;

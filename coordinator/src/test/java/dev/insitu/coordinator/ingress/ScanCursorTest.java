@@ -55,6 +55,21 @@ class ScanCursorTest {
   }
 
   @Test
+  void theSecondAnswerToARepeatedRequestIsNotTakenForOneToTheNext() {
+    ScanCursor cursor = stream.snapshot;
+    cursor.add(Shards.ALL, Scan.Scope.SNAPSHOT, 0);
+    cursor.request(() -> 1, 0, 0, 1_000, 0);
+    cursor.request(() -> 1, 0, 0, 1_000, 100);
+    Scan.Page answer = new Scan.Page(1, Shards.ALL, 0, 10, true, 0, Time.MAX_TIME);
+    cursor.receive(answer, true, 140);
+
+    Scan next = cursor.request(() -> 2, 0, 0, 1_000, 235);
+
+    assertThat(next.fromSlot()).isEqualTo(10);
+    assertThat(cursor.isFor(answer)).isFalse();
+  }
+
+  @Test
   void theAnswerToARepeatedRequestIsNotTimed() {
     ScanCursor cursor = stream.snapshot;
     cursor.add(Shards.ALL, Scan.Scope.SNAPSHOT, 0);

@@ -16,6 +16,7 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,8 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
           List.of(new Topology.Group("here", List.of("c0", "c1"))),
           Topology.DEFAULT_BEAT_MS);
 
+  private final List<Message> sent = new ArrayList<>();
+
   @Test
   void afterADeathTheSiteIsGivenUpAtOnce() {
     assertThat(givenUpAfterMs(List.of("c1"))).isZero();
@@ -39,6 +42,25 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
   void afterAHandoverItsLineGetsTimeToDrain() {
     assertThat(givenUpAfterMs(List.of("c0", "c1")))
         .isBetween(Timeouts.SESSION_TIMEOUT_MS, Timeouts.ALERT_DEADLINE_MS / 2);
+  }
+
+  @Test
+  void restatementsThatFollowLostReportsRenewTheSubscriptionAtOnce() {
+    SiteSubscription subscription =
+        new SiteSubscription("c1", new SiteId(0, "s0"), 0, List.of("s0a"), this, 1, 5, false);
+    subscription.receive(
+        "s0a",
+        "c1",
+        new Message.Reports(Shards.ALL, true, 5, 6, 10, 0, 1, true, List.of()),
+        0,
+        500,
+        0);
+    sent.clear();
+
+    assertThat(subscription.onRestatements("s0a", "c1", 7, 600)).isFalse();
+    assertThat(subscription.onRestatements("s0a", "c1", 7, 610)).isFalse();
+
+    assertThat(sent).containsExactly(new Message.Subscribe(Message.Subscribe.Action.TRY, 1, 6));
   }
 
   private long givenUpAfterMs(List<String> alive) {
@@ -74,7 +96,9 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
   }
 
   @Override
-  public void send(String node, Message message) {}
+  public void send(String node, Message message) {
+    sent.add(message);
+  }
 
   @Override
   public boolean isCongested(String node) {
