@@ -28,4 +28,15 @@ public record Decision(
 
   /** An alert, and the start of the beat in which the last of its events was saved. */
   public record Raised(Command.Alert alert, long savedAfterMs) {}
+
+  /** Whether no end is left open, for whatever reason. */
+  boolean isFinal() {
+    return waiting == null && pending == null && deferred == null;
+  }
+
+  /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */
+  Decision cutShortBefore(Span later) {
+    return new Decision(
+        alerts, later.hull(waiting), pending, deferred, null, true, true, quietUntilMs);
+  }
 }

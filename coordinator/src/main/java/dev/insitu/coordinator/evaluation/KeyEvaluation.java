@@ -63,6 +63,7 @@ public final class KeyEvaluation {
   private @Nullable Span deferred;
   private boolean needsBeat;
   private boolean cutShort;
+  private long unitsToFirstAlert;
 
   private KeyEvaluation(Input input, WorkBudget work) {
     this.input = input;
@@ -83,10 +84,11 @@ public final class KeyEvaluation {
   /**
    * Decides what can be decided.
    *
-   * @throws WorkBudget.Exceeded if the budget runs out before any alert is found
+   * @throws WorkBudget.Exceeded if the budget runs out before any alert is found, or soon after the
+   *     first
    */
   public static Decision decide(Input input, WorkBudget work) {
-    return new KeyEvaluation(input, work).decide();
+    return BacklogSplitter.decide(input, part -> new KeyEvaluation(part, work).decide());
   }
 
   /** The first windows that may be hits, have no alert, and wait for unheard sites. */
@@ -100,7 +102,9 @@ public final class KeyEvaluation {
       decideAmongHeard();
       pending = pending();
     } catch (WorkBudget.Exceeded overrun) {
-      if (alerts.isEmpty()) {
+      // The next turn reads all these events again. If that was most of the work, a larger budget
+      // does more.
+      if (alerts.isEmpty() || 2 * unitsToFirstAlert > work.spent()) {
         throw overrun;
       }
       waiting = input.ends();
@@ -268,6 +272,7 @@ public final class KeyEvaluation {
     long savedBeat = counted.stream().mapToLong(PushedEvent::savedBeat).max().orElseThrow();
     Command.Alert alert =
         context.alert(false, member, input.key().key(), endMs, probability, counted, work);
+    unitsToFirstAlert = alerts.isEmpty() ? work.spent() : unitsToFirstAlert;
     alerts.add(new Decision.Raised(alert, (savedBeat - 1) * context.beatMs()));
     raised.add(endMs);
     return true;
