@@ -38,7 +38,10 @@ class ReportReceiverTest implements Workers {
           CREATE STREAM calls (caller TEXT);
           CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 2;""");
   private static final Topology TOPOLOGY =
-      new Topology(List.of(new Topology.Group("s0", List.of("s0a"))), List.of(), 500);
+      new Topology(
+          List.of(new Topology.Group("s0", List.of("s0a"))),
+          List.of(new Topology.Group("here", List.of("c0"))),
+          500);
   private static final SiteIds SITES = new SiteIds(TOPOLOGY);
   private static final SiteId SITE = SITES.all().get(0);
 
