@@ -58,5 +58,19 @@ class Changes:
             if answer.status not in WORTH_A_RETRY or now_ms() > self.run.settled_ms:
                 break
             await asyncio.sleep(0.1)
+        if "like" in meaning and answer.status == 200:
+            answer.body["live_from"] = await self._await_live(answer.body)
         self.notes.write("change", node=node.name, method=method, path=path, attempts=attempt,
                          **{**vars(answer), "asked": first_asked}, **meaning)
+
+    async def _await_live(self, put):
+        """The first window end that a version answers for, or None if it does not become live."""
+        while now_ms() < self.run.settled_ms:
+            answer = await random.choice(self.coordinators).call("GET", "/v1/rules", 15)
+            for rule in answer.body["rules"] if answer.status == 200 else []:
+                if (rule["name"], rule["version"]) == (put["name"], put["version"]) and rule["live_from"] is not None:
+                    return rule["live_from"]
+                if rule["name"] == put["name"] and rule.get("refused", {}).get("version") == put["version"]:
+                    return None
+            await asyncio.sleep(0.2)
+        return None

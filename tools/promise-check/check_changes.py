@@ -6,7 +6,8 @@ from check_log import describe, verdicts
 def check_changes(history, faults, report):
     for note in history.notes["change"]:
         was_deleted_before = (note["method"], note["status"]) == ("DELETE", 404) and note["attempts"] > 1
-        report.hold("V1 a good change is accepted in the end", 200 <= note["status"] < 300 or was_deleted_before,
+        took_effect = 200 <= note["status"] < 300 and ("like" not in note or note["body"]["live_from"] is not None)
+        report.hold("V1 a good change is accepted in the end", took_effect or was_deleted_before,
                     note["asked"], lambda: str(note))
     for record in verdicts(history):
         rule = history.rules[record["rule"]]

@@ -26,7 +26,10 @@ def check_rules(history, faults, report):
                         note["asked"], lambda: f"{said} with {missing} away")
         elif not faults.near(note["asked"]) and not faults.near(note["answered"]):
             report.hold("P7 rules are live while nothing is wrong",
-                        [rule["status"] for rule in rules] == ["live"] * max(len(RULES), len(rules)), note["asked"], lambda: said)
+                        set(RULES) <= {rule["name"] for rule in rules} and all(
+                            rule["status"] == "live" or rule["status"] == "preparing" and rule["name"] not in RULES
+                            for rule in rules),
+                        note["asked"], lambda: said)
 
 
 def check_keys(history, faults, report):

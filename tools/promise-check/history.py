@@ -35,7 +35,10 @@ class History:
             if "rule" not in note or note["status"] == 400:
                 continue
             is_known = 200 <= note["status"] < 300
-            earliest, latest = [note["body"]["effective_at"]] * 2 if is_known else (
+            effective = note["body"]["live_from" if note["method"] == "PUT" else "effective_at"] if is_known else None
+            if is_known and effective is None:
+                continue
+            earliest, latest = [effective] * 2 if is_known else (
                 note["asked"] + self.lead_ms(note["asked"]),
                 note["answered"] + self.lead_ms(note["answered"]) + CHANGE_TAKES_MS)
             if old := in_force.pop(note["rule"], None):

@@ -83,8 +83,8 @@ class Record:
         window = {**verdict, "at_least": verdict["probability"], "waiting_for": ["s3"]}
         self.answer("pending", {"windows": [window]}, asked=asked, answered=asked + 10)
 
-    def add_rule(self, effective_at):
-        self.answer("change", {"version": 1, "effective_at": effective_at}, method="PUT", attempts=1,
+    def add_rule(self, live_from):
+        self.answer("change", {"version": 1, "live_from": live_from}, method="PUT", attempts=1,
                     rule="added", like="burst_abroad", threshold=0.9)
 
     def alert_too_early(self):
@@ -175,6 +175,7 @@ DOCTORINGS = [
     ("P10", lambda r: r.list_as_pending(r.held, 58_000)),
     ("V1", lambda r: r.answer("change", {}, method="PUT", attempts=1, status=409)),
     ("V2", lambda r: r.alert_too_early()),
+    ("V1", lambda r: r.add_rule(None)),
     ("M1", lambda r: r.add_rule(50_000)),
     ("P11", lambda r: r.rules["rules"][0].update(unreachable=["s2", "s3"])),
 ]

@@ -148,7 +148,7 @@ class RunningClusterTest {
     cluster.run("rules", "put", cluster.file("brief.sql", rule));
     Path call =
         cluster.file("brief.csv", "caller,callee,duration,premium,abroad\n+1,brief,1,0,0\n");
-    // A rule takes effect a little after it is put, and an earlier call is no match.
+    // A site's clock may be a little behind the rule's start, and an earlier call is no match.
     TestCluster.await(
         () ->
             cluster.run("send", "--site", "s0", call) != null

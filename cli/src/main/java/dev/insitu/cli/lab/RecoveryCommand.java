@@ -3,14 +3,17 @@ package dev.insitu.cli.lab;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.lab.simulator.Hardware;
+import dev.insitu.lab.simulator.PlannedChange;
 import dev.insitu.lab.simulator.PlannedFault;
 import dev.insitu.lab.simulator.RecoveryReport;
 import dev.insitu.lab.simulator.RecoveryRun;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "recovery",
     description =
-        "Simulates faults with many keys, on limited lines and processors, and checks every alert.",
+        "Simulates faults and rule changes with many keys, on limited lines and processors, and checks every alert.",
     showDefaultValues = true,
     sortOptions = false)
 public final class RecoveryCommand implements Callable<Integer> {
@@ -147,6 +150,27 @@ public final class RecoveryCommand implements Callable<Integer> {
   long every = 30;
 
   @Option(
+      names = "--put",
+      paramLabel = "SECONDS=FILE",
+      split = ",",
+      description = "Creates or replaces the rules of a file, on the stream of the examples.")
+  Map<Long, Path> puts = new TreeMap<>();
+
+  @Option(
+      names = "--delete",
+      paramLabel = "SECONDS=RULE",
+      split = ",",
+      description = "Deletes a rule.")
+  Map<Long, String> deletions = new TreeMap<>();
+
+  @Option(
+      names = "--edit-every",
+      paramLabel = "SECONDS",
+      description =
+          "Adds, replaces or deletes a variant of an example rule so often. With 0, never.")
+  long editEvery;
+
+  @Option(
       names = "--control",
       description = "Also plays the run without faults, and takes the usual bytes from that.")
   boolean control;
@@ -205,8 +229,9 @@ public final class RecoveryCommand implements Callable<Integer> {
               .withOnset(hotAt * 1000, callers));
     }
     double usualSlowdown = (double) LOADED_AS_SITES * PHONES_PER_SITE / allPhones;
+    Script script = Script.parse(RulesFile.examplesText());
     return new RecoveryRun.Settings(
-        Script.parse(RulesFile.examplesText()),
+        script,
         traffic,
         LOADED_AS_SITES,
         coordinators,
@@ -219,7 +244,25 @@ public final class RecoveryCommand implements Callable<Integer> {
             measured),
         budget == null ? Long.MAX_VALUE : Math.round(budget * 1e6),
         faults(),
+        changes(script),
         !unchecked);
+  }
+
+  private List<PlannedChange> changes(Script script) throws IOException {
+    List<PlannedChange> changes = new ArrayList<>();
+    if (editEvery > 0) {
+      changes.addAll(PlannedChange.routine(script, editEvery * 1000, seconds * 1000));
+    }
+    for (Map.Entry<Long, Path> put : puts.entrySet()) {
+      for (Rule rule : RulesFile.rulesFor(script.streams(), put.getValue())) {
+        changes.add(PlannedChange.put(put.getKey() * 1000, rule));
+      }
+    }
+    deletions.forEach((at, name) -> changes.add(PlannedChange.delete(at * 1000, name)));
+    if (changes.stream().anyMatch(change -> change.atMs() < 0 || change.atMs() >= seconds * 1000)) {
+      throw new IllegalArgumentException("a rule must change while there are calls; see --seconds");
+    }
+    return changes;
   }
 
   private List<PlannedFault> faults() {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waiting the ends that wait for a pull, for the watermark, or for their turn
  * @param pending the ends that only the return of unheard sites can decide
- * @param deferred the ends that only the activation of a preparing rule can decide
+ * @param suspended the ends that only the activation of a preparing rule can decide
  * @param needsBeat whether some end waits for something other than the pull
  * @param cutShort whether the budget ran out after some alerts, so that another turn may raise more
  * @param quietUntilMs the first instant from now on that no alert stands for
@@ -20,7 +20,7 @@ public record Decision(
     List<Raised> alerts,
     @Nullable Span waiting,
     @Nullable Span pending,
-    @Nullable Span deferred,
+    @Nullable Span suspended,
     @Nullable PullPlan pull,
     boolean needsBeat,
     boolean cutShort,
@@ -31,12 +31,12 @@ public record Decision(
 
   /** Whether no end is left open, for whatever reason. */
   boolean isFinal() {
-    return waiting == null && pending == null && deferred == null;
+    return waiting == null && pending == null && suspended == null;
   }
 
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */
   Decision cutShortBefore(Span later) {
     return new Decision(
-        alerts, later.hull(waiting), pending, deferred, null, true, true, quietUntilMs);
+        alerts, later.hull(waiting), pending, suspended, null, true, true, quietUntilMs);
   }
 }

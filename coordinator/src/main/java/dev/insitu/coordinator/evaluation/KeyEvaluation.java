@@ -60,7 +60,7 @@ public final class KeyEvaluation {
   private final List<Decision.Raised> alerts = new ArrayList<>(0);
 
   private @Nullable Span waiting;
-  private @Nullable Span deferred;
+  private @Nullable Span suspended;
   private boolean needsBeat;
   private boolean cutShort;
   private long unitsToFirstAlert;
@@ -114,7 +114,7 @@ public final class KeyEvaluation {
         alerts,
         waiting,
         member.isPreparing() ? null : pending,
-        member.isPreparing() ? Span.hull(deferred, pending) : null,
+        member.isPreparing() ? Span.hull(suspended, pending) : null,
         planner.plan(),
         needsBeat || cutShort,
         cutShort,
@@ -137,7 +137,7 @@ public final class KeyEvaluation {
       boolean held = rule.waitsForAllSites() && !context.unheard().isEmpty();
       // A held hit is still pulled, as only a known window can be listed as pending.
       if ((held || member.isPreparing()) && (complete || isCertain(endMs))) {
-        deferred = new Span(endMs, ends.lastMs());
+        suspended = new Span(endMs, ends.lastMs());
         return;
       }
       boolean known = !held && !member.isPreparing() && all.isKnownHit(endMs);

@@ -88,15 +88,26 @@ final class LaneEvaluator {
     if (before.lane() != later.lane()) {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
       state.openKeys().forEach(key -> key.cancelBackground(rule -> !isUnchanged(rule)));
-      if (before.lane().members().stream()
-          .anyMatch(rule -> rule.isPreparing() && !isUnchanged(rule))) {
-        state.openKeys().forEach(OpenKey::resumeAfterPreparation);
-      }
     }
     if (before.lane() != later.lane() || !before.unheard().equals(later.unheard())) {
       state.openKeys().forEach(state::wake);
     }
+    if (endsSuspension(before, later)) {
+      state.openKeys().stream().filter(OpenKey::resume).forEach(state::wake);
+    }
     proposals.wakeAnswered();
+  }
+
+  /** Whether a preparing rule has been activated, has left, or has got a watermark. */
+  private boolean endsSuspension(EvaluationContext before, EvaluationContext later) {
+    for (LaneRule rule : before.lane().members()) {
+      if (rule.isPreparing()
+          && (!isUnchanged(rule)
+              || !before.forRule(rule).hasWatermark() && later.forRule(rule).hasWatermark())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isUnchanged(LaneRule rule) {
@@ -319,7 +330,7 @@ final class LaneEvaluator {
     decision.alerts().forEach(alert -> proposals.propose(key, alert));
     key.waiting = Span.hull(decision.waiting(), key.waiting);
     key.pending = Span.hull(decision.pending(), key.pending);
-    key.awaitingActivation = Span.hull(decision.deferred(), key.awaitingActivation);
+    key.suspended = Span.hull(decision.suspended(), key.suspended);
     key.needsBeat |= decision.needsBeat();
     if (decision.cutShort()) {
       state.wake(key);
@@ -329,7 +340,9 @@ final class LaneEvaluator {
           new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(key.waiting);
       key.needsBeat = true;
     }
-    if (!then.hasWatermark()) {
+    if (!then.hasWatermark() && rule.isPreparing()) {
+      key.suspended = ends.hull(key.suspended);
+    } else if (!then.hasWatermark()) {
       key.waiting = ends.hull(key.waiting);
       key.needsWatermark = true;
     }

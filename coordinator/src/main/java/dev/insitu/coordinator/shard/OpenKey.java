@@ -76,10 +76,10 @@ final class OpenKey {
   @Nullable Span pending;
 
   /**
-   * The ends at which a preparing rule would raise an alert, or wait for an unheard site. Nothing
-   * is done about them until it is activated or leaves.
+   * The ends at which a preparing rule would raise an alert, or wait for an unheard site or for its
+   * first watermark. No deadline depends on them, so no beat wakes the key for them.
    */
-  @Nullable Span awaitingActivation;
+  @Nullable Span suspended;
 
   /**
    * The ends that pulled events bear on. They were ruled out, but the sites now have room for more
@@ -137,10 +137,12 @@ final class OpenKey {
     }
   }
 
-  /** Has the ends that waited for an activation evaluated at the key's next turn. */
-  void resumeAfterPreparation() {
-    fresh = Span.hull(fresh, awaitingActivation);
-    awaitingActivation = null;
+  /** Has the suspended ends evaluated at the key's next turn, and returns whether there are any. */
+  boolean resume() {
+    boolean any = suspended != null;
+    fresh = Span.hull(fresh, suspended);
+    suspended = null;
+    return any;
   }
 
   /** Stops the background work of these members. Its ends are evaluated at the key's next turn. */
@@ -169,11 +171,11 @@ final class OpenKey {
 
   /** The first end that is not decided, or {@link Time#MAX_TIME}. */
   long openFromMs() {
-    Span idle = Span.hull(pending, awaitingActivation);
+    Span idle = Span.hull(pending, suspended);
     return Math.min(inProgressFromMs(), idle == null ? Time.MAX_TIME : idle.firstMs());
   }
 
-  /** The same, but for the ends that only wait for unheard sites or for an activation. */
+  /** The same, but for the ends that only wait for unheard sites or are suspended. */
   long inProgressFromMs() {
     Span open = Span.hull(Span.hull(fresh, recheck), waiting);
     for (Background costly : background.values()) {

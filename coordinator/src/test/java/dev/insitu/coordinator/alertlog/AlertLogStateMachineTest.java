@@ -108,6 +108,16 @@ class AlertLogStateMachineTest {
   }
 
   @Test
+  void anAlertThatAnActivationHasOvertakenIsRefused() {
+    apply(new Command.PutRule(SCRIPT.rules().get(1).text().replace(">= 3", ">= 4"), 5_000));
+    assertThat(accepts(false, "loud", 7_001)).isTrue();
+    apply(new Command.ActivateRule("loud", 2, 7_000));
+
+    assertThat(accepts(false, "loud", 7_000)).isFalse();
+    assertThat(accepts(false, "loud", 6_999)).isTrue();
+  }
+
+  @Test
   void changesThatCrossOnTheirWayToTheLogLeaveOneVersionForEachWindow() {
     String text = SCRIPT.rules().get(2).text();
     apply(new Command.PutRule(text.replace(">= 3", ">= 4"), 5_000));

@@ -67,6 +67,20 @@ class HeldRulesTest {
   }
 
   @Test
+  void versionsThatWereNeverLiveCountAgainstNoLimit() {
+    found(List.of());
+    for (int i = 0; i < 40; i++) {
+      apply(new Command.PutRule(rule("tuned", i, LONG), ++nowMs));
+      apply(new Command.PutRule(rule("refused" + i, 100 + i, LONG), ++nowMs));
+      apply(new Command.RefuseRule("refused" + i, 1, "too costly", nowMs));
+    }
+
+    assertThat(log.ruleSet().held().all())
+        .singleElement()
+        .matches(held -> held.rule().covers("s39"));
+  }
+
+  @Test
   void oneRuleThatIsEditedLeavesRoomForOthers() {
     found(List.of());
 

@@ -6,6 +6,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Schema;
@@ -77,6 +78,14 @@ class RulebookTest {
       return state.rules().stream().map(rule -> rule.rule().name() + "/" + rule.version()).toList();
     }
 
+    NamedRule named(String name) {
+      return state.ruleSet().named().get(name);
+    }
+
+    List<LaneSpec.Member> members() {
+      return state.catalog().lanes().stream().flatMap(lane -> lane.members().stream()).toList();
+    }
+
     long gaps() {
       return state.records().count();
     }
@@ -114,6 +123,96 @@ class RulebookTest {
     assertThat(log.state.catalog().streams()).containsExactly(stream(COLUMNS + ", c INT NULL"));
     assertThat(log.put("reads_d", "d = 1", 30).put("first", "b = 'x'", 30).rules())
         .containsExactly("first/1");
+  }
+
+  @Test
+  void aVersionThatNeverBecomesLiveLeavesItsLaneAtOnce() {
+    Log log = founded();
+    List<LaneSpec.Member> before = log.members();
+
+    log.prepare("first", "b = 'y'", 20)
+        .prepare("first", "b = 'z'", 21)
+        .then(new Command.ActivateRule("first", 2, 22));
+    assertThat(log.members()).extracting(LaneSpec.Member::version).containsExactly(1, 3);
+    assertThat(log.rules()).containsExactly("first/1");
+
+    assertThat(log.prepare("first", "b = 'x'", 23).members()).isEqualTo(before);
+    assertThat(
+            log.prepare("second", "b = 'y'", 24)
+                .then(new Command.DeleteRule("second", 25))
+                .members())
+        .isEqualTo(before);
+    assertThat(log.state.ruleSet().named()).containsOnlyKeys("first");
+  }
+
+  @Test
+  void aRefusalIsKeptUntilTheNextPutOrDelete() {
+    Log log =
+        founded()
+            .prepare("first", "b = 'y'", 20)
+            .then(new Command.RefuseRule("first", 2, "why", 21));
+
+    assertThat(log.activate("first", 22).named("first").refusal()).isEqualTo("why");
+    assertThat(log.members()).hasSize(1);
+    assertThat(log.prepare("first", "b = 'x'", 23).named("first").refusal()).isNull();
+
+    log.prepare("second", "b = 'y'", 24).then(new Command.RefuseRule("second", 1, "why", 25));
+    assertThat(log.prepare("second", "b = 'y'", 26).named("second").preparing().version())
+        .isEqualTo(2);
+    log.then(new Command.RefuseRule("second", 2, "why", 27))
+        .then(new Command.DeleteRule("second", 28));
+    assertThat(log.named("second")).isNull();
+  }
+
+  @Test
+  void onlyTheLatestRefusalsAreKept() {
+    Log log = founded();
+    for (int i = 0; i <= Rulebook.MAX_REFUSALS; i++) {
+      log.prepare("r" + i, "b = 'y'", 20 + i)
+          .then(new Command.RefuseRule("r" + i, 1, "why", 20 + i));
+    }
+
+    assertThat(log.state.ruleSet().named())
+        .hasSize(1 + Rulebook.MAX_REFUSALS)
+        .doesNotContainKey("r0");
+  }
+
+  @Test
+  void aPreparingVersionKeepsItsFilterAndSurvivesNewLaneIds() {
+    Log log = founded().prepare("first", "b = 'y'", 20).then(new Command.Refilter(0, 1, 0, 30));
+    assertThat(log.members()).hasSize(2);
+
+    log.then(new Command.Register("s0", new Message.Incarnation(40, 30), 40)).activate("first", 50);
+
+    assertThat(log.state.catalog().lanes()).extracting(LaneSpec::id).containsExactly(1);
+    assertThat(log.members())
+        .extracting(LaneSpec.Member::untilMs)
+        .containsExactly(50L, Time.MAX_TIME);
+    assertThat(log.members()).noneMatch(LaneSpec.Member::preparing);
+  }
+
+  @Test
+  void preparationsGoOnAfterARestore() {
+    Log lost = founded().prepare("first", "b = 'y'", 20).prepare("second", "b = 'y'", 21);
+
+    Log log = founded().prepare("second", "b = 'z'", 30).recover(lost.state.catalog(), 40);
+
+    assertThat(log.rules()).containsExactly("first/1");
+    assertThat(log.members())
+        .filteredOn(LaneSpec.Member::preparing)
+        .extracting(LaneSpec.Member::text)
+        .containsExactly(rule("first", "b = 'y'"), rule("second", "b = 'z'"));
+    assertThat(log.activate("first", 50).activate("second", 50).rules())
+        .containsExactly("first/2", "second/1");
+  }
+
+  @Test
+  void aRestoredLogThatActivatesAnOldPutUndoesNoLaterOne() {
+    Log lost = founded().put("first", "b = 'y'", 20).put("first", "b = 'z'", 30);
+
+    Log log = founded().prepare("first", "b = 'y'", 20).activate("first", 40);
+
+    assertThat(log.recover(lost.state.catalog(), 50).rules()).containsExactly("first/3");
   }
 
   @Test

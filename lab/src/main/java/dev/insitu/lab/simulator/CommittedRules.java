@@ -37,6 +37,7 @@ final class CommittedRules {
     for (Rule rule : world.script.rules()) {
       inForce.put(rule.name(), rule.text());
       lastVersions.put(rule.name(), 1);
+      changes.add(new Change(rule.name(), rule, 1, Time.MIN_TIME));
     }
     for (byte[] entry : world.alertLog.entries()) {
       CommandCodec.decode(entry).forEach(command -> apply(command, streams));
@@ -48,7 +49,7 @@ final class CommittedRules {
     return preparations;
   }
 
-  /** Tells a history of the changes of some rules. */
+  /** Tells a history that has no rules yet of all versions of some. */
   void recordVersions(History history, Predicate<Rule> chosen) {
     for (Change change : changes) {
       if (change.rule() != null && chosen.test(change.rule())) {
@@ -59,7 +60,7 @@ final class CommittedRules {
     }
   }
 
-  /** Tells a history of all changes, and of how long each was prepared. */
+  /** Tells a history of all versions, and of how long each was prepared. */
   void record(History history) {
     recordVersions(history, rule -> true);
     preparations.forEach(history::prepared);

@@ -95,7 +95,7 @@ public final class Ordeal {
     SplittableRandom forMembers = new SplittableRandom(Long.reverse(seed));
     this.membershipChanges =
         forMembers.nextInt(4) == 0 ? new MembershipChanges(world, forMembers, this.diary) : null;
-    this.history = new History(world.script.rules());
+    this.history = new History(List.of());
     if (diary != null) {
       world.script.rules().forEach(rule -> diary.accept(plan + " " + rule.text()));
       world.fabric.tap(

@@ -54,7 +54,7 @@ final class PartitionedHistory {
 
   private final List<List<Sighting>> sightings;
 
-  /** The rules must have the same key column. */
+  /** The rules must have the same key, and include every version of their names. */
   PartitionedHistory(List<Rule> rules, List<String> sites, long expectedEvents) {
     int partitions = (int) (1 + expectedEvents / EVENTS_PER_PARTITION);
     this.rules = rules;
@@ -85,19 +85,21 @@ final class PartitionedHistory {
     }
   }
 
-  Findings check(List<Fault> faults, long endMs) {
+  Findings check(CommittedRules versions, List<Fault> faults, long endMs) {
     return Findings.merge(
         IntStream.range(0, sightings.size())
             .parallel()
-            .mapToObj(partition -> check(partition, faults, endMs))
+            .mapToObj(partition -> check(partition, versions, faults, endMs))
             .toList());
   }
 
-  private Findings check(int partition, List<Fault> faults, long endMs) {
-    History history = new History(rules);
+  private Findings check(int partition, CommittedRules versions, List<Fault> faults, long endMs) {
+    History history = new History(List.of());
+    versions.recordVersions(history, this::isOwn);
     faults.forEach(history::fault);
     // The checker times only the alerts that no fault excuses, so a second history has no faults.
-    History unexcused = new History(rules);
+    History unexcused = new History(List.of());
+    versions.recordVersions(unexcused, this::isOwn);
     Set<String> alerted = new HashSet<>();
     for (Sighting it : sightings.get(partition)) {
       history.seen(it.coordinator(), it.offset(), it.alert(), it.atMs());
@@ -126,6 +128,10 @@ final class PartitionedHistory {
     List<Checker.Delay> allDelays = new ArrayList<>();
     Checker.checkKeys(unexcused, endMs, allDelays::add);
     return new Findings(Checker.checkKeys(history, endMs, delays::add), delays, allDelays);
+  }
+
+  private boolean isOwn(Rule rule) {
+    return rule.key().equals(rules.get(0).key());
   }
 
   private int partitionOf(String key) {

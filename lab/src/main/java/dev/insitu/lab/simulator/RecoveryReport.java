@@ -21,6 +21,7 @@ public record RecoveryReport(
     RecoveryRun.Settings settings,
     List<Step> steps,
     List<Inflicted> faults,
+    RuleChangeReport changes,
     List<Violation> violations,
     List<Checker.Delay> delays,
     List<Checker.Delay> allDelays) {
@@ -138,6 +139,7 @@ public record RecoveryReport(
           .forEach(it -> lines.add(describeRestart(it)));
       lines.add("");
     }
+    lines.addAll(changes.summary());
     lines.add(format("events: %,d; alerts: %,d", sum(Step::events), sum(Step::alerts)));
     if (settings.checked()) {
       lines.add(

@@ -16,21 +16,23 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Plays generated traffic with many keys on limited {@link Hardware}, through a schedule of faults,
- * and holds every alert against the reference. It knows nothing of how the cluster recovers.
+ * Plays generated traffic with many keys on limited {@link Hardware}, through a schedule of faults
+ * and changes of rules, and holds every alert against the reference. It knows nothing of how the
+ * cluster recovers.
  */
 public final class RecoveryRun {
   /** The log is watched for so long after the last event. */
@@ -56,11 +58,28 @@ public final class RecoveryRun {
       Hardware hardware,
       long budgetBytes,
       List<PlannedFault> faults,
+      List<PlannedChange> changes,
       boolean checked) {
     /** The same run without faults, to compare the bytes with. */
     public Settings control() {
       return new Settings(
-          script, traffic, shares, coordinators, hardware, budgetBytes, List.of(), false);
+          script, traffic, shares, coordinators, hardware, budgetBytes, List.of(), changes, false);
+    }
+
+    /** Every version that the run may have, grouped by its key. */
+    Collection<List<Rule>> rulesByKey() {
+      List<Rule> all = new ArrayList<>(script.rules());
+      changes.stream().map(PlannedChange::rule).filter(Objects::nonNull).forEach(all::add);
+      Map<String, Rule> firstByName = new HashMap<>();
+      for (Rule rule : all) {
+        if (!firstByName.computeIfAbsent(rule.name(), name -> rule).key().equals(rule.key())) {
+          throw new IllegalArgumentException(
+              "the versions of " + rule.name() + " can be checked only if they have one key");
+        }
+      }
+      return all.stream()
+          .collect(Collectors.groupingBy(Rule::key, LinkedHashMap::new, Collectors.toList()))
+          .values();
     }
 
     TrafficSpec spec() {
@@ -72,6 +91,7 @@ public final class RecoveryRun {
   private final World world;
   private final QueuedNetwork network;
   private final FaultSchedule schedule;
+  private final ChangeSchedule changes;
   private final List<String> sites;
   private final List<SiteSender> senders = new ArrayList<>();
   private final List<PartitionedHistory> histories = new ArrayList<>();
@@ -111,16 +131,16 @@ public final class RecoveryRun {
     world.reader = this::read;
     network = (QueuedNetwork) world.fabric;
     schedule = new FaultSchedule(world, settings.faults());
-    statuses = new History(settings.script().rules());
+    changes = new ChangeSchedule(world, settings.changes());
+    statuses = new History(List.of());
     for (int site = 0; site < sites.size(); site++) {
       List<SiteMachine> members = Objects.requireNonNull(world.sites.get(sites.get(site)));
       senders.add(new SiteSender(members, traffic.atSite(site, 0)));
     }
     if (settings.checked()) {
       long events = spec.phones() * spec.spanMs() / spec.callGapMs();
-      settings.script().rules().stream()
-          .collect(Collectors.groupingBy(Rule::keyColumn, TreeMap::new, Collectors.toList()))
-          .values()
+      settings
+          .rulesByKey()
           .forEach(rules -> histories.add(new PartitionedHistory(rules, sites, events)));
     }
   }
@@ -193,6 +213,7 @@ public final class RecoveryRun {
             machine.coordinator().ruleStatuses(machine.nowMs()).orElse(List.of())) {
           List<String> named = status.unreachable();
           statuses.ruleStatus(status.name(), !named.isEmpty(), named, nowMs, nowMs);
+          changes.observe(status, nowMs);
         }
       }
     }
@@ -242,13 +263,19 @@ public final class RecoveryRun {
 
   private RecoveryReport check(long endMs) {
     List<Fault> faults = schedule.faults();
+    CommittedRules committed = new CommittedRules(world, settings.script().streams());
     PartitionedHistory.Findings findings =
         PartitionedHistory.Findings.merge(
-            histories.stream().map(history -> history.check(faults, endMs)).toList());
+            histories.stream().map(history -> history.check(committed, faults, endMs)).toList());
     // A coordinator's fault is no reason to name a healthy site, so the checker is not told of it.
     faults.stream().filter(fault -> !fault.site().isEmpty()).forEach(statuses::fault);
     List<Violation> violations = new ArrayList<>(findings.violations());
+    committed.recordVersions(statuses, rule -> true);
     violations.addAll(Checker.check(statuses, endMs).violations());
+    History preparations = new History(List.of());
+    faults.forEach(preparations::fault);
+    committed.preparations().forEach(preparations::prepared);
+    violations.addAll(Checker.check(preparations, endMs).violations());
     List<RecoveryReport.Inflicted> inflicted =
         settings.faults().stream()
             .map(
@@ -257,6 +284,12 @@ public final class RecoveryRun {
                         fault, schedule.skipped().contains(fault), schedule.logLedMs(fault)))
             .toList();
     return new RecoveryReport(
-        settings, steps, inflicted, violations, findings.delays(), findings.allDelays());
+        settings,
+        steps,
+        inflicted,
+        changes.report(committed),
+        violations,
+        findings.delays(),
+        findings.allDelays());
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.coordinator.alertlog.NamedRule;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
@@ -17,7 +18,8 @@ import java.util.function.LongSupplier;
 /**
  * An operator who replaces, deletes and brings back the rules of an {@link Ordeal}, in one run of
  * four. One rule is too costly for a shard's turn. After each change of it, late batches arrive
- * whose windows end on both sides of the change.
+ * whose windows end on both sides of the change. Some versions are refused or withdrawn while they
+ * prepare.
  */
 final class RuleEdits {
   private static final String COSTLY = "edited";
@@ -81,9 +83,41 @@ final class RuleEdits {
           random.nextInt(4) == 0
               ? new Command.DeleteRule(name, fromMs)
               : new Command.PutRule(texts.compute(name, this::nextText), machine.nowMs());
-      diary.accept("the operator sends " + command);
-      world.alertLog.append(machine, CommandCodec.encode(List.of(command)));
+      send(world, machine, command, diary);
+      SplittableRandom doubt = new SplittableRandom(machine.nowMs());
+      if (doubt.nextInt(3) == 0) {
+        world.timeline.after(
+            doubt.nextLong(NOTICE_MS),
+            () -> withdraw(world, machine, name, doubt.nextBoolean(), diary));
+      }
     }
+  }
+
+  /** Ends a preparation, as the lead does for a costly rule, or by putting the text in force. */
+  private static void withdraw(
+      World world,
+      CoordinatorMachine machine,
+      String name,
+      boolean refuse,
+      Consumer<String> diary) {
+    NamedRule rule =
+        machine.isReady() ? machine.coordinator().alertLog().ruleSet().named().get(name) : null;
+    if (rule != null && rule.preparing() != null) {
+      send(
+          world,
+          machine,
+          refuse || rule.current() == null
+              ? new Command.RefuseRule(
+                  name, rule.preparing().version(), "too costly", machine.nowMs())
+              : new Command.PutRule(rule.current().rule().text(), machine.nowMs()),
+          diary);
+    }
+  }
+
+  private static void send(
+      World world, CoordinatorMachine machine, Command command, Consumer<String> diary) {
+    diary.accept("the operator sends " + command);
+    world.alertLog.append(machine, CommandCodec.encode(List.of(command)));
   }
 
   private String nextText(String name, String text) {

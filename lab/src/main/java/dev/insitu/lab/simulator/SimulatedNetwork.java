@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 
 /**
  * The simulated network. Messages really go through the link codec, over connections that keep
@@ -65,6 +66,7 @@ sealed class SimulatedNetwork permits QueuedNetwork {
   private final Map<String, Line> inbound = new HashMap<>();
   private final Map<Way, LinkContext> contexts = new ConcurrentHashMap<>();
   private Tap tap = (atMs, from, to, message) -> {};
+  private BiPredicate<String, Message> lost = (to, message) -> false;
 
   SimulatedNetwork(int beatMs, long seed) {
     this.beatMs = beatMs;
@@ -73,6 +75,11 @@ sealed class SimulatedNetwork permits QueuedNetwork {
 
   void tap(Tap tap) {
     this.tap = tap;
+  }
+
+  /** Loses the messages that pass this test of their receiver and themselves, and no others. */
+  void lose(BiPredicate<String, Message> chosen) {
+    lost = chosen;
   }
 
   /** Loses all that one location sends to another, until healed as often as cut. */
@@ -109,6 +116,9 @@ sealed class SimulatedNetwork permits QueuedNetwork {
   }
 
   void send(Machine from, Machine to, Message message) {
+    if (lost.test(to.name, message)) {
+      return;
+    }
     Connection last = from.connections.get(to);
     if (!to.isUp() || !carries(from, to)) {
       from.connections.remove(to);

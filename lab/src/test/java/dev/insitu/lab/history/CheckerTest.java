@@ -93,6 +93,19 @@ class CheckerTest {
   }
 
   @Test
+  void findsAPreparationOfOverAMinuteUnlessTheCoordinatorsWereDownAtItsEnd() {
+    publish(alert, 10_700);
+    history.prepared(new History.Preparation("twice", 2, 100_000, 160_000, false));
+    assertThat(broken()).isEmpty();
+    history.prepared(new History.Preparation("twice", 3, 200_000, 270_000, false));
+    history.fault(new Fault(Fault.Kind.COORDINATORS_DOWN, "", 210_000, 220_000));
+    history.fault(new Fault(Fault.Kind.SITE_CUT, "s0", 250_000, 270_000));
+    assertThat(broken()).containsExactly(Kind.STATUS);
+    history.fault(new Fault(Fault.Kind.COORDINATORS_DOWN, "", 250_000, 265_000));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void owesNothingBeforeTheDeadline() {
     assertThat(Checker.check(history, 12_010).violations()).isEmpty();
   }

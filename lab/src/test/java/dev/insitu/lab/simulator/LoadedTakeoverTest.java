@@ -59,6 +59,7 @@ class LoadedTakeoverTest {
                     new Hardware(1, 10, List.of(60, 90, 120), 4, SLOWDOWN, false),
                     Long.MAX_VALUE,
                     List.of(faults),
+                    List.of(),
                     true))
             .run(1, step -> {});
     assertThat(report.faults()).noneMatch(RecoveryReport.Inflicted::skipped);

@@ -33,6 +33,18 @@ class RecoveryRunTest {
   }
 
   @Test
+  void theAlertsOfEveryVersionAreChecked() throws IOException {
+    RecoveryReport report =
+        run(1, 1, List.of(), PlannedChange.routine(script(), 5_000, SPAN_MS), 1);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.changes().outcomes()).hasSize(4).allMatch(it -> it.preparation().activated());
+    assertThat(report.changes().lags()).isEmpty();
+    assertThat(report.sum(RecoveryReport.Step::alerts))
+        .isGreaterThan(run(1, 1, List.of(), 1).sum(RecoveryReport.Step::alerts));
+  }
+
+  @Test
   void aNarrowLineIsFilledAndMakesAlertsLate() throws IOException {
     RecoveryReport report = run(0.002, 1, List.of(), 1);
 
@@ -55,18 +67,33 @@ class RecoveryRunTest {
   private static RecoveryReport run(
       double siteMbits, double slowdown, List<PlannedFault> faults, int threads)
       throws IOException {
+    return run(siteMbits, slowdown, faults, List.of(), threads);
+  }
+
+  private static RecoveryReport run(
+      double siteMbits,
+      double slowdown,
+      List<PlannedFault> faults,
+      List<PlannedChange> changes,
+      int threads)
+      throws IOException {
     TrafficSpec traffic =
         TrafficSpec.of(Scenario.MIXED, 1, 4, 4_000, SPAN_MS).withFraudsPerMinute(120, 1_000);
     return new RecoveryRun(
             new RecoveryRun.Settings(
-                Script.parse(Files.readString(Path.of("../examples/rules.sql"))),
+                script(),
                 List.of(traffic),
                 50,
                 6,
                 new Hardware(siteMbits, 10, List.of(80), 4, slowdown, false),
                 Long.MAX_VALUE,
                 faults,
+                changes,
                 true))
         .run(threads, step -> {});
+  }
+
+  private static Script script() throws IOException {
+    return Script.parse(Files.readString(Path.of("../examples/rules.sql")));
   }
 }

@@ -141,7 +141,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules:
     get:
-      summary: The rules in force, and the sites that they can't hear
+      summary: The rules that are in force, preparing or refused, each with its status
       tags: [coordinator]
       security: [{token: [read]}]
       responses:
@@ -152,19 +152,26 @@ paths:
   /v1/rules/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
-      summary: Create or replace a rule
+      summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
       security: [{token: [administer]}]
       requestBody: {$ref: "#/components/requestBodies/Rule"}
       responses:
-        "200": {$ref: "#/components/responses/Change"}
+        "200":
+          description: The version with this text. The list of rules shows when it is live.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, version]
+                properties: {name: {type: string}, version: {type: integer}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Delete a rule
       tags: [coordinator]
       security: [{token: [administer]}]
       responses:
-        "200": {$ref: "#/components/responses/Change"}
+        "200": {$ref: "#/components/responses/Deletion"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}/keys/{key}:
     get:
@@ -264,8 +271,8 @@ components:
     Stream:
       description: The stream as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
-    Change:
-      description: The change applies to the windows that end from effective_at on.
+    Deletion:
+      description: The rule answers for no window that ends from effective_at on.
       content:
         application/json:
           schema:
@@ -382,13 +389,27 @@ components:
           type: array
           items:
             type: object
-            required: [name, status, unreachable, version, text]
+            required: [name, status, unreachable, version, text, live_from]
             properties:
               name: {type: string}
-              status: {enum: [live, pending]}
+              status:
+                description: The first of these that holds.
+                enum: [pending, preparing, lagging, refused, live]
               unreachable: {$ref: "#/components/schemas/Names"}
-              version: {type: integer}
+              version: {type: integer, description: "The version in force, or else the one that is preparing or refused."}
               text: {type: string}
+              live_from: {type: [integer, "null"], description: "The first window end that the version in force answers for, if there is one."}
+              statements_per_second: {type: number, description: "What that version cost at all sites while it was prepared."}
+              lag_ms: {type: integer, description: "How far its verdicts are behind. Left out while they are on time."}
+              preparing:
+                type: object
+                required: [version, text, percent]
+                properties: {version: {type: integer}, text: {type: string}, percent: {type: integer}}
+              refused:
+                type: object
+                required: [version, text]
+                properties: {version: {type: integer}, text: {type: string}}
+              reason: {type: string, description: Why that version was refused.}
     Verdict:
       type: object
       required: [status, probability, unheard]

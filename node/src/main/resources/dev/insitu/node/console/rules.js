@@ -4,24 +4,52 @@ import { call } from "./api.js";
 import { byId, clock, html, percent, show, some, span } from "./dom.js";
 
 const CHECK_AFTER_MS = 250;
+// A list that was asked for before a save does not have the new version yet.
+const MOST_UNLISTED = 3;
 
 const editor = byId("rule-text");
 let rules = [];
 let checked;
 let timer;
+// The version that was saved here, until it is live or will never be.
+let awaited;
 
 /** Null means that the status is not known now; an old "live" must not be left standing. */
 export function showRules(latest) {
-  rules = latest ?? rules.map((rule) => ({ ...rule, status: "unknown", unreachable: [] }));
+  rules = latest ?? rules.map(({ name, version, text }) => ({ name, version, text, status: "unknown", unreachable: [] }));
   const cells = (rule) => [
     span("", rule.name, span("note", ` v${rule.version}`)),
     span(`pill ${rule.status}`, rule.status),
     rule.unreachable.length > 0 && span("note", `can't hear ${some(rule.unreachable)}`),
+    "lag_ms" in rule && span("note", `${Math.round(rule.lag_ms / 1000)} s behind`),
+    "preparing" in rule && span("note", `v${rule.preparing.version} is ${rule.preparing.percent}% prepared`),
+    "refused" in rule && span("note", `v${rule.refused.version}: ${rule.reason}`),
   ];
   show(byId("rule-states"), rules.map((rule) => html("li", { class: "row" }, cells(rule))));
   show(byId("rule-list"), rules.map((rule) =>
     html("li", {}, html("button", { class: "row", onclick: () => edit(rule.text) }, cells(rule)))));
   showActions();
+  if (latest && awaited) followPreparation(latest.find((rule) => rule.name === awaited.name));
+}
+
+function followPreparation(rule) {
+  const { version } = awaited;
+  const say = (outcome) => show(byId("rule-outcome"), `Version ${version} ${outcome}.`);
+  if (rule?.preparing?.version === version) {
+    awaited.unlisted = 0;
+    return say(`is preparing: ${rule.preparing.percent}%`);
+  }
+  if (rule?.refused?.version === version) {
+    say(`was refused: ${rule.reason}`);
+  } else if (rule?.version === version && rule.live_from !== null) {
+    const cost = "statements_per_second" in rule ? `, and costs ${rule.statements_per_second.toFixed(1)} statements a second` : "";
+    say(`applies from ${rule.live_from > 0 ? clock(rule.live_from) : "the start"}${cost}`);
+  } else if (++awaited.unlisted < MOST_UNLISTED) {
+    return;
+  } else {
+    say("was dropped, because the rule was changed again meanwhile");
+  }
+  awaited = undefined;
 }
 
 export function showPending({ windows, next }) {
@@ -37,9 +65,9 @@ export function openEditor(streams) {
   show(byId("streams"), streams.map(declaration).join("\n\n"));
   editor.addEventListener("input", changed);
   byId("new-rule").addEventListener("click", () => edit(template(streams[0])));
-  byId("save-rule").addEventListener("click", () => change("PUT", "applies", editor.value));
+  byId("save-rule").addEventListener("click", () => change("PUT", editor.value));
   byId("delete-rule").addEventListener("click", () => {
-    if (confirm(`Delete ${checked.rule}? Its alerts stay.`)) change("DELETE", "no longer applies");
+    if (confirm(`Delete ${checked.rule}? Its alerts stay.`)) change("DELETE");
   });
   edit(template(streams[0]));
 }
@@ -66,6 +94,7 @@ function edit(text) {
 
 function changed() {
   checked = undefined;
+  awaited = undefined;
   show(byId("rule-marks"), `${editor.value}\n`);
   show(byId("rule-outcome"));
   showActions();
@@ -104,12 +133,12 @@ function showActions() {
   byId("delete-rule").hidden = !exists;
 }
 
-async function change(method, effect, text) {
+async function change(method, text) {
   try {
     const done = await call(method, `v1/rules/${encodeURIComponent(checked.rule)}`, text);
-    const from = done.effective_at > 0 ? clock(done.effective_at) : "the start";
+    awaited = method === "PUT" ? { ...done, unlisted: 0 } : undefined;
     showProblem(undefined);
-    show(byId("rule-outcome"), `Version ${done.version} ${effect} from ${from}.`);
+    show(byId("rule-outcome"), `Version ${done.version} ${awaited ? "is saved" : `no longer applies from ${clock(done.effective_at)}`}.`);
   } catch (problem) {
     showProblem(problem);
   }
