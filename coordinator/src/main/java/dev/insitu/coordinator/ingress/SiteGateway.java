@@ -142,10 +142,10 @@ public final class SiteGateway {
     } else if (message instanceof Message.Announcement large) {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
     } else if (message instanceof Message.Catalog catalog) {
-      subscription.onCatalog();
+      subscription.onCatalog(clock.awakeMs());
       bootstrap.receive(site.name(), catalog, nowMs);
     } else if (message instanceof Message.Restatements restated
-        && subscription.onRestatements(member, via, restated.next(), clock.awakeMs())) {
+        && subscription.onRestatements(member, via, restated, clock.awakeMs())) {
       deal(site, member, restated.page().shards(), restated.statements(), restated::share);
     }
   }

@@ -11,7 +11,9 @@ import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ final class SiteSubscription {
   private final ResponseTimeout reportTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS / 2);
   private final ResponseTimeout answerTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS);
 
+  /** The ids of the urgent scans whose last page has yet to come. */
+  private final Set<Long> urgentScans = new HashSet<>();
+
   private long cursor;
   private long closedBeat = Long.MIN_VALUE;
   private long heardBeat;
@@ -56,7 +61,7 @@ final class SiteSubscription {
   private long subscribedMs = Time.MIN_TIME;
   private long reportDueMs = Time.MIN_TIME;
 
-  /** When the oldest urgent request was sent that has no answer yet. */
+  /** Since when the site has owed an urgent answer, and has given none. */
   private long askedMs = Time.MAX_TIME;
 
   /** Until when the site's line may be taken up by a message that it has announced. */
@@ -189,10 +194,11 @@ final class SiteSubscription {
   }
 
   /**
-   * Restatements come only when the feed is up to date, and answer whatever was asked before.
+   * Restatements come only when the feed is up to date, and answer the requests before them.
    * Returns whether they are in their place, just after the last report.
    */
-  boolean onRestatements(String from, String via, long next, long nowMs) {
+  boolean onRestatements(String from, String via, Message.Restatements restated, long nowMs) {
+    long next = restated.next();
     if (next != cursor) {
       if (next > cursor
           && from.equals(leader)
@@ -205,20 +211,31 @@ final class SiteSubscription {
       }
       return false;
     }
+    if (restated.page().last()) {
+      urgentScans.remove(restated.page().id());
+    }
     busyUntilMs = Time.MIN_TIME;
-    askedMs = Time.MAX_TIME;
+    onAnswer(nowMs);
     reportDueMs = Math.max(reportDueMs, nowMs);
     return true;
   }
 
-  void onCatalog() {
-    askedMs = Time.MAX_TIME;
+  void onCatalog(long nowMs) {
+    onAnswer(nowMs);
+  }
+
+  /** A site that answers one request may not have got the next, so it stays due to answer that. */
+  private void onAnswer(long nowMs) {
+    askedMs = urgentScans.isEmpty() ? Time.MAX_TIME : Math.max(nowMs, sendingUntilMs);
   }
 
   /** Sends a message to the leader, or to every member while the leader is not known. */
   void send(Message message, boolean needsAnswer, long nowMs) {
     if (message instanceof Message.Scan scan) {
       sendingUntilMs = Math.max(sendingUntilMs, nowMs) + lineMs(scan.listBytes());
+      if (scan.isUrgent()) {
+        urgentScans.add(scan.id());
+      }
     }
     if (needsAnswer && askedMs == Time.MAX_TIME) {
       askedMs = Math.max(nowMs, Math.max(busyUntilMs, sendingUntilMs));
@@ -273,7 +290,7 @@ final class SiteSubscription {
     }
     if (askedMs != Time.MAX_TIME && progress && reports.answers()) {
       answerTimeout.note(nowMs - askedMs);
-      askedMs = Time.MAX_TIME;
+      onAnswer(nowMs);
     } else if (askedMs != Time.MAX_TIME
         && progress
         && reports.statements().size() >= Reports.BULK) {
@@ -287,6 +304,7 @@ final class SiteSubscription {
     path = via;
     confirmed = true;
     askedMs = Time.MAX_TIME;
+    urgentScans.clear();
     catalogSentMs = Time.MIN_TIME;
     subscribe(Subscribe.Action.KEEP, via, from);
   }

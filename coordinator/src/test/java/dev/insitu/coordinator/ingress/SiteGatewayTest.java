@@ -11,9 +11,12 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;
@@ -46,6 +49,29 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
 
   @Test
   void restatementsThatFollowLostReportsRenewTheSubscriptionAtOnce() {
+    SiteSubscription subscription = subscribedAtReportSix();
+
+    assertThat(subscription.onRestatements("s0a", "c1", answer(1, 7), 600)).isFalse();
+    assertThat(subscription.onRestatements("s0a", "c1", answer(1, 7), 610)).isFalse();
+
+    assertThat(sent).containsExactly(new Message.Subscribe(Message.Subscribe.Action.TRY, 1, 6));
+  }
+
+  @Test
+  void aSiteThatAnswersOnlyTheFirstOfTwoLookupsIsOverdueBeforeItsNextReport() {
+    SiteSubscription subscription = subscribedAtReportSix();
+    subscription.send(lookup(1), true, 0);
+    subscription.send(lookup(2), true, 50);
+
+    subscription.onRestatements("s0a", "c1", answer(1, 6), 80);
+    assertThat(subscription.isOverdue(0, 300)).isFalse();
+    assertThat(subscription.isOverdue(0, 400)).isTrue();
+
+    subscription.onRestatements("s0a", "c1", answer(2, 6), 410);
+    assertThat(subscription.isOverdue(0, 690)).isFalse();
+  }
+
+  private SiteSubscription subscribedAtReportSix() {
     SiteSubscription subscription =
         new SiteSubscription("c1", new SiteId(0, "s0"), 0, List.of("s0a"), this, 1, 5, false);
     subscription.receive(
@@ -56,11 +82,16 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
         500,
         0);
     sent.clear();
+    return subscription;
+  }
 
-    assertThat(subscription.onRestatements("s0a", "c1", 7, 600)).isFalse();
-    assertThat(subscription.onRestatements("s0a", "c1", 7, 610)).isFalse();
+  private static Scan lookup(long id) {
+    return new Scan(id, Scan.Scope.LOOKUP, Shards.ALL, 0, 0, 0, Scan.URGENT, List.of());
+  }
 
-    assertThat(sent).containsExactly(new Message.Subscribe(Message.Subscribe.Action.TRY, 1, 6));
+  private static Message.Restatements answer(long id, long next) {
+    Scan.Page page = new Scan.Page(id, Shards.ALL, 0, Slots.END, true, 0, Time.MAX_TIME);
+    return new Message.Restatements(next, 10, 1, page, List.of());
   }
 
   private long givenUpAfterMs(List<String> alive) {
