@@ -11,6 +11,7 @@ import dev.insitu.coordinator.ingress.OverloadDetector;
 import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.RecoveryScheduler;
 import dev.insitu.coordinator.ingress.ReportReceiver;
+import dev.insitu.coordinator.ingress.RulePauser;
 import dev.insitu.coordinator.ingress.RuleSupervisor;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteGateway;
@@ -84,6 +85,7 @@ public final class Coordinator {
   private final SiteGateway gateway;
   private final SiteRouter router;
   private final OverloadDetector overload;
+  private final RulePauser pauser;
   private final RecoveryScheduler recovery;
   private final Checkpointer checkpointer;
   private final QueryClient queryClient;
@@ -123,6 +125,7 @@ public final class Coordinator {
     planner = new FilterPlanner(sites, alertLog, proposer);
     supervisor = new RuleSupervisor(alertLog, proposer, dispatcher);
     overload = new OverloadDetector(budgetBytes, topology, sites);
+    pauser = new RulePauser(proposer);
     recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
     receiver =
@@ -358,11 +361,13 @@ public final class Coordinator {
     Shards.forEach(dispatcher.owned(), shard -> dispatcher.shard(shard).tick());
     checkpointer.poll(nowMs);
 
-    gaps.poll(lead && alertLog.isFounded(), nowMs);
+    gaps.poll(lead && alertLog.isFounded(), dispatcher, nowMs);
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =
         alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
-    overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
+    OverloadDetector.Overload load =
+        overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
+    pauser.endRound(load, recovery.loading() != Shards.NONE, dispatcher, router, nowMs);
   }
 
   private void take(ShardOutput output, long nowMs) {

@@ -91,6 +91,14 @@ public final class LaneRule {
     return id() > 0 && fromMs() > Time.MIN_TIME;
   }
 
+  /**
+   * Whether it falls behind if it costs too much. Once a rule has run for an hour, a sudden cost is
+   * laid on the source whose traffic has changed instead.
+   */
+  public boolean mayLag(long nowMs) {
+    return fromMs() > nowMs - Time.LATEST_MS;
+  }
+
   /** The first window end that it no longer answers for. */
   public long untilMs() {
     return spec.untilMs();

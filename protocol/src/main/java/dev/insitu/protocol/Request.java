@@ -39,4 +39,10 @@ public sealed interface Request {
 
   /** So many pulls since the last tally would have reached this site, had it an allowance. */
   record Tally(int lane, int rule, int pulls) implements Request {}
+
+  /**
+   * A coordinator is overloaded, and this rule is to give way: do no work for it for a moment, and
+   * then go on more slowly. It is repeated while the overload lasts.
+   */
+  record Pause(int lane, int rule) implements Request {}
 }

@@ -120,7 +120,12 @@ public sealed interface Statement {
   }
 
   /** The level that the site has for every key unasked. The first one opens the rule. */
-  record Allowance(int lane, int rule, Steps level) implements Statement {}
+  record Allowance(int lane, int rule, Steps level, RuleWatermark watermark) implements Statement {
+    /** For a rule that keeps up with the site's events. */
+    public Allowance(int lane, int rule, Steps level) {
+      this(lane, rule, level, RuleWatermark.CURRENT);
+    }
+  }
 
   /** As levels, the weight that a hundred events lately had under each of the rule's filters. */
   record Survey(int lane, int rule, List<Integer> levels) implements Statement {

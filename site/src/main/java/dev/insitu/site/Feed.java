@@ -68,7 +68,7 @@ final class Feed {
     send.accept(message);
   }
 
-  private boolean isBehind() {
+  boolean isBehind() {
     return !greeted || next != state.backlog().next();
   }
 

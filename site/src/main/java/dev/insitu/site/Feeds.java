@@ -122,6 +122,11 @@ final class Feeds {
     }
   }
 
+  /** Whether some gateway is subscribed, and has been sent every report. */
+  boolean areUpToDate() {
+    return feeds.values().stream().anyMatch(feed -> !feed.isBehind());
+  }
+
   void clear() {
     announced = false;
     feeds.clear();

@@ -92,6 +92,11 @@ final class FilterStrategy {
     this.updatedMs = nowMs;
   }
 
+  /** About how many bytes have been said in the last horizon. */
+  double recentSaid() {
+    return recentSaid;
+  }
+
   Mode mode() {
     return mode;
   }

@@ -100,7 +100,10 @@ final class KeyFilter {
     LongList unchecked = cache.unchecked().get(history.key);
     List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
     for (RuleFilter rule : rules) {
-      long fromMs = Math.min(recheckFromMs.getOrDefault(rule, Time.MAX_TIME), admit(rule, fresh));
+      long fromMs = recheckFromMs.getOrDefault(rule, Time.MAX_TIME);
+      if (!fresh.isEmpty() && rule.keepUp()) {
+        fromMs = Math.min(fromMs, admit(rule, fresh));
+      }
       if (fromMs < Time.MAX_TIME
           && !recheckFromMs.containsKey(rule)
           && GiantKey.is(cache, rule.state(), history.key, fromMs)) {

@@ -180,7 +180,7 @@ final class LaneCache {
         if (load != null) {
           load.add(state, event, weigher);
         }
-        if (isNew && state.isOpen()) {
+        if (isNew && state.keepsUp()) {
           needsFilter |= history != null && rule.isNearHit(history.terms) && rule.isHeavy(event);
           if (!isUnderClaim(state, state.allowance(), history, event.time())) {
             doubted.add(state);
@@ -297,7 +297,7 @@ final class LaneCache {
         KeyEvents events = new KeyEvents(this, key, nowMs);
         for (RuleState state : ruleList) {
           int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
-          if (state.isOpen()
+          if (state.keepsUp()
               && ceiling > Level.NONE
               && !isUnderClaim(state, state.allowance(), history, nowMs)
               && !GiantKey.is(this, state, key, nowMs)) {
@@ -317,7 +317,7 @@ final class LaneCache {
       history.terms = history.terms.after(ofKey);
       history.mention(nowMs, ofKey.raisesFromMs());
     } else if (statement instanceof Statement.Allowance given) {
-      Objects.requireNonNull(rules.get(given.rule())).allow(given.level(), nowMs);
+      Objects.requireNonNull(rules.get(given.rule())).apply(given, nowMs);
     }
   }
 

@@ -32,29 +32,31 @@ final class LaneFilter {
 
   private static final int SAMPLED_EVENTS = 256;
 
+  /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
+  private static final int WITHDRAWN_KEYS = 512;
+
   private final SiteState state;
   private final LaneCache cache;
   private final AdmissionControl admission;
+  private final RuleThrottle throttle;
   private final Map<Integer, RuleFilter> rules = new TreeMap<>();
   private final Map<String, KeyFilter> keys = new LinkedHashMap<>();
 
   /** Rules that each cost less than pushing all their events may together cost more. */
   private FilterStrategy together;
 
-  /** A new rule's alerts wait for its opening, so that does not queue behind a withdrawal. */
-  private @Nullable AllowanceRescan opening;
-
-  private @Nullable AllowanceRescan withdrawal;
   private List<RuleState> known = List.of();
   private List<RuleFilter> enforced = List.of();
   private long accounted;
+  private boolean hindmostsTurn;
 
-  LaneFilter(SiteState state, LaneCache cache, AdmissionControl admission) {
+  LaneFilter(SiteState state, LaneCache cache, AdmissionControl admission, RuleThrottle throttle) {
+    this.throttle = throttle;
     this.admission = admission;
     this.state = state;
     this.cache = cache;
     this.together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
-    this.accounted = cache.rules().stream().anyMatch(RuleState::isOpen) ? cache.indexed() : 0;
+    this.accounted = cache.indexed();
   }
 
   /**
@@ -75,8 +77,7 @@ final class LaneFilter {
       }
     }
     int notRescanned = keys.size();
-    boolean opened = opening != null && opening.advance(this::filterOf, rescans);
-    boolean withdrawn = withdrawal != null && withdrawal.advance(this::filterOf, rescans);
+    withdraw(rescans);
     List<Note> notes = new ArrayList<>();
     for (KeyFilter key : keys.values()) {
       int before = notes.size();
@@ -94,18 +95,65 @@ final class LaneFilter {
 
     Lane lane = cache.lane();
     for (RuleFilter rule : enforced) {
-      if (rule.hasRaisedAllowance()) {
-        notes.add(new Note.Said(new Statement.Allowance(lane.id(), rule.id(), rule.allowance())));
-      }
+      rule.endReport().ifPresent(allowance -> notes.add(new Note.Said(allowance)));
       if (lane.plan() == Plan.ADAPTIVE && rule.rule().untilMs() > nowMs) {
         rule.surveyor()
             .poll(lane, rule.rule(), state)
             .ifPresent(survey -> notes.add(new Note.Said(survey)));
       }
     }
-    opening = announce(opening, opened, notes);
-    withdrawal = announce(withdrawal, withdrawn, notes);
     return notes;
+  }
+
+  boolean lags() {
+    return enforced.stream().anyMatch(RuleFilter::lags);
+  }
+
+  List<RuleFilter> rules() {
+    return enforced;
+  }
+
+  /**
+   * The next report for the rules that lag, if any of them may go on. Every closed event must have
+   * been reported. The rules take turns with those that are further on, so that a rule which is a
+   * beat behind does not wait for one that is a window behind.
+   */
+  List<Note> catchUp() {
+    List<RuleFilter> ready = new ArrayList<>(enforced);
+    ready.removeIf(rule -> !rule.mayStartCatchingUp());
+    if (ready.isEmpty()) {
+      return List.of();
+    }
+    hindmostsTurn = !hindmostsTurn;
+    if (!hindmostsTurn) {
+      long foremost =
+          ready.stream().mapToLong(rule -> rule.backlog().rescan.nextSeq()).max().orElseThrow();
+      ready.removeIf(rule -> rule.backlog().rescan.nextSeq() < foremost);
+    }
+    return new CatchUpReport(state, cache, enforced).write(ready);
+  }
+
+  private void withdraw(WorkSlice slice) {
+    int mostKeys = keys.size() + WITHDRAWN_KEYS;
+    Rescanner.advance(
+        state,
+        cache,
+        enforced.stream().map(RuleFilter::withdrawal).filter(Objects::nonNull).toList(),
+        new Rescanner.Report() {
+          @Override
+          public KeyFilter open(String key) {
+            return filterOf(key);
+          }
+
+          @Override
+          public void close(KeyFilter filter) {}
+
+          @Override
+          public boolean hasRoomFor(RuleFilter rule) {
+            return keys.size() < mostKeys;
+          }
+        },
+        slice);
   }
 
   /** Follows the lane's rules and their strategies, and begins the rescans that they call for. */
@@ -119,37 +167,32 @@ final class LaneFilter {
       rules.keySet().removeIf(id -> cache.rule(id) == null);
       known.forEach(
           rule ->
-              rules.computeIfAbsent(rule.id(), id -> new RuleFilter(state, cache.lane(), rule)));
+              rules.computeIfAbsent(
+                  rule.id(), id -> new RuleFilter(state, cache.lane(), rule, throttle)));
     }
-    List<RuleFilter> unopened = new ArrayList<>(0);
-    List<RuleFilter> withdrawing = new ArrayList<>(0);
+    boolean pushing = rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING;
+    // What a new rule overspends must not make the older or the cheaper ones push their events.
+    boolean anyNew = pushing && rules.values().stream().anyMatch(this::isNew);
+    double meanSaid =
+        anyNew
+            ? rules.values().stream()
+                .mapToDouble(rule -> rule.strategy().recentSaid())
+                .average()
+                .orElse(0)
+            : 0;
     for (RuleFilter rule : rules.values()) {
+      changed |= !rule.isEnforced();
       rule.prepare(
-          rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING, state.closedMs());
-      if (opening == null && !rule.state().isOpen() && cache.index().serves(rule.rule())) {
-        unopened.add(rule);
-      } else if (withdrawal == null && rule.needsWithdrawal()) {
-        withdrawing.add(rule);
-      }
+          pushing && (!anyNew || isNew(rule) && rule.strategy().recentSaid() >= meanSaid), cache);
     }
-    opening = unopened.isEmpty() ? opening : new AllowanceRescan(state, cache, unopened);
-    withdrawal =
-        withdrawing.isEmpty() ? withdrawal : new AllowanceRescan(state, cache, withdrawing);
-    if (changed || !unopened.isEmpty()) {
+    if (changed) {
       enforced = rules.values().stream().filter(RuleFilter::isEnforced).toList();
     }
   }
 
-  /** Returns the rescan if it goes on. */
-  private @Nullable AllowanceRescan announce(
-      @Nullable AllowanceRescan rescan, boolean done, List<Note> notes) {
-    if (rescan == null || !done) {
-      return rescan;
-    }
-    rescan.rules().stream()
-        .filter(enforced::contains)
-        .forEach(rule -> rule.endRescan(notes, cache.lane().id()));
-    return null;
+  private boolean isNew(RuleFilter rule) {
+    return (rule.lags() || rule.rule().mayLag(state.closedMs()))
+        && rule.rule().untilMs() > state.closedMs();
   }
 
   private KeyFilter filterOf(String key) {
@@ -211,6 +254,10 @@ final class LaneFilter {
     for (Request request : requests) {
       if (request instanceof Request.Pull pull && enforcedRule(pull.rule()) != null) {
         RuleFilter rule = Objects.requireNonNull(enforcedRule(pull.rule()));
+        if (!rule.keepUp()) {
+          rule.backlog().add(pull);
+          continue;
+        }
         rule.chargeRequest();
         boolean stray = responder(pull.key()).pull(rule, pull);
         strays.merge(rule, stray ? 1 : 0, Integer::sum);
@@ -225,6 +272,8 @@ final class LaneFilter {
       } else if (request instanceof Request.Tally tally && enforcedRule(tally.rule()) != null) {
         Objects.requireNonNull(enforcedRule(tally.rule()))
             .recordTally(tally.pulls(), state.closedBeat(), state.closedMs());
+      } else if (request instanceof Request.Pause pause && enforcedRule(pause.rule()) != null) {
+        Objects.requireNonNull(enforcedRule(pause.rule())).pause();
       }
     }
     for (Map.Entry<RuleFilter, Integer> stray : strays.entrySet()) {
@@ -274,7 +323,7 @@ final class LaneFilter {
       if (tryAllowances && rule.strategy().mode() == FilterStrategy.Mode.CLAIMING) {
         rule.strategy().tryAllowance(state.closedMs());
       }
-      rule.account(state.closedMs());
+      rule.account();
     }
   }
 

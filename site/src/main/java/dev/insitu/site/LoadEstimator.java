@@ -50,7 +50,8 @@ final class LoadEstimator {
       for (LaneCache cache : lanes) {
         units += addUnits(cache, event, unitsByRule);
       }
-      pushed += lanes.stream().anyMatch(cache -> isLikelyPushed(cache, event)) ? 1 : 0;
+      pushed +=
+          lanes.stream().anyMatch(cache -> isLikelyPushed(cache, event, state.closedMs())) ? 1 : 0;
     }
     double scale = (double) events.size() / Math.max(1, sampled);
     double pushesEach =
@@ -79,12 +80,18 @@ final class LoadEstimator {
     return units;
   }
 
-  /** Whether the event is too heavy for a claim, or its key is watched. */
-  private static boolean isLikelyPushed(LaneCache cache, Event event) {
+  /**
+   * Whether the event is too heavy for a claim, or its key is watched. A rule that may lag is not
+   * counted, as it gives way before a source does.
+   */
+  private static boolean isLikelyPushed(LaneCache cache, Event event, long nowMs) {
     Lane lane = cache.lane();
     KeyHistory history = lane.hasKey(event) ? cache.find(lane.keyOf(event)) : null;
-    for (LaneRule rule : lane.members()) {
-      if (rule.isRelevant(event)
+    for (RuleState state : cache.rules()) {
+      LaneRule rule = state.rule;
+      if (!rule.mayLag(nowMs)
+          && !state.watermark().lags()
+          && rule.isRelevant(event)
           && (lane.plan() == Plan.CENTRAL
               || !rule.countsSites() && rule.weight(event) > Level.weight(Lane.STANDARD_CLAIM)
               || history != null

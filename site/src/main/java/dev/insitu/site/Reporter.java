@@ -9,6 +9,7 @@ import dev.insitu.site.admission.AdmissionControl;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +37,14 @@ final class Reporter {
 
   private final SiteState state;
   private final AdmissionControl admission;
-  private final Map<LaneCache, LaneFilter> filters = new HashMap<>();
+  private final RuleThrottle throttle;
+  private final Map<LaneCache, LaneFilter> filters = new LinkedHashMap<>();
   private final Map<LaneCache, ArrayDeque<KeyHistory>> uncarried = new HashMap<>();
   private final ArrayDeque<Entry.Move> planned = new ArrayDeque<>();
   private final List<Request> requests = new ArrayList<>();
   private Message.@Nullable Catalog offered;
   private long carryingEpoch = -1;
+  private int catchUpTurn;
   private long lastBeat = Long.MIN_VALUE;
   private boolean urgent;
   private boolean reportDue;
@@ -51,6 +54,7 @@ final class Reporter {
 
   Reporter(SiteState state, AdmissionControl admission) {
     this.admission = admission;
+    this.throttle = new RuleThrottle(admission);
     this.state = state;
   }
 
@@ -67,8 +71,12 @@ final class Reporter {
     urgent |= catalog.version() <= state.catalogVersion();
   }
 
-  /** The next move, now that the last has been applied. */
-  Entry.@Nullable Move next(long nowMs) {
+  /**
+   * The next move, now that the last has been applied.
+   *
+   * @param lineIsFree whether all reports so far have been sent
+   */
+  Entry.@Nullable Move next(long nowMs, boolean lineIsFree) {
     if (!planned.isEmpty()) {
       return planned.remove();
     }
@@ -81,6 +89,7 @@ final class Reporter {
     long beat = state.topology().beatOf(nowMs) - 1;
     if (reportDue || (urgent && beat == lastBeat)) {
       reportDue = false;
+      pollThrottle(nowMs);
       planReport();
       return planned.remove();
     }
@@ -97,14 +106,38 @@ final class Reporter {
     if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {
       return new Entry.Seal(state.step());
     }
-    // A new rule's alerts wait for it to open, so its rescan does not wait for beats.
-    for (LaneCache cache : state.lanes()) {
-      if (cache.canOpen() && admission.admitsRescan()) {
-        planReport();
-        return planned.remove();
+    if (!admission.hasRoomForRules()) {
+      return null;
+    } else if (state.lanes().stream().anyMatch(LaneCache::canOpen)) {
+      planReport();
+    } else if (lineIsFree && filters.values().stream().anyMatch(LaneFilter::lags)) {
+      pollThrottle(nowMs);
+      planCatchUp();
+    }
+    return planned.poll();
+  }
+
+  private void pollThrottle(long nowMs) {
+    List<RuleThrottle.Account> keepingUp = new ArrayList<>();
+    List<RuleThrottle.Account> lagging = new ArrayList<>();
+    for (LaneFilter filter : filters.values()) {
+      filter
+          .rules()
+          .forEach(rule -> (rule.lags() ? lagging : keepingUp).add(rule.throttleAccount()));
+    }
+    throttle.poll(keepingUp, lagging, nowMs);
+  }
+
+  /** The lanes take turns. */
+  private void planCatchUp() {
+    List<LaneFilter> lanes = List.copyOf(filters.values());
+    for (int tries = lanes.size(); tries > 0 && planned.isEmpty(); tries--) {
+      catchUpTurn = (catchUpTurn + 1) % lanes.size();
+      List<Note> notes = lanes.get(catchUpTurn).catchUp();
+      if (!notes.isEmpty()) {
+        split(notes, List.of());
       }
     }
-    return null;
   }
 
   private void planReport() {
@@ -128,7 +161,8 @@ final class Reporter {
         continue;
       }
       LaneFilter filter =
-          filters.computeIfAbsent(cache, unused -> new LaneFilter(state, cache, admission));
+          filters.computeIfAbsent(
+              cache, unused -> new LaneFilter(state, cache, admission, throttle));
       List<Request> own = new ArrayList<>(requests);
       own.removeIf(request -> request.lane() != cache.lane().id());
       notes.addAll(filter.report(own, urgent, carry(cache, carried), rescans));

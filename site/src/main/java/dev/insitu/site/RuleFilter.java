@@ -4,18 +4,25 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the site's leader keeps for one rule of a lane: its strategy, and the allowance that
- * follows.
+ * What the site's leader keeps for one rule of a lane: its strategy, the allowance that follows,
+ * and its backlog while it lags.
  */
 final class RuleFilter {
+  private final SiteState site;
   private final RuleState state;
+  private final int lane;
+  private final RuleThrottle throttle;
+  private final RuleThrottle.Account account = new RuleThrottle.Account();
   private final Plan plan;
   private final int share;
   private final FilterStrategy strategy;
@@ -24,8 +31,13 @@ final class RuleFilter {
   /** What this report's keys are held against. While a rescan runs, it is yet to be announced. */
   private Steps allowance;
 
+  private @Nullable RuleBacklog backlog;
+
+  /** Null unless the allowance is being lowered. */
+  private @Nullable Rescan withdrawal;
+
+  private boolean enforced;
   private boolean lanePushes;
-  private boolean rescanning;
   private long accounted;
   private long talliedBeat;
   private int requests;
@@ -33,8 +45,11 @@ final class RuleFilter {
   private double claims;
   private int replies;
 
-  RuleFilter(SiteState site, Lane lane, RuleState state) {
+  RuleFilter(SiteState site, Lane lane, RuleState state, RuleThrottle throttle) {
+    this.site = site;
     this.state = state;
+    this.lane = lane.id();
+    this.throttle = throttle;
     this.plan = lane.plan();
     this.share = lane.allowance(state.rule, site.topology().roster(), site.site());
     this.allowance = state.allowance();
@@ -49,8 +64,16 @@ final class RuleFilter {
         new FilterStrategy(
             silent ? FilterStrategy.Mode.SILENT : FilterStrategy.Mode.CLAIMING, site.closedMs());
     this.surveyor = new Surveyor(site.closedMs());
-    this.accounted = state.isOpen() ? state.indexed : 0;
+    this.accounted = state.indexed;
     this.talliedBeat = site.closedBeat();
+    this.enforced = state.isOpen();
+    if (state.watermark().lags()) {
+      backlog =
+          new RuleBacklog(
+              site,
+              this,
+              site.store().firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
+    }
   }
 
   RuleState state() {
@@ -93,50 +116,127 @@ final class RuleFilter {
    * not.
    */
   boolean doubtsCache() {
-    return rescanning && state.isOpen() || plan == Plan.ADAPTIVE && pushesAll();
+    return !lags() && (withdrawal != null || plan == Plan.ADAPTIVE && pushesAll());
   }
 
-  /** Whether this report keeps the invariant for the rule. */
+  /** Whether the rule is open, or this report opens it. */
   boolean isEnforced() {
-    return state.isOpen() || rescanning;
+    return enforced;
   }
 
   /** Begins a report. A higher allowance needs no rescan, and is taken at once. */
-  void prepare(boolean laneHasGivenUp, long nowMs) {
+  void prepare(boolean laneHasGivenUp, LaneCache cache) {
     lanePushes = laneHasGivenUp;
-    if (state.isOpen() && !rescanning && wantsAllowance() && allowance.last() < share) {
+    long nowMs = site.closedMs();
+    if (!enforced && cache.index().serves(rule())) {
+      enforced = true;
+      allowance =
+          Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : Level.NONE);
+      long fromSeq = firstSeqFrom(rule().fromMs() - rule().withinMs(), cache);
+      backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, this, fromSeq) : null;
+    } else if (!enforced || withdrawal != null || lags()) {
+      return;
+    } else if (wantsAllowance() && allowance.last() < share) {
       allowance = allowance.raise(Time.floor(nowMs), Time.MAX_TIME, share);
+    } else if (!wantsAllowance() && allowance.last() > Level.NONE) {
+      long fromMs = Time.floor(nowMs - rule().withinMs() - Time.GRAIN_MS);
+      allowance =
+          allowance.forgetBefore(cache.floorMs(nowMs)).lower(fromMs, Time.MAX_TIME, Level.NONE);
+      withdrawal = new Rescan(this, fromMs, firstSeqFrom(fromMs, cache), site.closedSeq());
     }
   }
 
-  boolean needsWithdrawal() {
-    return state.isOpen() && !rescanning && allowance.last() > Level.NONE && !wantsAllowance();
+  private long firstSeqFrom(long fromMs, LaneCache cache) {
+    return Math.min(
+        site.closedSeq(), Math.max(site.store().firstSeq(), cache.index().firstSeqFrom(fromMs)));
+  }
+
+  /** A new leader starts a withdrawal afresh, which is safe as nothing has been promised. */
+  @Nullable Rescan withdrawal() {
+    return withdrawal;
+  }
+
+  /** What the report must say of the rule itself, if anything has changed. */
+  Optional<Statement> endReport() {
+    if (withdrawal != null && withdrawal.isDone(site.closedSeq())) {
+      withdrawal = null;
+    }
+    Statement.Allowance now =
+        announcement(backlog == null ? state.watermark() : backlog.watermark());
+    boolean known =
+        state.isOpen()
+            && now.level().equals(state.allowance())
+            && now.watermark().equals(state.watermark());
+    return known ? Optional.empty() : Optional.of(now);
+  }
+
+  private Statement.Allowance announcement(RuleWatermark watermark) {
+    return new Statement.Allowance(
+        lane, id(), withdrawal == null ? allowance : state.allowance(), watermark);
+  }
+
+  // Lagging.
+
+  boolean lags() {
+    return backlog != null;
+  }
+
+  /** Only while it {@link #lags}. */
+  RuleBacklog backlog() {
+    return Objects.requireNonNull(backlog);
+  }
+
+  RuleThrottle.Account throttleAccount() {
+    return account;
   }
 
   /**
-   * Chooses the first allowance, or gives it up. Returns the first instant at which it may not
-   * hold.
+   * Whether this report is to do new work for the rule. Ask before each piece: if the rule has cost
+   * too much, it falls behind here, and all that the report has yet to check joins its backlog.
    */
-  long beginRescan(long nowMs, long floorMs) {
-    rescanning = true;
-    if (!state.isOpen()) {
-      allowance =
-          Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : Level.NONE);
-      return rule().fromMs() - rule().withinMs();
+  boolean keepUp() {
+    if (backlog == null && rule().mayLag(site.closedMs()) && throttle.overflows(account)) {
+      fallBehind();
     }
-    long fromMs = Time.floor(nowMs - rule().withinMs() - Time.GRAIN_MS);
-    allowance = allowance.forgetBefore(floorMs).lower(fromMs, Time.MAX_TIME, Level.NONE);
-    return fromMs;
+    return backlog == null;
   }
 
-  void endRescan(List<Note> notes, int lane) {
-    rescanning = false;
-    notes.add(new Note.Said(new Statement.Allowance(lane, id(), allowance)));
+  void pause() {
+    throttle.pause(account);
+    if (backlog == null) {
+      fallBehind();
+    }
   }
 
-  boolean hasRaisedAllowance() {
-    return state.isOpen() && !rescanning && !allowance.equals(state.allowance());
+  private void fallBehind() {
+    backlog = new RuleBacklog(site, this, site.reportedSeq());
   }
+
+  boolean mayStartCatchingUp() {
+    return backlog != null && throttle.mayStart(account);
+  }
+
+  boolean mayGoOnCatchingUp() {
+    return throttle.mayGoOn(account);
+  }
+
+  /** The rule keeps up again once its backlog is empty. */
+  Statement endCatchUpReport() {
+    RuleBacklog rest = backlog();
+    account();
+    backlog = rest.isEmpty() ? null : rest;
+    return announcement(rest.isEmpty() ? RuleWatermark.current(rest.pushRate()) : rest.watermark());
+  }
+
+  private void charge(double statements) {
+    if (lags()) {
+      throttle.chargeLagging(account, statements);
+    } else if (rule().mayLag(site.closedMs())) {
+      throttle.chargeLive(account, statements);
+    }
+  }
+
+  // Costs.
 
   private boolean wantsAllowance() {
     return plan != Plan.ADAPTIVE || !lanePushes && strategy.mode() == FilterStrategy.Mode.SILENT;
@@ -176,15 +276,21 @@ final class RuleFilter {
 
   void chargePush() {
     pushes++;
+    charge(1);
+    if (backlog != null) {
+      backlog.countPush();
+    }
   }
 
   void chargeReply() {
     replies++;
+    charge(1);
   }
 
   /** Takes the rule's part of a claim, which is light if allowances would have spared it. */
   void chargeClaim(double part, boolean light) {
     claims += part;
+    charge(part);
     if (light) {
       strategy.recordLightClaim();
     }
@@ -195,9 +301,12 @@ final class RuleFilter {
     talliedBeat = beat;
   }
 
-  /** Ends a report, and tells the strategy what it cost. */
-  void account(long nowMs) {
-    strategy.record(state.indexed - accounted, requests, pushes, claims, replies, nowMs);
+  /** Ends a report, and tells the strategy what it cost. A backlog says nothing of the strategy. */
+  void account() {
+    if (!lags()) {
+      strategy.record(
+          state.indexed - accounted, requests, pushes, claims, replies, site.closedMs());
+    }
     accounted = state.indexed;
     requests = 0;
     pushes = 0;

@@ -1,6 +1,8 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.RuleWatermark;
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import java.util.stream.IntStream;
@@ -23,7 +25,8 @@ final class RuleState {
   final long withinMs;
 
   private @Nullable Steps allowance;
-  private long openedMs = Time.MIN_TIME;
+  private RuleWatermark watermark = RuleWatermark.CURRENT;
+  private long openedMs = Time.MAX_TIME;
   private long allowedMs = Time.MIN_TIME;
 
   RuleState(LaneRule rule) {
@@ -53,15 +56,30 @@ final class RuleState {
     return allowance == null ? Steps.NONE : allowance;
   }
 
-  void allow(Steps level, long nowMs) {
+  /** Whether new events are checked for the rule as they come. */
+  boolean keepsUp() {
+    return isOpen() && !watermark.lags();
+  }
+
+  RuleWatermark watermark() {
+    return watermark;
+  }
+
+  /** No earlier than the rule was opened, and {@link Time#MAX_TIME} until it is. */
+  long openedMs() {
+    return openedMs;
+  }
+
+  void apply(Statement.Allowance given, long nowMs) {
     openedMs = isOpen() ? openedMs : nowMs;
-    allowedMs = isOpen() ? nowMs : allowedMs;
-    allowance = level;
+    allowedMs = isOpen() && !given.level().equals(allowance()) ? nowMs : allowedMs;
+    allowance = given.level();
+    watermark = given.watermark();
   }
 
   /** The first window end that the allowances announced since this instant bear on, if any. */
   long allowanceChangedFromMs(long sinceMs) {
-    if (openedMs >= sinceMs && rule.joinsRunningLane()) {
+    if (isOpen() && openedMs >= sinceMs && rule.joinsRunningLane()) {
       return rule.fromMs();
     }
     return allowedMs >= sinceMs ? Time.floor(sinceMs) : Time.MAX_TIME;

@@ -170,7 +170,7 @@ public final class Site {
     return (state == null ? List.<LaneCache>of() : state.lanes())
         .stream()
             .flatMap(cache -> cache.rules().stream())
-            .filter(rule -> !rule.isOpen() && rule.rule.untilMs() > nowMs)
+            .filter(rule -> !rule.keepsUp() && rule.rule.untilMs() > nowMs)
             .map(rule -> rule.rule.rule().name())
             .toList();
   }
@@ -386,7 +386,7 @@ public final class Site {
     } else {
       feeds.pump(nowMs);
     }
-    Entry.Move move = inFlight == null ? current.next(nowMs) : null;
+    Entry.Move move = inFlight == null ? current.next(nowMs, feeds.areUpToDate()) : null;
     if (move != null) {
       propose(move);
     }

@@ -200,7 +200,7 @@ final class SiteState {
                     .map(
                         rule ->
                             new Statement.Allowance(
-                                cache.lane().id(), rule.id(), rule.allowance())))
+                                cache.lane().id(), rule.id(), rule.allowance(), rule.watermark())))
         .toList();
   }
 
@@ -288,6 +288,7 @@ final class SiteState {
       Objects.requireNonNull(lanes.get(carried.lane()))
           .carry((Statement.Restate) carried, topology.timeOf(startBeat), closedMs());
     }
+    long oldestMs = Time.MAX_TIME;
     for (Note note : report.notes()) {
       if (note instanceof Note.Pushed pushed) {
         SavedEvent saved = store.get(pushed.seq());
@@ -295,18 +296,38 @@ final class SiteState {
           Objects.requireNonNull(lanes.get(pushed.lane())).markPushed(saved, pushed, closedMs());
         }
       } else {
-        apply(((Note.Said) note).statement());
+        Statement statement = ((Note.Said) note).statement();
+        if (statement instanceof Statement.Allowance given) {
+          oldestMs = Math.min(oldestMs, oldestCaughtUp(given));
+        }
+        apply(statement);
       }
     }
-    long oldestMs = Time.MAX_TIME;
     if (report.complete()) {
-      oldestMs = store.oldestSavedIn(topology.timeOf(reportedBeat), closedMs());
+      oldestMs = Math.min(oldestMs, store.oldestSavedIn(topology.timeOf(reportedBeat), closedMs()));
       reportedBeat = closedBeat;
       reportedSeq = closedSeq;
       lanes().forEach(cache -> cache.markChecked(closedMs()));
     }
     backlog.add(
         new Backlog.Filed(reportedBeat, oldestMs, report.answers(), List.copyOf(report.notes())));
+  }
+
+  /**
+   * The oldest window end that a lagging rule owes, among the events that its new watermark passes.
+   * If that is too old to evaluate, the coordinators write a gap record.
+   */
+  private long oldestCaughtUp(Statement.Allowance given) {
+    RuleState rule =
+        Objects.requireNonNull(Objects.requireNonNull(lanes.get(given.lane())).rule(given.rule()));
+    long fromBeat = rule.watermark().beat();
+    long untilBeat = Math.min(closedBeat, given.watermark().beat());
+    if (fromBeat >= untilBeat) {
+      return Time.MAX_TIME;
+    }
+    long oldestMs = store.oldestSavedIn(topology.timeOf(fromBeat), topology.timeOf(untilBeat));
+    long owedFromMs = Math.max(rule.rule.fromMs(), rule.openedMs() - Time.LATEST_MS);
+    return oldestMs < rule.rule.untilMs() ? Math.max(oldestMs, owedFromMs) : Time.MAX_TIME;
   }
 
   private void apply(Statement statement) {

@@ -5,30 +5,42 @@ import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Roster;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The allowances that the sites have announced in one lane. Immutable. */
+/** The allowances and watermarks that the sites have announced in one lane. Immutable. */
 public final class Allowances {
   /**
    * @param opened how many sites have announced one
    * @param allowing the sites whose allowance is above nothing at some time; often there are none
    * @param partOfHit the most that all of them give toward a hit
+   * @param watermarks those that say more than {@link RuleWatermark#CURRENT}
+   * @param leastBeat the least beat among the watermarks
    */
   private record OfRule(
-      @Nullable Steps[] bySeat, int opened, List<SiteId> allowing, double partOfHit) {}
+      @Nullable Steps[] bySeat,
+      int opened,
+      List<SiteId> allowing,
+      double partOfHit,
+      Map<SiteId, RuleWatermark> watermarks,
+      long leastBeat) {}
 
   private final Roster roster;
   private final OfRule none;
   private final Map<Integer, OfRule> byRule;
 
   public Allowances(SiteIds sites, Roster roster) {
-    this(roster, new OfRule(new Steps[sites.seats()], 0, List.of(), 0), Map.of());
+    this(
+        roster,
+        new OfRule(new Steps[sites.seats()], 0, List.of(), 0, Map.of(), Long.MAX_VALUE),
+        Map.of());
   }
 
   private Allowances(Roster roster, OfRule none, Map<Integer, OfRule> byRule) {
@@ -54,10 +66,58 @@ public final class Allowances {
     }
     double part =
         before.partOfHit() + partOfHit(rule, allowance) - (old == null ? 0 : partOfHit(rule, old));
+    return with(
+        lane,
+        rule,
+        new OfRule(
+            bySeat,
+            before.opened() + (old == null ? 1 : 0),
+            allowing,
+            part,
+            before.watermarks(),
+            before.leastBeat()));
+  }
+
+  public RuleWatermark watermarkOf(LaneRule rule, SiteId site) {
+    return of(rule).watermarks().getOrDefault(site, RuleWatermark.CURRENT);
+  }
+
+  public Allowances with(Lane lane, LaneRule rule, SiteId site, RuleWatermark watermark) {
+    OfRule before = of(rule);
+    Map<SiteId, RuleWatermark> watermarks = new HashMap<>(before.watermarks());
+    watermarks.put(site, watermark);
+    watermarks.remove(site, RuleWatermark.CURRENT);
+    long leastBeat =
+        watermarks.values().stream()
+            .mapToLong(RuleWatermark::beat)
+            .reduce(Long.MAX_VALUE, Math::min);
+    return with(
+        lane,
+        rule,
+        new OfRule(
+            before.bySeat(),
+            before.opened(),
+            before.allowing(),
+            before.partOfHit(),
+            watermarks,
+            leastBeat));
+  }
+
+  /** The least beat that the rule has reached where it lags, or {@link Long#MAX_VALUE}. */
+  public long laggingBeat(LaneRule rule, Set<SiteId> without) {
+    OfRule known = of(rule);
+    return without.isEmpty() || known.leastBeat() == Long.MAX_VALUE
+        ? known.leastBeat()
+        : known.watermarks().entrySet().stream()
+            .filter(site -> !without.contains(site.getKey()))
+            .mapToLong(site -> site.getValue().beat())
+            .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private Allowances with(Lane lane, LaneRule rule, OfRule later) {
     Map<Integer, OfRule> changed = new HashMap<>(byRule);
     changed.keySet().removeIf(id -> lane.member(id) == null);
-    changed.put(
-        rule.id(), new OfRule(bySeat, before.opened() + (old == null ? 1 : 0), allowing, part));
+    changed.put(rule.id(), later);
     return new Allowances(roster, none, changed);
   }
 

@@ -73,9 +73,15 @@ public record EvaluationContext(
     return Shards.contains(recovering, shard) ? asOf(NOT_YET, unheard) : this;
   }
 
-  /** What verdicts under one rule can rest on. A rule that is still opening holds up no other. */
+  /** What verdicts under one rule can rest on. A rule that opens or lags holds up no other. */
   public EvaluationContext forRule(LaneRule rule) {
-    return isOpening(rule) ? asOf(NOT_YET, unheard) : this;
+    long beat = isOpening(rule) ? NOT_YET : allowances.laggingBeat(rule, unheard);
+    return beat < asOfBeat ? asOf(beat, unheard) : this;
+  }
+
+  /** Whether some heard site has yet to open the rule, or has a backlog for it. */
+  public boolean lags(LaneRule rule) {
+    return isOpening(rule) || allowances.laggingBeat(rule, unheard) < Long.MAX_VALUE;
   }
 
   /** Whether some heard site has yet to open the rule. */

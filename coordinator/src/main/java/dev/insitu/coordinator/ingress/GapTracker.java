@@ -85,7 +85,7 @@ public final class GapTracker {
   /**
    * Call it about once a second while this coordinator is active. The lead also settles the sites.
    */
-  public void poll(boolean lead, long nowMs) {
+  public void poll(boolean lead, ShardDispatcher shards, long nowMs) {
     if (Math.floorDiv(nowMs, MINUTE_MS) != minute) {
       minute = Math.floorDiv(nowMs, MINUTE_MS);
       oldestBeforeMs = oldestMs;
@@ -103,7 +103,7 @@ public final class GapTracker {
     debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs));
     if (lead && Math.abs(nowMs - settledMs) >= MINUTE_MS) {
       settledMs = nowMs;
-      settle(nowMs);
+      settle(shards, nowMs);
     }
   }
 
@@ -119,8 +119,11 @@ public final class GapTracker {
     }
   }
 
-  /** Whatever is open half a minute after its beat was closed waits for an unheard site. */
-  private void settle(long nowMs) {
+  /**
+   * Whatever is open half a minute after its beat was closed waits for an unheard site. A site is
+   * settled no further than its lagging rules, so that a new owner finds what they have let expire.
+   */
+  private void settle(ShardDispatcher shards, long nowMs) {
     long beat = topology.beatOf(nowMs - MINUTE_MS / 2);
     Map<String, Long> laggards = new TreeMap<>();
     for (SiteStream stream : streams.all()) {
@@ -130,6 +133,9 @@ public final class GapTracker {
           || debts.containsKey(stream)
           || settledBeat < beat && nowMs - stream.changedMs < MINUTE_MS / 2) {
         laggards.put(stream.site.name(), settledBeat);
+      } else if (shards.laggingBeat(stream.site) < topology.beatOf(nowMs)) {
+        long behind = topology.beatOf(nowMs) - shards.laggingBeat(stream.site);
+        laggards.put(stream.site.name(), Math.max(settledBeat, beat - behind));
       }
     }
     proposer.propose(new Command.Settled(beat, laggards));

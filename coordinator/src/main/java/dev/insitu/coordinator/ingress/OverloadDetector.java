@@ -6,9 +6,12 @@ import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -27,6 +30,15 @@ public final class OverloadDetector {
 
   /** With this share of the budget held, light sources are refused too. */
   private static final double HARD_LIMIT = 1.5;
+
+  /**
+   * What a round has shown.
+   *
+   * @param behind whether keys waited for their turn
+   * @param memoryShare how much of the budget is held
+   * @param lateSites those whose reports came late
+   */
+  public record Overload(boolean behind, double memoryShare, Set<SiteId> lateSites) {}
 
   /** What one site has sent in this round. */
   private static final class Traffic {
@@ -66,21 +78,24 @@ public final class OverloadDetector {
    * @param shards those that this coordinator owns
    * @param alertsWait whether alerts are held back because too many are on their way to the log
    */
-  public void endRound(
+  public Overload endRound(
       List<ShardStats> shards, boolean alertsWait, long nowMs, BiConsumer<SiteId, Message> send) {
     Map<SiteId, Integer> leastRates = new LinkedHashMap<>();
-    boolean behind =
-        alertsWait || shards.stream().anyMatch(shard -> shard.delayMs() > topology.beatMs() / 2);
+    boolean behind = shards.stream().anyMatch(shard -> shard.delayMs() > topology.beatMs() / 2);
     if (!shards.isEmpty()) {
       // This coordinator sees only its own shards' share of what a site sends.
       double toRate =
           1000.0 / Math.max(topology.beatMs(), nowMs - roundStartMs) * Shards.COUNT / shards.size();
-      addDelayed(behind, toRate, leastRates);
+      addDelayed(behind || alertsWait, toRate, leastRates);
     }
-    addOverBudget(shards, leastRates);
+    long heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
+    addOverBudget(shards, heldBytes, leastRates);
     leastRates.forEach((site, rate) -> send.accept(site, new Message.Backpressure(rate)));
+    Set<SiteId> late = new HashSet<>(traffic.keySet());
+    late.removeIf(site -> !Objects.requireNonNull(traffic.get(site)).late);
     traffic.clear();
     roundStartMs = nowMs;
+    return new Overload(behind, (double) heldBytes / budgetBytes, late);
   }
 
   /** A delay that all sites share is laid on those that send over half the mean. */
@@ -99,8 +114,8 @@ public final class OverloadDetector {
   }
 
   /** The sites with less than an equal share may still fill it, which adds at most one budget. */
-  private void addOverBudget(List<ShardStats> shards, Map<SiteId, Integer> leastRates) {
-    long heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
+  private void addOverBudget(
+      List<ShardStats> shards, long heldBytes, Map<SiteId, Integer> leastRates) {
     Message.Backpressure pressure =
         heldBytes > HARD_LIMIT * budgetBytes
             ? Message.Backpressure.MEMORY_FULL

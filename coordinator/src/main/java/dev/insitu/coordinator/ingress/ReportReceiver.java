@@ -118,19 +118,30 @@ public final class ReportReceiver implements SiteGateway.Owner {
       return;
     }
     for (SiteStream stream : streams.all()) {
+      stream.backSinceMs =
+          stream.heard || unreachable.contains(stream.site.name()) ? nowMs : stream.backSinceMs;
       boolean heard =
           !unreachable.contains(stream.site.name())
               && (owner
-                  ? stream.heard
-                      || stream.isComplete()
-                          && isCurrent(stream)
-                          && dispatcher.hasOpenedAllLanes(stream.site)
+                  ? stream.heard || hasCaughtUp(stream)
                   : !unheardByOwners.contains(stream.site.name()));
       if (heard != stream.heard) {
         streams.setHeard(stream, heard, nowMs);
         dispatcher.onChanged();
       }
     }
+  }
+
+  /**
+   * A rule that went live while the site was away would lag everywhere until the site had prepared
+   * it. So that is part of the site's backlog, for as long as a preparation may take.
+   */
+  private boolean hasCaughtUp(SiteStream stream) {
+    return stream.isComplete()
+        && isCurrent(stream)
+        && dispatcher.hasOpenedAllLanes(stream.site)
+        && (nowMs - stream.backSinceMs > RuleSupervisor.LONGEST_PREPARATION_MS
+            || !dispatcher.isPreparingLiveRule(stream.site));
   }
 
   private boolean isCurrent(SiteStream stream) {

@@ -10,11 +10,14 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Command.RuleProgress;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +32,18 @@ public final class RuleSupervisor {
   private static final long NOTICE_MS = 1_000;
 
   /** Leaves time for the notice and for a takeover, within the minute that users are promised. */
-  private static final long LONGEST_PREPARATION_MS = 55_000;
+  static final long LONGEST_PREPARATION_MS = 55_000;
 
   private static final long PROGRESS_EVERY_MS = 2_000;
+
+  /** A rule that needs more events a second than this from one site could never catch up there. */
+  private static final int MOST_FROM_A_SITE = 4_000;
+
+  /** Nor could one that needs more than this from all sites together. */
+  private static final int MOST_FROM_ALL = 100_000;
+
+  /** A site's first estimates rest on few keys, so a refusal waits until they have held so long. */
+  private static final long ESTIMATE_MS = 10_000;
 
   /**
    * How one member of a lane is doing.
@@ -49,6 +61,7 @@ public final class RuleSupervisor {
   /** What the lead remembers of a version. Losing it costs at most a repeated command. */
   private static final class Watch {
     long behindSinceMs = Time.MAX_TIME;
+    long costlySinceMs = Time.MAX_TIME;
     long loggedMs = Time.MIN_TIME;
     AlertProposer.@Nullable Ticket ticket;
   }
@@ -100,14 +113,14 @@ public final class RuleSupervisor {
         logged.lagMs() > 0
             ? Math.min(watch.behindSinceMs, nowMs - logged.lagMs())
             : watch.behindSinceMs;
-    Assessment now = assess(context, member, behindSinceMs);
+    Assessment now = assess(context, member, behindSinceMs, watch);
     watch.behindSinceMs = now.behindSinceMs();
     RuleProgress progress = shown(now, member, logged, nowMs);
-    boolean overdue = nowMs - member.fromMs() >= LONGEST_PREPARATION_MS;
+
     if (member.isPreparing() && now.refusal() != null) {
       watch.ticket =
           proposer.propose(new Command.RefuseRule(name, member.version(), now.refusal(), nowMs));
-    } else if (member.isPreparing() && (now.percent() == 100 || overdue)) {
+    } else if (member.isPreparing() && (now.percent() == 100 || isOverdue(member, nowMs))) {
       proposer.propose(progress);
       watch.ticket =
           proposer.propose(new Command.ActivateRule(name, member.version(), nowMs + NOTICE_MS));
@@ -118,22 +131,65 @@ public final class RuleSupervisor {
   }
 
   /**
-   * A member is prepared once every heard site has opened it, and the rescan that this starts is
-   * over. It is behind while a site has yet to open it. After a takeover that is not known of a
-   * site until it has restated its allowances.
+   * A member is prepared once every heard site has gone through its cache for it, and the rescan
+   * here is over. It is behind while a site lags or has yet to open it. After a takeover that is
+   * not known of a site until it has restated its allowances.
    */
-  private Assessment assess(EvaluationContext context, LaneRule member, long behindSinceMs) {
+  private Assessment assess(
+      EvaluationContext context, LaneRule member, long behindSinceMs, Watch watch) {
+    long nowMs = context.nowMs();
     List<SiteId> heard = context.covered().stream().filter(context::hears).toList();
-    List<SiteId> opening =
-        heard.stream().filter(site -> context.allowances().of(member, site) == null).toList();
-    boolean prepared = opening.isEmpty() && !(member.isPreparing() && shards.isRescanning());
-    boolean behind =
-        opening.stream().anyMatch(site -> context.positionOf(site).recovering() == Shards.NONE);
+    long sinceMs = Time.MAX_TIME;
+    long percents = 0;
+    Map<SiteId, Integer> pushRates = new LinkedHashMap<>();
+    for (SiteId site : heard) {
+      RuleWatermark watermark = context.allowances().watermarkOf(member, site);
+      if (context.allowances().of(member, site) != null) {
+        percents += watermark.percent();
+        pushRates.put(site, watermark.pushRate());
+        sinceMs =
+            watermark.lags() ? Math.min(sinceMs, watermark.beat() * context.beatMs()) : sinceMs;
+      } else if (context.positionOf(site).recovering() == Shards.NONE) {
+        sinceMs = Math.min(sinceMs, Math.min(behindSinceMs, nowMs));
+      }
+    }
+    boolean prepared = !context.lags(member) && !(member.isPreparing() && shards.isRescanning());
     return new Assessment(
-        prepared ? 100 : 99 * (heard.size() - opening.size()) / Math.max(1, heard.size()),
-        behind && !member.isPreparing() ? Math.min(behindSinceMs, context.nowMs()) : Time.MAX_TIME,
-        RuleProgress.UNMEASURED,
-        null);
+        prepared ? 100 : (int) Math.min(99, percents / Math.max(1, heard.size())),
+        member.isPreparing() ? Time.MAX_TIME : sinceMs,
+        pushRates.values().stream().mapToLong(Integer::longValue).sum(),
+        prepared ? null : refusal(member, pushRates, watch, nowMs));
+  }
+
+  /** Only a rule that would lag for good is refused. One that might catch up gets its chance. */
+  private static @Nullable String refusal(
+      LaneRule member, Map<SiteId, Integer> pushRates, Watch watch, long nowMs) {
+    Map.Entry<SiteId, Integer> worst =
+        pushRates.entrySet().stream()
+            .filter(site -> site.getValue() > MOST_FROM_A_SITE)
+            .max(Map.Entry.comparingByValue())
+            .orElse(null);
+    watch.costlySinceMs = worst == null ? Time.MAX_TIME : Math.min(watch.costlySinceMs, nowMs);
+    long total = pushRates.values().stream().mapToLong(Integer::longValue).sum();
+    if (worst != null && nowMs - watch.costlySinceMs >= ESTIMATE_MS) {
+      return tooMany(worst.getValue(), worst.getKey().name(), MOST_FROM_A_SITE);
+    }
+    return total > MOST_FROM_ALL && isOverdue(member, nowMs)
+        ? tooMany(total, "all sites together", MOST_FROM_ALL)
+        : null;
+  }
+
+  private static String tooMany(long rate, String where, int limit) {
+    return String.format(
+        Locale.ROOT,
+        "it needs about %,d events a second from %s, and a rule may take %,d; narrow its WHERE, or raise its HAVING",
+        rate,
+        where,
+        limit);
+  }
+
+  private static boolean isOverdue(LaneRule member, long nowMs) {
+    return nowMs - member.fromMs() >= LONGEST_PREPARATION_MS;
   }
 
   /** Of a live version only the lag changes, so nothing is logged while it is on time. */

@@ -16,6 +16,7 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Roster;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
@@ -266,6 +267,35 @@ public final class ShardDispatcher {
     return environment.alertLog().ruleSet().readableSince(siteCatalog) <= catalogVersion;
   }
 
+  /**
+   * The least beat that a live rule has reached where it lags at this site, or the most there is.
+   */
+  long laggingBeat(SiteId site) {
+    long beat = Long.MAX_VALUE;
+    for (LaneEntry entry : lanes.values()) {
+      for (LaneRule rule : entry.lane.members()) {
+        beat =
+            rule.isPreparing()
+                ? beat
+                : Math.min(beat, entry.allowances.watermarkOf(rule, site).beat());
+      }
+    }
+    return beat;
+  }
+
+  /** Whether the site has yet to go through its cache for a live rule that is new to it. */
+  boolean isPreparingLiveRule(SiteId site) {
+    return lanes.values().stream()
+        .anyMatch(
+            entry ->
+                entry.lane.members().stream()
+                    .anyMatch(
+                        rule ->
+                            !rule.isPreparing()
+                                && entry.allowances.watermarkOf(rule, site).beat()
+                                    < topology.beatOf(rule.fromMs())));
+  }
+
   /** No verdict waits for a rule that is preparing, so that does not count. */
   boolean hasOpenedAllLanes(SiteId site) {
     return lanes.values().stream()
@@ -281,7 +311,9 @@ public final class ShardDispatcher {
   void add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
     statements += more.size();
     long begun = Shards.NONE;
-    boolean inBulk = more.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned);
+    boolean inBulk =
+        more.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned)
+            || isCatchUp(site, more);
     for (Statement statement : more) {
       if (statement instanceof Statement.Allowance allowance) {
         take(
@@ -301,6 +333,16 @@ public final class ShardDispatcher {
       }
     }
     withStatements |= begun;
+  }
+
+  /** A report for lagging rules ends with their watermarks. */
+  private boolean isCatchUp(SiteId site, List<Statement> report) {
+    if (report.isEmpty() || !(report.get(report.size() - 1) instanceof Statement.Allowance last)) {
+      return false;
+    }
+    LaneEntry entry = lanes.get(last.lane());
+    LaneRule rule = entry == null ? null : entry.lane.member(last.rule());
+    return entry != null && rule != null && entry.allowances.watermarkOf(rule, site).lags();
   }
 
   void rescan(long some, long fromMs, long sinceBeat) {
@@ -347,6 +389,13 @@ public final class ShardDispatcher {
     LaneRule rule = entry == null ? null : entry.lane.member(allowance.rule());
     if (entry == null || rule == null || !entry.lane.covers(site.name())) {
       return;
+    }
+    RuleWatermark watermark = entry.allowances.watermarkOf(rule, site);
+    if (!allowance.watermark().equals(watermark)) {
+      entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.watermark());
+      if (watermark.lags() && !allowance.watermark().lags()) {
+        onMoved();
+      }
     }
     Steps before = entry.allowances.of(rule, site);
     if (!Objects.equals(allowance.level(), before)) {

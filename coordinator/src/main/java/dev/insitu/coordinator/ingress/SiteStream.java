@@ -31,6 +31,11 @@ final class SiteStream {
   long changedMs = Time.MIN_TIME;
 
   /** The least time that the site has taken to begin an answer to a scan, by its present path. */
+
+  /** Of a site that is unheard, since when its gateway has reached it again. */
+  long backSinceMs;
+
+  /** The least time that the site has taken to begin an answer to a scan. */
   long leastRoundTripMs = Long.MAX_VALUE;
 
   int reconnections;

@@ -125,12 +125,7 @@ final class LaneEvaluator {
       if (key.abandonBackground(costly -> isAbandoned(costly) && isCoveredByGaps(key, costly))) {
         state.wake(key);
       }
-      boolean asked = key.fetch != null || !key.pulls.isEmpty();
-      if (key.waiting != null
-          && !key.awaitsLookup
-          && (key.needsWatermark
-              ? context.hasWatermark() || asked && !key.isAsking(context)
-              : key.needsBeat || !key.isAsking(context))) {
+      if (key.waiting != null && !key.awaitsLookup && key.mayGoOn(context)) {
         state.wake(key);
       }
     }
@@ -331,7 +326,15 @@ final class LaneEvaluator {
     key.waiting = Span.hull(decision.waiting(), key.waiting);
     key.pending = Span.hull(decision.pending(), key.pending);
     key.suspended = Span.hull(decision.suspended(), key.suspended);
-    key.needsBeat |= decision.needsBeat();
+    long awaitedBeat =
+        decision.needsBeat() && input.mayRaise() && context.lags(rule)
+            ? nextBeatOf(input)
+            : OpenKey.NO_BEAT;
+    if (awaitedBeat == OpenKey.NO_BEAT) {
+      key.needsBeat |= decision.needsBeat();
+    } else {
+      key.awaitedBeats.put(rule.id(), awaitedBeat);
+    }
     if (decision.cutShort()) {
       state.wake(key);
     }
@@ -344,7 +347,8 @@ final class LaneEvaluator {
       key.suspended = ends.hull(key.suspended);
     } else if (!then.hasWatermark()) {
       key.waiting = ends.hull(key.waiting);
-      key.needsWatermark = true;
+      key.awaitedBeats.put(rule.id(), EvaluationContext.NOT_YET + 1);
+      key.needsWatermark |= !context.hasWatermark();
     }
     if (key.pending != null && decision.pending() != null) {
       for (SiteId site : context.unheard()) {
@@ -371,6 +375,18 @@ final class LaneEvaluator {
         && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
+  }
+
+  /**
+   * The first beat after the watermark in which one of the known events was saved. A lagging rule
+   * may have very many keys that wait, and they must not be evaluated on every beat.
+   */
+  private static long nextBeatOf(KeyEvaluation.Input input) {
+    long asOfBeat = input.key().context().asOfBeat();
+    return input.key().events().stream()
+        .mapToLong(PushedEvent::savedBeat)
+        .filter(beat -> beat > asOfBeat)
+        .reduce(OpenKey.NO_BEAT, Math::min);
   }
 
   /**
@@ -422,6 +438,7 @@ final class LaneEvaluator {
     key.pending = null;
     key.needsBeat = false;
     key.needsWatermark = false;
+    key.awaitedBeats.clear();
     key.forgetAnsweredProposals();
 
     ends = ends == null ? null : ends.within(context.horizonMs(), Time.MAX_TIME - 1);

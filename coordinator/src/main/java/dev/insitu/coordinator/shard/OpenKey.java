@@ -112,6 +112,11 @@ final class OpenKey {
   /** Whether it was last evaluated without a watermark, when nothing can be ruled out for good. */
   boolean needsWatermark;
 
+  /**
+   * By the id of a rule that lags, the beat that its watermark must reach before any more is known.
+   */
+  final Map<Integer, Long> awaitedBeats = new LinkedHashMap<>(0);
+
   /** The last round of pulls of each rule that has one, by its id. */
   final Map<Integer, PullRound> pulls = new LinkedHashMap<>(0);
 
@@ -184,6 +189,12 @@ final class OpenKey {
     return open == null ? Time.MAX_TIME : open.firstMs();
   }
 
+  /** Whether it waits for its turn, or for the answers to an urgent pull. */
+  boolean isInProgress() {
+    return fresh != null
+        || waiting != null && pulls.values().stream().anyMatch(pull -> pull.plan.urgent());
+  }
+
   /** Whether an alert may be about to be raised, which rechecking must not hold up. */
   boolean defersRecheck(EvaluationContext context) {
     return waiting != null
@@ -192,6 +203,23 @@ final class OpenKey {
             || fetch != null
             || pulls.values().stream().anyMatch(pull -> pull.plan.urgent()))
         && Math.abs(context.nowMs() - recheckSinceMs) < Timeouts.ALERT_DEADLINE_MS / 2;
+  }
+
+  /** Whether a new beat, or a move of a watermark, may let its waiting ends go on. */
+  boolean mayGoOn(EvaluationContext context) {
+    boolean asked = fetch != null || !pulls.isEmpty();
+    if (asked && !isAsking(context)) {
+      return true;
+    } else if (needsWatermark) {
+      return context.hasWatermark();
+    }
+    for (Map.Entry<Integer, Long> awaited : awaitedBeats.entrySet()) {
+      LaneRule rule = context.lane().member(awaited.getKey());
+      if (rule == null || context.forRule(rule).asOfBeat() >= awaited.getValue()) {
+        return true;
+      }
+    }
+    return needsBeat || !asked && awaitedBeats.isEmpty();
   }
 
   /** Whether a request is out that its sites may still be expected to answer. */

@@ -62,6 +62,9 @@ final class PullRound {
     this.requests =
         new RequestRound(
             pulls(state, rule, context), plan.urgent(), tries, context.nowMs(), output);
+    if (context.lags(rule)) {
+      requests.expectQueueing();
+    }
   }
 
   static int answeredRounds(@Nullable PullRound last) {

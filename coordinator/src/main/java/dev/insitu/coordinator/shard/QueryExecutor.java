@@ -107,6 +107,12 @@ final class QueryExecutor {
   /** The first look starts the pull. Another is of no use until the sites have closed that time. */
   private void advance(KeyQuestion question) {
     EvaluationContext context = question.window.context();
+    if (context.lags(question.window.member)
+        && context.nowMs() - question.askedMs > Timeouts.ALERT_DEADLINE_MS / 2) {
+      question.answer.complete(
+          new KeyStatus(KeyStatus.Verdict.PENDING, 0, context.unheardNames(), true));
+      return;
+    }
     if (question.begun && context.asOfMs() < question.askedMs) {
       return;
     }

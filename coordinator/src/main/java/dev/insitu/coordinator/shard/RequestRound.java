@@ -20,7 +20,7 @@ final class RequestRound {
 
   private final Set<SiteId> unanswered = new HashSet<>();
   private final long askedMs;
-  private final long timeoutMs;
+  private long timeoutMs;
   private final int earlierTries;
   private boolean timedOut;
 
@@ -72,6 +72,11 @@ final class RequestRound {
     return last.isUnderWay(context)
         ? last
         : new RequestRound(fetches, true, last.tries(), context.nowMs(), output);
+  }
+
+  /** The sites answer at their own pace, so asking again soon would only fill their lines. */
+  void expectQueueing() {
+    timeoutMs = 2 * Request.LINGER_MS;
   }
 
   void answeredBy(SiteId site) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
@@ -32,6 +33,12 @@ final class ShardProcessor {
   private static final int STEPS_PER_TURN = 8;
 
   private static final int SCANNED_PER_TURN = 256;
+
+  /**
+   * A rescan waits while so many of its keys are in progress, and then opens as many again. That
+   * bounds the pulls which it puts on the sites' lines ahead of others.
+   */
+  private static final int RESCAN_WINDOW = 16;
 
   /** A lost site's events are written to the log while fewer than so many are on their way. */
   private static final int MOST_UNLOGGED = 64;
@@ -67,7 +74,11 @@ final class ShardProcessor {
 
   private long rescanSinceBeat = OpenKey.NO_BEAT;
   private @Nullable KeyScan rescan;
-  private @Nullable KeyScan lostSiteScan;
+
+  /** The keys that the rescan has opened, until they no longer wait for a turn or for answers. */
+  private final List<OpenKey> rescanned = new ArrayList<>();
+
+  private long rescannedMs; private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
   private double expiryCredit;
@@ -324,11 +335,14 @@ final class ShardProcessor {
 
   /** Goes on with the scans, and returns whether one could go further at once. */
   private boolean scan() {
-    if (rescan != null && !coverage.isLoading()) {
+    // A rule that is paused must not stop a rescan that another rule needs.
+    rescanned.removeIf(key -> !key.isInProgress() || nowMs - rescannedMs > Timeouts.ALERT_DEADLINE_MS);
+    if (rescan != null && !coverage.isLoading() && rescanned.size() < RESCAN_WINDOW) { rescannedMs = nowMs;
       if (rescan.advance(
           lanes,
-          SCANNED_PER_TURN,
-          (lane, key) -> lane.reopen(key, Span.from(rescanFromMs), rescanSinceBeat))) {
+          RESCAN_WINDOW,
+          (lane, key) ->
+              rescanned.add(lane.reopen(key, Span.from(rescanFromMs), rescanSinceBeat)))) {
         rescan = null;
         rescanFromMs = Time.MAX_TIME;
         rescanSinceBeat = OpenKey.NO_BEAT;

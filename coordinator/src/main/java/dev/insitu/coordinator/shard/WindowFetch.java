@@ -149,6 +149,7 @@ final class WindowFetch {
     SitePosition position = lane.context().positionOf(site);
     return !Shards.contains(position.recovering() | position.loading(), Shards.of(key))
         && lane.context().allowances().of(member, site) != null
+        && !lane.context().allowances().watermarkOf(member, site).lags()
         && !ceilings().containsKey(site);
   }
 

@@ -159,7 +159,7 @@ class ReportReceiverTest implements Workers {
 
   private void catchUpAfterTwoHours() {
     receive(4, TWO_HOURS_OF_BEATS + 1);
-    gaps.poll(false, TOPOLOGY.timeOf(FIRST_BEAT + TWO_HOURS_OF_BEATS + 1));
+    gaps.poll(false, dispatcher, TOPOLOGY.timeOf(FIRST_BEAT + TWO_HOURS_OF_BEATS + 1));
     proposer.flush();
   }
 

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Projection;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
@@ -73,6 +74,9 @@ public final class Plain {
       writeHead(out, ALLOWANCE, allowance);
       out.writeVarLong(allowance.rule());
       writeSteps(out, allowance.level());
+      out.writeSignedLong(allowance.watermark().beat());
+      out.writeVarLong(allowance.watermark().percent());
+      out.writeVarLong(allowance.watermark().pushRate());
     } else {
       writeHead(out, SURVEY, statement);
       out.writeVarLong(((Statement.Survey) statement).rule());
@@ -116,7 +120,12 @@ public final class Plain {
           new Statement.Lift(
               lane, in.readKey(), in.readVarInt(), in.readSignedLong(), in.readSignedLong());
       case RESTATE -> new Statement.Restate(lane, in.readKey(), readTerms(in));
-      case ALLOWANCE -> new Statement.Allowance(lane, in.readVarInt(), readSteps(in));
+      case ALLOWANCE ->
+          new Statement.Allowance(
+              lane,
+              in.readVarInt(),
+              readSteps(in),
+              new RuleWatermark(in.readSignedLong(), in.readVarInt(), in.readVarInt()));
       case SURVEY -> new Statement.Survey(lane, in.readVarInt(), in.readList(() -> readLevel(in)));
       default -> throw new WireException("unknown kind of statement");
     };

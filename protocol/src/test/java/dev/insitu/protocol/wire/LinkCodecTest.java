@@ -277,7 +277,7 @@ class LinkCodecTest {
     } else if (message instanceof Message.Reports reports) {
       return reports.statements().stream().filter(Statement.OfKey.class::isInstance).count();
     } else if (message instanceof Message.Requests batch) {
-      return batch.requests().stream().filter(one -> !(one instanceof Request.Tally)).count();
+      return batch.requests().stream().filter(Request.OfKey.class::isInstance).count();
     } else if (message instanceof Message.Restatements restated) {
       return restated.statements().stream().filter(Statement.OfKey.class::isInstance).count();
     } else if (message instanceof Message.PendingAnswer answer) {

@@ -12,6 +12,7 @@ import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Seat;
 import dev.insitu.protocol.SlotSet;
 import dev.insitu.protocol.Statement;
@@ -208,7 +209,14 @@ final class Samples {
               lane(),
               text(),
               new Terms(steps(), few(() -> new Terms.OfRule(lane(), steps(), steps()))));
-      case 5 -> new Statement.Allowance(lane(), lane(), steps());
+      case 5 ->
+          new Statement.Allowance(
+              lane(),
+              lane(),
+              steps(),
+              flag()
+                  ? RuleWatermark.current(integer())
+                  : new RuleWatermark(time(), level(), integer()));
       case 6 -> new Statement.Survey(lane(), lane(), few(this::level));
       case 7 -> {
         List<Value> values = values();
@@ -235,7 +243,8 @@ final class Samples {
       case 0 -> new Request.Pull(lane(), text(), lane(), time(), time(), level(), integer());
       case 1 -> new Request.Shrink(lane(), text(), level());
       case 2 -> new Request.Rest(lane(), text(), lane(), time(), time());
-      default -> new Request.Tally(lane(), lane(), integer());
+      default ->
+          flag() ? new Request.Tally(lane(), lane(), integer()) : new Request.Pause(lane(), lane());
     };
   }
 

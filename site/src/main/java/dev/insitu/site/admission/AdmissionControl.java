@@ -31,7 +31,7 @@ public final class AdmissionControl {
   /** A batch is saved whole, so one with more load than this could not be on time even alone. */
   private static final Load LARGEST = new Load((long) (0.6 * UNITS_PER_SECOND), 40_000);
 
-  /** The source that rescans for new rules are charged to. */
+  /** The source that rescans for lower allowances are charged to. */
   private static final int RESCANS = 0;
 
   public enum Verdict {
@@ -45,6 +45,8 @@ public final class AdmissionControl {
   private final FairQueue pushes;
   private final HeavySources heavy = new HeavySources();
   private final List<Charge> unshared = new ArrayList<>();
+  private final double firstRulePace;
+  private double mostRulePace = FEWEST_SITE_PUSHES;
   private boolean hasRoomForRules = true;
   private long polledMs;
   private long inBeatMs;
@@ -53,6 +55,7 @@ public final class AdmissionControl {
     beatMs = topology.beatMs();
     double share = USUAL_CLUSTER_PUSHES / topology.sites().size();
     pushes = new FairQueue(Math.max(FEWEST_SITE_PUSHES, share));
+    firstRulePace = Math.max(FEWEST_SITE_PUSHES / 16, share);
   }
 
   /** Into how many batches this load must be split, if any of them is ever to be admitted. */
@@ -111,8 +114,8 @@ public final class AdmissionControl {
   }
 
   /**
-   * Whether a rescan of the held events may go on. What a new rule finds there competes for the
-   * link and the coordinators like the events of one more source.
+   * Whether the rescan for a lower allowance may go on. What it finds competes for the link and the
+   * coordinators like the events of one more source.
    */
   public boolean admitsRescan() {
     return hasRoomForRules && pushes.admits(RESCANS, 1);
@@ -120,6 +123,21 @@ public final class AdmissionControl {
 
   public void chargeRescan(int statements) {
     pushes.add(RESCANS, statements);
+  }
+
+  /** The statements a second with which a site begins to catch up on the rules that lag. */
+  public double firstRulePace() {
+    return firstRulePace;
+  }
+
+  /** The most that this pace grows to. It is about a third of what a line of 1 Mbit/s carries. */
+  public double mostRulePace() {
+    return mostRulePace;
+  }
+
+  /** A simulation lowers it, to make rules lag on little traffic. */
+  public void setMostRulePace(double statementsPerSecond) {
+    mostRulePace = statementsPerSecond;
   }
 
   public boolean hasRoomForRules() {

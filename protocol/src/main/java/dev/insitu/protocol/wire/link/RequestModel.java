@@ -23,7 +23,7 @@ final class RequestModel extends BatchModel<Request> {
           new Shrink(0, "", 0),
           new Rest(0, "", 0, 0, 0),
           new Request.Fetch(0, "", 0, 0, false));
-  private static final List<Request> UNKEYED = List.of(new Tally(0, 0, 0));
+  private static final List<Request> UNKEYED = List.of(new Tally(0, 0, 0), new Request.Pause(0, 0));
 
   private static final int PULL = 0;
   private static final int SHRINK = 1;
@@ -108,6 +108,8 @@ final class RequestModel extends BatchModel<Request> {
           rule(REST, lane, -1, rest.rule()),
           start(REST, rest.fromMs()),
           end(REST, lane, rest.untilMs()));
+    } else if (given instanceof Request.Pause pause) {
+      return new Request.Pause(lane, rule(TALLY, lane, -1, pause.rule()));
     }
     Tally tally = (Tally) given;
     return new Tally(

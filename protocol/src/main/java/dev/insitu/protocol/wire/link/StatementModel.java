@@ -2,6 +2,7 @@ package dev.insitu.protocol.wire.link;
 
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Statement.Allowance;
 import dev.insitu.protocol.Statement.Claim;
@@ -76,6 +77,8 @@ final class StatementModel extends BatchModel<Statement> {
   private final StepsModel steps;
   private final NumberModel sizes;
   private final NumberModel rules;
+  private final FlagModel lags;
+  private final NumberModel watermarks;
   private int lastRule;
   private long closedBeat;
 
@@ -92,6 +95,8 @@ final class StatementModel extends BatchModel<Statement> {
     this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, FIELDS * LANE_CONTEXTS);
     this.steps = new StepsModel(coder, ALLOWED + 1);
     this.sizes = new NumberModel(coder, FIELDS);
+    this.lags = new FlagModel(coder, 1);
+    this.watermarks = new NumberModel(coder, 3);
     this.rules = new NumberModel(coder, 2 * FIELDS * LANE_CONTEXTS);
   }
 
@@ -182,7 +187,8 @@ final class StatementModel extends BatchModel<Statement> {
       return new Allowance(
           lane,
           rule(Field.ALLOWANCE, lane, allowance.rule()),
-          steps.code(ALLOWED, nowMs, allowance.level()));
+          steps.code(ALLOWED, nowMs, allowance.level()),
+          watermark(allowance.watermark()));
     }
     Survey survey = (Survey) given;
     return new Survey(
@@ -190,6 +196,16 @@ final class StatementModel extends BatchModel<Statement> {
         rule(Field.SURVEY, lane, survey.rule()),
         sizes.list(
             Field.SURVEY.ordinal(), survey.levels(), 0, one -> level(Field.SURVEY, lane, one)));
+  }
+
+  private RuleWatermark watermark(RuleWatermark given) {
+    int pushRate = (int) watermarks.code(0, given.pushRate());
+    return lags.code(0, given.lags())
+        ? new RuleWatermark(
+            watermarks.near(1, closedBeat, given.beat()),
+            (int) watermarks.code(2, given.percent()),
+            pushRate)
+        : RuleWatermark.current(pushRate);
   }
 
   /** Most limits are just what was asked for, or go down to nothing. */

@@ -1,0 +1,90 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Request;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Makes rules give way when this coordinator is overloaded, by telling the sites to pause them. A
+ * rule that lags already is paused at the first sign. One that keeps up is paused only if it {@link
+ * LaneRule#mayLag} and is plainly the cause. Each owner of shards decides for itself, and a pause
+ * runs out unless it is repeated.
+ */
+public final class RulePauser {
+  /** Rules stop filling the memory before sources are refused for it. */
+  private static final double MOST_MEMORY = 0.9;
+
+  /** A delay that ends sooner than this is not laid on a rule that keeps up. */
+  private static final int LASTING_ROUNDS = 3;
+
+  private final AlertProposer proposer;
+  private Map<String, Long> workBefore = Map.of();
+  private int roundsBehind;
+
+  public RulePauser(AlertProposer proposer) {
+    this.proposer = proposer;
+  }
+
+  /**
+   * Ends a round of a few beats. While shards are loading, that is taken to be what delays keys.
+   */
+  public void endRound(
+      OverloadDetector.Overload overload,
+      boolean loading,
+      ShardDispatcher shards,
+      SiteRouter router,
+      long nowMs) {
+    roundsBehind = overload.behind() && !loading ? roundsBehind + 1 : 0;
+    boolean shortOfMemory = overload.memoryShare() > MOST_MEMORY;
+    Optional<String> cause =
+        costliest(shards.stats()).filter(rule -> shortOfMemory || roundsBehind >= LASTING_ROUNDS);
+    for (EvaluationContext context : shards.contexts(nowMs)) {
+      for (LaneRule rule : context.lane().members()) {
+        String name = rule.rule().name();
+        boolean lags = context.lags(rule);
+        boolean isCause = proposer.isFull(name) || cause.filter(name::equals).isPresent();
+        if (isCause && (lags || rule.mayLag(nowMs) && rule.untilMs() > nowMs)) {
+          pause(context, rule, context.covered().stream(), router);
+        } else if (lags) {
+          Collection<SiteId> sites =
+              overload.behind() || shortOfMemory ? context.covered() : overload.lateSites();
+          pause(
+              context,
+              rule,
+              sites.stream().filter(site -> context.allowances().watermarkOf(rule, site).lags()),
+              router);
+        }
+      }
+    }
+  }
+
+  private static void pause(
+      EvaluationContext context, LaneRule rule, Stream<SiteId> sites, SiteRouter router) {
+    Request pause = new Request.Pause(context.lane().id(), rule.id());
+    sites.filter(context::hears).forEach(site -> router.request(site, pause, true));
+  }
+
+  /** The rule that did over half of the last round's work, if one did. */
+  private Optional<String> costliest(List<ShardStats> shards) {
+    Map<String, Long> total = new HashMap<>();
+    shards.forEach(
+        shard -> shard.workByRule().forEach((rule, work) -> total.merge(rule, work, Long::sum)));
+    Map<String, Long> recent = new HashMap<>(total);
+    recent.replaceAll((rule, work) -> Math.max(0, work - workBefore.getOrDefault(rule, 0L)));
+    workBefore = total;
+    long all = recent.values().stream().mapToLong(Long::longValue).sum();
+    return recent.entrySet().stream()
+        .filter(rule -> 2 * rule.getValue() > all)
+        .map(Map.Entry::getKey)
+        .findAny();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a report that holds only the work of a lane's lagging rules. Such reports go between the
+ * beats and the answers, and are short, so that nothing which is due waits long behind one.
+ */
+final class CatchUpReport implements Rescanner.Report {
+  /** A 1 Mbit/s line carries so many statements in about 50 ms. */
+  private static final int MOST_NOTES = 512;
+
+  private final SiteState state;
+  private final LaneCache cache;
+  private final List<RuleFilter> enforced;
+  private final WorkSlice slice = new WorkSlice();
+  private final List<Note> notes = new ArrayList<>();
+
+  /** What is said of a key takes effect only with the report, so it can't be opened twice. */
+  private final Set<String> opened = new HashSet<>();
+
+  CatchUpReport(SiteState state, LaneCache cache, List<RuleFilter> enforced) {
+    this.state = state;
+    this.cache = cache;
+    this.enforced = enforced;
+  }
+
+  /** Pulls come first, since coordinators hold their keys open. */
+  List<Note> write(List<RuleFilter> lagging) {
+    lagging.forEach(this::answerPulls);
+    Rescanner.advance(
+        state, cache, lagging.stream().map(rule -> rule.backlog().rescan).toList(), this, slice);
+    for (RuleFilter rule : lagging) {
+      notes.add(new Note.Said(rule.endCatchUpReport()));
+    }
+    return notes;
+  }
+
+  private void answerPulls(RuleFilter rule) {
+    for (Iterator<Request.Pull> pulls = rule.backlog().pulls();
+        pulls.hasNext() && hasRoomFor(rule) && !slice.isOver(); ) {
+      Request.Pull pull = pulls.next();
+      KeyFilter filter = open(pull.key());
+      if (filter != null) {
+        pulls.remove();
+        new Responder(cache, enforced, filter, state.closedMs()).pull(rule, pull);
+        close(filter);
+        List<RuleState> charged = List.of(rule.state());
+        filter.events().from(Time.MAX_TIME).forEach(saved -> slice.charge(saved.event(), charged));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable KeyFilter open(String key) {
+    return opened.add(key) ? new KeyFilter(cache, enforced, key, state.closedMs()) : null;
+  }
+
+  @Override
+  public void close(KeyFilter filter) {
+    filter.finish(notes);
+  }
+
+  @Override
+  public boolean hasRoomFor(RuleFilter rule) {
+    return notes.size() < MOST_NOTES && rule.mayGoOnCatchingUp();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves some {@link Rescan}s of one lane on by one report's share. Rules that have come equally far
+ * share the reading of events and keys. Most keys have no history, so it finds them among the
+ * events.
+ */
+final class Rescanner {
+  /** The report that is being written. */
+  interface Report {
+    /** The key's filter, or null if the report has already finished with that key. */
+    @Nullable KeyFilter open(String key);
+
+    /** The key's filter has been told all that it must check. */
+    void close(KeyFilter filter);
+
+    boolean hasRoomFor(RuleFilter rule);
+  }
+
+  private final SiteState state;
+  private final LaneCache cache;
+  private final Report report;
+  private final WorkSlice slice;
+  private final List<Rescan> running;
+  private final List<Rescan> due = new ArrayList<>();
+  private final List<RuleState> dueRules = new ArrayList<>();
+
+  private Rescanner(
+      SiteState state, LaneCache cache, List<Rescan> rescans, Report report, WorkSlice slice) {
+    this.state = state;
+    this.cache = cache;
+    this.report = report;
+    this.slice = slice;
+    this.running = new ArrayList<>(rescans);
+  }
+
+  static void advance(
+      SiteState state, LaneCache cache, List<Rescan> rescans, Report report, WorkSlice slice) {
+    if (!rescans.isEmpty()) {
+      new Rescanner(state, cache, rescans, report, slice).run();
+    }
+  }
+
+  private void run() {
+    state
+        .store()
+        .scan(
+            cache.lane().stream(),
+            running.stream().mapToLong(Rescan::nextSeq).min().orElseThrow(),
+            state.closedSeq(),
+            running.stream().mapToLong(rescan -> rescan.rule.rule().untilMs()).max().orElseThrow(),
+            this::visit);
+    running.forEach(rescan -> rescan.advanceTo(state.closedSeq()));
+  }
+
+  private boolean visit(SavedEvent saved) {
+    due.clear();
+    dueRules.clear();
+    boolean reached = false;
+    for (Rescan rescan : running) {
+      reached |= rescan.nextSeq() <= saved.seq() && !rescan.isDone(state.closedSeq());
+      if (rescan.needs(saved)) {
+        due.add(rescan);
+        dueRules.add(rescan.rule.state());
+      }
+    }
+    if (!reached || slice.isOver()) {
+      stop(List.copyOf(running), saved.seq());
+      return false;
+    }
+    slice.charge(saved.event(), dueRules);
+    if (!due.isEmpty() && cache.lane().hasKey(saved.event())) {
+      String key = cache.lane().keyOf(saved.event());
+      if (due.stream().anyMatch(rescan -> isInDoubt(rescan.rule, key, saved))) {
+        check(key, saved);
+      }
+    }
+    return true;
+  }
+
+  private boolean isInDoubt(RuleFilter rule, String key, SavedEvent saved) {
+    return rule.rule().isRelevant(saved.event())
+        && (!cache.isSurelyUnder(rule.state(), rule.allowance(), key, saved.event().time())
+            || wasPushedEarlier(rule, cache.find(key), saved));
+  }
+
+  private void check(String key, SavedEvent first) {
+    stop(due.stream().filter(rescan -> !report.hasRoomFor(rescan.rule)).toList(), first.seq());
+    KeyFilter filter = due.isEmpty() ? null : report.open(key);
+    if (filter == null) {
+      stop(List.copyOf(due), first.seq());
+      return;
+    }
+    boolean mention = false;
+    for (Rescan rescan : due) {
+      long fromMs = first.event().time();
+      for (SavedEvent saved : filter.events().from(fromMs - rescan.rule.rule().withinMs() + 1)) {
+        if (rescan.needs(saved)) {
+          rescan.markChecked(saved.seq());
+          fromMs = Math.min(fromMs, saved.event().time());
+          mention |= wasPushedEarlier(rescan.rule, filter.history(), saved);
+        }
+      }
+      filter.recheckFrom(rescan.rule, fromMs);
+      filter.events().measure(rescan.rule.state(), state.closedMs());
+    }
+    filter.events().from(Time.MAX_TIME).forEach(saved -> slice.charge(saved.event(), dueRules));
+    if (mention) {
+      filter.say(
+          new Statement.Claim(
+              cache.lane().id(), key, Statement.ALL_RULES, Time.MIN_TIME, Level.NONE));
+    }
+    report.close(filter);
+  }
+
+  /**
+   * Events that were pushed before a rule joined count for it, but were never evaluated under it.
+   * An empty claim has them looked at.
+   */
+  private static boolean wasPushedEarlier(
+      RuleFilter rule, @Nullable KeyHistory history, SavedEvent saved) {
+    return history != null
+        && rule.lags()
+        && saved.savedAtMs() <= rule.state().openedMs()
+        && history.isKnownTo(rule.rule(), saved.seq());
+  }
+
+  private void stop(List<Rescan> some, long seq) {
+    some.forEach(rescan -> rescan.advanceTo(seq));
+    running.removeAll(some);
+    due.removeAll(some);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.RuleWatermark;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The work that a site owes for a rule that lags: events to check, and pulls to answer. */
+final class RuleBacklog {
+  /** A coordinator repeats a pull that gets no answer, so any beyond these can be dropped. */
+  private static final int MOST_PULLS = 1 << 15;
+
+  /** The site's rate of events is measured over so many seconds. */
+  private static final int RATE_SECONDS = 4;
+
+  final Rescan rescan;
+  private final SiteState site;
+
+  /** The latest for each key. */
+  private final Map<String, Request.Pull> pulls = new LinkedHashMap<>();
+
+  private long pushes;
+
+  RuleBacklog(SiteState site, RuleFilter rule, long fromSeq) {
+    this.site = site;
+    this.rescan =
+        new Rescan(rule, rule.rule().fromMs() - rule.rule().withinMs(), fromSeq, Long.MAX_VALUE);
+  }
+
+  void add(Request.Pull pull) {
+    if (pulls.size() < MOST_PULLS) {
+      pulls.put(pull.key(), pull);
+    }
+  }
+
+  /** The pulls that wait, the oldest first. Whoever answers one removes it. */
+  Iterator<Request.Pull> pulls() {
+    return pulls.values().iterator();
+  }
+
+  void countPush() {
+    pushes++;
+  }
+
+  boolean isEmpty() {
+    return pulls.isEmpty() && rescan.isDone(site.closedSeq());
+  }
+
+  /**
+   * Events that expire are passed over, which moves the watermark even of a rule that stands still.
+   */
+  RuleWatermark watermark() {
+    rescan.advanceTo(site.store().firstSeq());
+    SavedEvent next = rescan.isDone(site.closedSeq()) ? null : site.store().get(rescan.nextSeq());
+    return new RuleWatermark(
+        next == null ? site.closedBeat() : site.topology().beatOf(next.savedAtMs()) - 1,
+        rescan.percent(site.closedSeq()),
+        pushRate());
+  }
+
+  int pushRate() {
+    long recent =
+        site.closedSeq() - site.store().firstSavedAfter(site.closedMs() - 1000L * RATE_SECONDS);
+    double share = Math.min(1, (double) pushes / Math.max(1, rescan.covered()));
+    return (int) (share * recent / RATE_SECONDS);
+  }
+}

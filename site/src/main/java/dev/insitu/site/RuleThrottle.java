@@ -1,0 +1,128 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Time;
+import dev.insitu.site.admission.AdmissionControl;
+import java.util.List;
+
+/**
+ * Bounds what the leader says for the rules that {@link LaneRule#mayLag}, counted in statements, so
+ * that they leave the line and the coordinators to the other rules.
+ *
+ * <p>While such rules keep up, they share one leaky bucket, and the costliest fall behind when it
+ * overflows. Rules that lag share a pace equally. It starts low, since all sites begin a new rule
+ * at once, grows while it is used, and is halved whenever a coordinator pauses a rule.
+ */
+final class RuleThrottle {
+  /** The share of the highest pace that the rules which keep up may take together. */
+  private static final double LIVE_SHARE = 2.0 / 3;
+
+  private static final double BURST_SECONDS = 2;
+  private static final double GROWTH_PER_SECOND = 1.5;
+
+  /** The pace never falls under this share of the highest. */
+  private static final double LEAST_SHARE = 1.0 / 100;
+
+  /** A pause outlasts the round in which a coordinator would repeat it. */
+  private static final long PAUSE_MS = 1_500;
+
+  /**
+   * A lagging rule gathers its pace for so long before it makes a report, and for twice that at
+   * most.
+   */
+  private static final double GATHER_SECONDS = 0.25;
+
+  /** One rule's part. */
+  static final class Account {
+    /** What it has in the leaky bucket. */
+    private double level;
+
+    /** What it may still say while it lags. */
+    private double tokens;
+
+    private long pausedUntilMs = Time.MIN_TIME;
+  }
+
+  private final AdmissionControl admission;
+  private List<Account> live = List.of();
+  private double level;
+  private double pace;
+  private double gathered;
+  private long nowMs;
+  private long cutMs = Time.MIN_TIME;
+  private long limitedMs = Time.MIN_TIME;
+
+  RuleThrottle(AdmissionControl admission) {
+    this.admission = admission;
+    this.pace = admission.firstRulePace();
+  }
+
+  /** Lets time pass for the accounts of all rules that keep up, and of all that lag. */
+  void poll(List<Account> keepingUp, List<Account> lagging, long timeMs) {
+    double seconds = Math.max(0, Math.min(timeMs - nowMs, 1_000)) / 1000.0;
+    nowMs = timeMs;
+    live = keepingUp;
+    double most = admission.mostRulePace();
+    double before = live.stream().mapToDouble(account -> account.level).sum();
+    level = Math.max(0, before - LIVE_SHARE * most * seconds);
+    live.forEach(account -> account.level *= level == 0 ? 0 : level / before);
+    if (lagging.isEmpty()) {
+      pace = nowMs - limitedMs > 60 * PAUSE_MS ? admission.firstRulePace() : pace;
+    } else if (nowMs - limitedMs < PAUSE_MS && nowMs - cutMs > PAUSE_MS) {
+      pace *= StrictMath.pow(GROWTH_PER_SECOND, seconds);
+    }
+    pace = Math.min(pace, most);
+    double each = pace / Math.max(1, lagging.size());
+    for (Account account : lagging) {
+      account.level = 0;
+      account.tokens = Math.min(account.tokens + each * seconds, 2 * GATHER_SECONDS * each);
+    }
+    gathered = GATHER_SECONDS * each;
+  }
+
+  /** Pays for statements of a rule that keeps up. */
+  void chargeLive(Account account, double statements) {
+    account.level += statements;
+    level += statements;
+  }
+
+  void chargeLagging(Account account, double statements) {
+    account.tokens -= statements;
+    limitedMs = account.tokens <= 0 ? nowMs : limitedMs;
+  }
+
+  /** Whether a rule that keeps up must fall behind. Its part of the bucket is then freed. */
+  boolean overflows(Account account) {
+    boolean overflows =
+        level > BURST_SECONDS * LIVE_SHARE * admission.mostRulePace()
+            && live.stream().allMatch(other -> other.level <= 2 * account.level);
+    if (overflows) {
+      level -= account.level;
+      account.level = 0;
+    }
+    return overflows;
+  }
+
+  /** Whether a lagging rule has gathered enough to be worth a report. */
+  boolean mayStart(Account account) {
+    return account.tokens >= gathered && mayGoOn(account);
+  }
+
+  boolean mayGoOn(Account account) {
+    return account.tokens > 0 && !isPaused(account);
+  }
+
+  boolean isPaused(Account account) {
+    return nowMs < account.pausedUntilMs;
+  }
+
+  /** Several coordinators may say so in the same round, which halves the pace only once. */
+  void pause(Account account) {
+    account.pausedUntilMs = nowMs + PAUSE_MS;
+    limitedMs = nowMs;
+    if (nowMs - cutMs > PAUSE_MS / 2) {
+      cutMs = nowMs;
+      pace = Math.max(LEAST_SHARE * admission.mostRulePace(), pace / 2);
+    }
+  }
+}
