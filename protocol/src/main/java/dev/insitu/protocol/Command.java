@@ -56,10 +56,27 @@ public sealed interface Command {
 
   record Exhibit(long seq, Event event) {}
 
-  /** Matches that end in this span and involve this site may have been missed. */
-  record Gap(String site, long fromMs, long untilMs, long raisedAtMs) implements Published {
-    /** In place of a site: the log itself was restored or emptied, and may have lost records. */
+  /**
+   * Matches that end in this span and involve this site may have been missed.
+   *
+   * @param rule empty, unless only this rule's matches are meant. Such a gap also makes the log
+   *     drop the rule's versions that had ended by the end of the span.
+   */
+  record Gap(String site, long fromMs, long untilMs, long raisedAtMs, String rule)
+      implements Published {
+    /**
+     * In place of a site. Without a rule, the log was restored or emptied, and may have lost
+     * records.
+     */
     public static final String ALL_SITES = "*";
+
+    public Gap(String site, long fromMs, long untilMs, long raisedAtMs) {
+      this(site, fromMs, untilMs, raisedAtMs, "");
+    }
+
+    public boolean concerns(String name) {
+      return rule.isEmpty() || rule.equals(name);
+    }
   }
 
   /**

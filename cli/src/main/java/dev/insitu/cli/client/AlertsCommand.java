@@ -107,15 +107,18 @@ public final class AlertsCommand implements Callable<Integer> {
     String type = record.get("type").asText();
     if (type.equals("gap")) {
       output.line(
-          (record.get("site").asText().equals(Gap.ALL_SITES)
-                  ? "%1$-7s %2$-20s %3$-9s the log was restored or emptied; records since %5$s may be lost"
-                  : "%-7s %-20s %-9s matches at %s since %s may be missing")
+          (record.has("rule")
+                  ? "%1$-7s %2$-20s %3$-9s matches of %6$s since %5$s may be missing"
+                  : record.get("site").asText().equals(Gap.ALL_SITES)
+                      ? "%1$-7s %2$-20s %3$-9s the log was restored or emptied; records since %5$s may be lost"
+                      : "%-7s %-20s %-9s matches at %s since %s may be missing")
               .formatted(
                   record.get("offset"),
                   Output.time(record.get("until").asLong()),
                   type,
                   record.get("site").asText(),
-                  Output.time(record.get("from").asLong())));
+                  Output.time(record.get("from").asLong()),
+                  record.path("rule").asText()));
       return;
     }
     List<String> unheard = record.get("unheard").valueStream().map(JsonNode::asText).toList();

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects records of the alert log. Both bounds are inclusive, and apply to an alert's window end.
  *
- * @param withGaps whether to select the gaps whose spans overlap the bounds. A gap has no rule or
- *     key, and may hide a match of any.
+ * @param withGaps whether to select the gaps whose spans overlap the bounds. A gap may hide a match
+ *     of any key, and of any rule unless it names one.
  */
 public record AlertFilter(
     @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
@@ -27,7 +27,9 @@ public record AlertFilter(
           && overlaps(alert.endMs(), alert.endMs());
     }
     Command.Gap gap = (Command.Gap) record;
-    return withGaps && overlaps(gap.fromMs(), gap.untilMs());
+    return withGaps
+        && (rule == null || gap.concerns(rule))
+        && overlaps(gap.fromMs(), gap.untilMs());
   }
 
   boolean overlaps(long firstMs, long lastMs) {

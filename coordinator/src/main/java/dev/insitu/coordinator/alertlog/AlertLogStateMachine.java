@@ -315,7 +315,12 @@ public final class AlertLogStateMachine {
         publish(batch, alert);
       }
     } else if (command instanceof Command.Gap gap) {
-      publish(batch, gap);
+      if (gap.rule().isEmpty()) {
+        publish(batch, gap);
+      } else if (rulebook.abandon(gap)) {
+        records.append(batch, gap);
+        rulebook.save(batch);
+      }
     } else if (command instanceof Command.Owed debt) {
       if (debt.fromMs() < owedFromMs(debt.site())) {
         owed.put(batch, debt.site(), debt);

@@ -213,6 +213,20 @@ final class Rulebook {
     }
   }
 
+  /**
+   * Drops the retired versions that a rule's gap stands for, and returns whether there were any.
+   */
+  boolean abandon(Command.Gap gap) {
+    Predicate<LaneSpec.Member> covered =
+        member -> member.untilMs() <= gap.untilMs() && ruleOf(member).name().equals(gap.rule());
+    boolean any = lanes.members().anyMatch(covered);
+    if (any) {
+      lanes.remove(covered);
+      publish(catalog.changedMs());
+    }
+    return any;
+  }
+
   void refilter(Command.Refilter change) {
     LaneSpec.Member old = lanes.member(change.lane(), change.rule()).orElse(null);
     if (old != null

@@ -36,6 +36,9 @@ public final class RuleSupervisor {
 
   private static final long PROGRESS_EVERY_MS = 2_000;
 
+  /** A deleted rule that lags by more than this, so long after its end, leaves a gap instead. */
+  private static final long DELETED_RULE_PATIENCE_MS = 10_000;
+
   /** A rule that needs more events a second than this from one site could never catch up there. */
   private static final int MOST_FROM_A_SITE = 4_000;
 
@@ -94,10 +97,43 @@ public final class RuleSupervisor {
             && nowMs < member.untilMs()
             && running.add(id)) {
           supervise(context, member, version, watches.computeIfAbsent(id, unused -> new Watch()));
+        } else if (isHopeless(context, member, rule == null || rule.current() == null)
+            && running.add(id)) {
+          abandon(context, member, watches.computeIfAbsent(id, unused -> new Watch()));
         }
       }
     }
     watches.keySet().retainAll(running);
+  }
+
+  /**
+   * Whether a version that has ended is to give up its backlog. Whoever deletes a rule wants its
+   * cost to end. One that was replaced goes on for as long as its windows are evaluated.
+   */
+  private static boolean isHopeless(EvaluationContext context, LaneRule member, boolean deleted) {
+    return context.nowMs() - member.untilMs()
+            > (deleted ? DELETED_RULE_PATIENCE_MS : Time.LATEST_MS)
+        && context.allowances().laggingBeat(member, context.unheard())
+            < Math.floorDiv(context.nowMs() - DELETED_RULE_PATIENCE_MS, context.beatMs());
+  }
+
+  /** The gap also covers the late events that the rule's earlier versions were held for. */
+  private void abandon(EvaluationContext context, LaneRule member, Watch watch) {
+    if (watch.ticket == null || watch.ticket.isDone()) {
+      String name = member.rule().name();
+      long firstMs =
+          shards.contexts(context.nowMs()).stream()
+              .flatMap(lane -> lane.lane().members().stream())
+              .filter(other -> other.rule().name().equals(name))
+              .mapToLong(LaneRule::fromMs)
+              .reduce(member.fromMs(), Math::min);
+      long behindMs = context.allowances().laggingBeat(member, Set.of()) * context.beatMs();
+      long fromMs = Math.max(Math.max(0, firstMs), behindMs - Time.KEPT_MS);
+      watch.ticket =
+          proposer.propose(
+              new Command.Gap(
+                  Command.Gap.ALL_SITES, fromMs, member.untilMs(), context.nowMs(), name));
+    }
   }
 
   private void supervise(

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
@@ -78,7 +78,8 @@ final class ShardProcessor {
   /** The keys that the rescan has opened, until they no longer wait for a turn or for answers. */
   private final List<OpenKey> rescanned = new ArrayList<>();
 
-  private long rescannedMs; private @Nullable KeyScan lostSiteScan;
+  private long rescannedMs;
+  private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
   private double expiryCredit;
@@ -336,8 +337,10 @@ final class ShardProcessor {
   /** Goes on with the scans, and returns whether one could go further at once. */
   private boolean scan() {
     // A rule that is paused must not stop a rescan that another rule needs.
-    rescanned.removeIf(key -> !key.isInProgress() || nowMs - rescannedMs > Timeouts.ALERT_DEADLINE_MS);
-    if (rescan != null && !coverage.isLoading() && rescanned.size() < RESCAN_WINDOW) { rescannedMs = nowMs;
+    rescanned.removeIf(
+        key -> !key.isInProgress() || nowMs - rescannedMs > Timeouts.ALERT_DEADLINE_MS);
+    if (rescan != null && !coverage.isLoading() && rescanned.size() < RESCAN_WINDOW) {
+      rescannedMs = nowMs;
       if (rescan.advance(
           lanes,
           RESCAN_WINDOW,

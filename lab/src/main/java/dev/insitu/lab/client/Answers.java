@@ -39,7 +39,8 @@ public final class Answers {
           record.path("site").asText(),
           record.path("from").asLong(),
           record.path("until").asLong(),
-          raisedAtMs);
+          raisedAtMs,
+          record.path("rule").asText(""));
     }
     return new Command.Alert(
         type.equals("revision"),

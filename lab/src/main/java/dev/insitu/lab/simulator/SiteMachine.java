@@ -6,6 +6,7 @@ import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.Site;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 
 /** A simulated member of a site. */
@@ -14,6 +15,7 @@ final class SiteMachine extends Machine {
 
   private Site site;
   private boolean retrying;
+  private OptionalDouble mostRulePace = OptionalDouble.empty();
 
   SiteMachine(String name, String location, World world, ModelLog log) {
     super(name, location, world, world.topology, log);
@@ -22,6 +24,12 @@ final class SiteMachine extends Machine {
 
   Site site() {
     return site;
+  }
+
+  /** It holds through restarts. */
+  void setMostRulePace(double statementsPerSecond) {
+    mostRulePace = OptionalDouble.of(statementsPerSecond);
+    site.admission().setMostRulePace(statementsPerSecond);
   }
 
   boolean isReady() {
@@ -51,6 +59,7 @@ final class SiteMachine extends Machine {
   @Override
   void boot() {
     site = newSite();
+    mostRulePace.ifPresent(this::setMostRulePace);
     retrying = false;
     Processor processor = processor();
     if (processor == null) {

@@ -73,6 +73,10 @@ final class Stage {
   }
 
   void save(String site, List<String> callers, double premium, long timeMs) {
+    world.sites.get(site).get(0).save(BatchCodec.encode(batch(site, callers, premium, timeMs)));
+  }
+
+  Batch batch(String site, List<String> callers, double premium, long timeMs) {
     List<Event> events =
         callers.stream()
             .map(
@@ -80,11 +84,7 @@ final class Stage {
                     new Event(
                         timeMs, site, List.of(new Value.Text(caller), new Value.Chance(premium))))
             .toList();
-    world
-        .sites
-        .get(site)
-        .get(0)
-        .save(BatchCodec.encode(new Batch(world.script.streams().get(0), null, 0, events)));
+    return new Batch(world.script.streams().get(0), null, 0, events);
   }
 
   CoordinatorMachine active() {

@@ -31,6 +31,9 @@ public final class RecordJson {
     } else if (record instanceof Command.Gap gap) {
       json.writeStringField("type", "gap");
       json.writeStringField("site", gap.site());
+      if (!gap.rule().isEmpty()) {
+        json.writeStringField("rule", gap.rule());
+      }
       json.writeNumberField("from", gap.fromMs());
       json.writeNumberField("until", gap.untilMs());
       json.writeNumberField("raised_at", gap.raisedAtMs());

@@ -55,7 +55,7 @@ function gapRow(gap) {
   return html(
     "div",
     { class: "row" },
-    span("bad", gap.site === "*" ? "The log has lost records" : `Gap at ${gap.site}`),
+    span("bad", gap.rule ? `Gap in ${gap.rule}` : gap.site === "*" ? "The log has lost records" : `Gap at ${gap.site}`),
     span("note", clock(gap.raised_at)),
     span("note", `Matches from ${when(gap.from)} to ${when(gap.until)} may be missing.`),
   );

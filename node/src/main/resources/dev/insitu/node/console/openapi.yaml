@@ -108,8 +108,8 @@ paths:
         Without `from`, reading starts at the oldest record. An offset that retention has removed
         gets 410, and the problem's `first` is the oldest that is left. One greater than the next to
         be written gets 416. Offsets jump ahead after a restore. `next` passes over the
-        records that don't match. A gap may hide a match of any rule and key, so it is left out only
-        if its span lies outside `since` and `until`.
+        records that don't match. A gap may hide a match of any key, so it is left out only
+        if its span lies outside `since` and `until`, or it names another rule.
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:
@@ -350,7 +350,7 @@ components:
         next: {type: integer}
     Record:
       type: object
-      description: A gap has site, from and until; an alert or a revision has the others.
+      description: A gap has site, from, until and perhaps rule; an alert or a revision has the others.
       required: [offset, type, raised_at]
       properties:
         offset: {type: integer}

@@ -82,6 +82,7 @@ public final class CommandCodec {
         time(gap.fromMs());
         time(gap.untilMs());
         time(gap.raisedAtMs());
+        name(gap.rule());
       } else if (command instanceof Command.Found found) {
         out.writeByte(FOUND);
         name(found.voter());
@@ -247,7 +248,7 @@ public final class CommandCodec {
       return switch (in.readByte()) {
         case ALERT -> alert(false);
         case REVISION -> alert(true);
-        case GAP -> new Command.Gap(name(), time(), time(), time());
+        case GAP -> new Command.Gap(name(), time(), time(), time(), name());
         case FOUND ->
             new Command.Found(
                 name(),

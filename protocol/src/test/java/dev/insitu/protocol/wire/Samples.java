@@ -259,7 +259,7 @@ final class Samples {
       case 12 -> new Command.Restored(random.nextInt(1 << 30), time());
       case 10 -> new Command.PutStream(stream(), time());
       case 11 -> new Command.Recover(catalog(), time(), time());
-      case 0 -> new Command.Gap(text(), time(), time(), time());
+      case 0 -> new Command.Gap(text(), time(), time(), time(), text());
       case 1 ->
           new Command.Found(
               text(), integer(), oneOf(Plan.values()), few(this::stream), texts(), time());

@@ -1,0 +1,234 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.RuleStatus.State;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.site.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rule that matches every call gives way, while an ordinary fraud must be alerted on time. */
+class LaggingRuleTest {
+  private static final String SLIP =
+      "CREATE RULE slip ON calls PARTITION BY caller WITHIN 10 MINUTES HAVING COUNT(*) >= 1;";
+
+  /** The statements a second that a site makes for a rule that lags. */
+  private static final int PACE = 30;
+
+  private final Stage stage = new Stage(Stage.RULES);
+  private final List<String> phones = new ArrayList<>();
+  private int canaries;
+
+  @BeforeEach
+  void slowDown() {
+    stage
+        .world
+        .sites
+        .values()
+        .forEach(members -> members.forEach(member -> member.setMostRulePace(PACE)));
+  }
+
+  @Test
+  void itLagsAloneAndThenCatchesUp() {
+    install(SLIP);
+    callFor(10, 100);
+
+    assertThat(state("slip")).isEqualTo(State.LAGGING);
+    assertThat(state("busy")).isEqualTo(State.LIVE);
+    assertThat(slipped()).isNotEmpty().hasSizeLessThan(phones.size() / 2);
+
+    stage.pass(120_000);
+    assertThat(state("slip")).isEqualTo(State.LIVE);
+    assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void itsBacklogOutlivesTheSitesLeaderAndTheCoordinators() {
+    install(SLIP);
+    callFor(10, 100);
+    stage.world.sites.get("s0").forEach(Machine::kill);
+    stage.world.sites.get("s0").forEach(Machine::start);
+    stage.restartCoordinators();
+
+    stage.pass(180_000);
+    assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+  }
+
+  @Test
+  void itsKeysAreNotCalledClear() {
+    install(SLIP);
+    callFor(10, 100);
+    CoordinatorMachine machine = stage.active();
+    var status =
+        machine.coordinator().keyStatus("slip", phones.get(phones.size() - 1), machine.nowMs());
+    stage.pass(1_800);
+
+    assertThat(status)
+        .isCompletedWithValue(new KeyStatus(KeyStatus.Verdict.PENDING, 0, List.of(), true));
+  }
+
+  @Test
+  void itsEventsAreNotChargedToTheirSource() {
+    install(SLIP);
+    Batch batch = stage.batch("s0", newPhones(1_000), 0, stage.active().nowMs());
+
+    assertThat(stage.world.sites.get("s0").get(0).site().estimate(batch, 0).load().pushes())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapStandsForWhatExpiresFirst(boolean coordinatorsAreDown) {
+    install(SLIP);
+    stage.pass(Time.LATEST_MS - 300_000);
+    long timeMs = stage.active().nowMs() - Time.LATEST_MS + 400_000;
+    stage.world.sites.get("s0").forEach(member -> member.setMostRulePace(1));
+    stage.save("s0", newPhones(1_000), 0, timeMs);
+    stage.pass(300_000);
+    assertThat(stage.gaps()).isEmpty();
+    if (coordinatorsAreDown) {
+      stage.world.coordinators.forEach(Machine::kill);
+      stage.pass(1_200_000);
+      stage.world.coordinators.forEach(Machine::start);
+    }
+    stage.pass(1_500_000);
+
+    assertThat(slipped()).hasSizeLessThan(phones.size());
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap -> gap.site().equals("s0") && gap.fromMs() <= timeMs && timeMs < gap.untilMs());
+  }
+
+  @Test
+  void deletingItEndsItsCostAndLeavesAGap() {
+    install(SLIP);
+    long startMs = stage.active().nowMs();
+    callFor(20, 100);
+    long endMs = stage.active().nowMs();
+    submit(new Command.DeleteRule("slip", endMs));
+    stage.pass(15_000);
+    int alerted = slipped().size();
+    stage.pass(60_000);
+
+    assertThat(slipped()).hasSize(alerted).hasSizeLessThan(phones.size());
+    assertThat(stage.gaps())
+        .singleElement()
+        .matches(
+            gap -> gap.rule().equals("slip") && gap.fromMs() <= startMs && gap.untilMs() == endMs);
+  }
+
+  @Test
+  void replacingItLosesNoMatch() {
+    install(SLIP);
+    callFor(20, 100);
+    install(SLIP.replace(">= 1", ">= 50"));
+    stage.pass(240_000);
+
+    assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void aRuleThatCouldNeverCatchUpIsRefusedAndTheOldVersionStays() {
+    install(SLIP.replace(">= 1", ">= 50"));
+    stage.save("s0", newPhones(20_000), 0, stage.active().nowMs());
+    stage.pass(1_000);
+    submit(new Command.PutRule(SLIP, stage.active().nowMs()));
+    callFor(14, 5_000);
+
+    assertThat(state("slip")).isEqualTo(State.REFUSED);
+    assertThat(status("slip").refusal()).contains("events a second from s0");
+    assertThat(status("slip").live().number()).isEqualTo(1);
+    assertThat(slipped()).isEmpty();
+  }
+
+  @Test
+  void aRuleWithALongBacklogGoesLiveWithinAMinuteAndLags() {
+    stage.save("s0", newPhones(5_000), 0, stage.active().nowMs());
+    stage.pass(10_000);
+    submit(new Command.PutRule(SLIP, stage.active().nowMs()));
+    stage.pass(50_000);
+    assertThat(state("slip")).isEqualTo(State.PREPARING);
+    assertThat(status("slip").next().progress().percent()).isBetween(34, 98);
+
+    stage.pass(12_000);
+    assertThat(state("slip")).isEqualTo(State.LAGGING);
+  }
+
+  @Test
+  void aCoordinatorThatIsShortOfMemoryPausesIt() {
+    stage.world.budgetBytes = 60_000;
+    stage.restartCoordinators();
+    stage.pass(5_000);
+    install(SLIP);
+    callFor(300, 10);
+
+    assertThat(state("slip")).isEqualTo(State.LAGGING);
+    assertThat(
+            stage.active().coordinator().stats().stream()
+                .mapToLong(ShardStats::totalHeldBytes)
+                .sum())
+        .isLessThan(90_000);
+  }
+
+  /** Each second, so many new phones make one harmless call, and a canary makes a match. */
+  private void callFor(int seconds, int rate) {
+    for (int second = 0; second < seconds; second++) {
+      String canary = "canary" + canaries++;
+      stage.save("s0", newPhones(rate), 0, stage.active().nowMs());
+      stage.save("s0", List.of(canary), 0.9, stage.active().nowMs());
+      stage.save("s1", List.of(canary), 0.9, stage.active().nowMs());
+      stage.pass(1_000);
+      assertThat(stage.alerts().stream().filter(alert -> alert.rule().equals("busy")))
+          .hasSizeGreaterThanOrEqualTo(canaries - 1);
+    }
+  }
+
+  private List<String> newPhones(int count) {
+    List<String> some =
+        IntStream.range(phones.size(), phones.size() + count).mapToObj(i -> "+" + i).toList();
+    phones.addAll(some);
+    return some;
+  }
+
+  private List<String> slipped() {
+    return stage.alerts().stream()
+        .filter(alert -> alert.rule().equals("slip"))
+        .map(Command.Alert::key)
+        .filter(key -> key.startsWith("+"))
+        .toList();
+  }
+
+  private void install(String rule) {
+    submit(new Command.PutRule(rule, stage.active().nowMs()));
+    stage.pass(5_000);
+  }
+
+  private void submit(Command command) {
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(command)));
+  }
+
+  private State state(String rule) {
+    return status(rule).state();
+  }
+
+  private RuleStatus status(String rule) {
+    CoordinatorMachine machine = stage.active();
+    return machine.coordinator().ruleStatuses(machine.nowMs()).orElseThrow().stream()
+        .filter(status -> status.name().equals(rule))
+        .findFirst()
+        .orElseThrow();
+  }
+}
