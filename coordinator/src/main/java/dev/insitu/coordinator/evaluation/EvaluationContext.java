@@ -79,9 +79,14 @@ public record EvaluationContext(
     return beat < asOfBeat ? asOf(beat, unheard) : this;
   }
 
-  /** Whether some heard site has yet to open the rule, or has a backlog for it. */
+  /** Whether some heard site has a backlog for the rule. */
   public boolean lags(LaneRule rule) {
-    return isOpening(rule) || allowances.laggingBeat(rule, unheard) < Long.MAX_VALUE;
+    return allowances.laggingBeat(rule, unheard) < Long.MAX_VALUE;
+  }
+
+  /** Whether the rule has the lane's watermark. */
+  public boolean keepsUp(LaneRule rule) {
+    return !isOpening(rule) && !lags(rule);
   }
 
   /** Whether some heard site has yet to open the rule. */

@@ -189,7 +189,7 @@ public final class RuleSupervisor {
         sinceMs = Math.min(sinceMs, Math.min(behindSinceMs, nowMs));
       }
     }
-    boolean prepared = !context.lags(member) && !(member.isPreparing() && shards.isRescanning());
+    boolean prepared = context.keepsUp(member) && !(member.isPreparing() && shards.isRescanning());
     return new Assessment(
         prepared ? 100 : (int) Math.min(99, percents / Math.max(1, heard.size())),
         member.isPreparing() ? Time.MAX_TIME : sinceMs,

@@ -30,12 +30,10 @@ final class SiteStream {
   boolean heard = true;
   long changedMs = Time.MIN_TIME;
 
-  /** The least time that the site has taken to begin an answer to a scan, by its present path. */
-
   /** Of a site that is unheard, since when its gateway has reached it again. */
   long backSinceMs;
 
-  /** The least time that the site has taken to begin an answer to a scan. */
+  /** The least time that the site has taken to begin an answer to a scan, by its present path. */
   long leastRoundTripMs = Long.MAX_VALUE;
 
   int reconnections;

@@ -327,7 +327,7 @@ final class LaneEvaluator {
     key.pending = Span.hull(decision.pending(), key.pending);
     key.suspended = Span.hull(decision.suspended(), key.suspended);
     long awaitedBeat =
-        decision.needsBeat() && input.mayRaise() && context.lags(rule)
+        decision.needsBeat() && input.mayRaise() && !context.keepsUp(rule)
             ? nextBeatOf(input)
             : OpenKey.NO_BEAT;
     if (awaitedBeat == OpenKey.NO_BEAT) {

@@ -62,7 +62,8 @@ final class PullRound {
     this.requests =
         new RequestRound(
             pulls(state, rule, context), plan.urgent(), tries, context.nowMs(), output);
-    if (context.lags(rule)) {
+    // A site that has yet to open the rule drops its pulls.
+    if (context.lags(rule) && !context.isOpening(rule)) {
       requests.expectQueueing();
     }
   }

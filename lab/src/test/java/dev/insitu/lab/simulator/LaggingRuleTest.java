@@ -173,7 +173,10 @@ class LaggingRuleTest {
     stage.restartCoordinators();
     stage.pass(5_000);
     install(SLIP);
-    callFor(300, 10);
+    for (int second = 0; second < 300; second++) {
+      stage.save("s0", newPhones(15), 0, stage.active().nowMs());
+      stage.pass(1_000);
+    }
 
     assertThat(state("slip")).isEqualTo(State.LAGGING);
     assertThat(

@@ -216,7 +216,7 @@ final class Samples {
               steps(),
               flag()
                   ? RuleWatermark.current(integer())
-                  : new RuleWatermark(time(), level(), integer()));
+                  : new RuleWatermark(instant(), level(), integer()));
       case 6 -> new Statement.Survey(lane(), lane(), few(this::level));
       case 7 -> {
         List<Value> values = values();
