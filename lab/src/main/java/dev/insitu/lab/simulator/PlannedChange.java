@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param rule what is put under the name, or null to delete it
  */
 public record PlannedChange(long atMs, String name, @Nullable Rule rule) {
-  private static final String TRIAL = "trial";
 
   public static PlannedChange put(long atMs, Rule rule) {
     return new PlannedChange(atMs, rule.name(), rule);
@@ -35,13 +34,14 @@ public record PlannedChange(long atMs, String name, @Nullable Rule rule) {
       long atMs = (step + 1) * intervalMs;
       int round = step / 5;
       Rule copied = rules.get(round % rules.size());
+      String copy = copied.name() + "_trial";
       Rule other = rules.get(rules.size() - 1 - round % Math.max(1, rules.size() - 1));
       changes.add(
           switch (step % 5) {
-            case 0, 2 -> put(atMs, variant(script, copied, TRIAL, step));
+            case 0, 2 -> put(atMs, variant(script, copied, copy, step));
             case 1 -> put(atMs, variant(script, rules.get(0), rules.get(0).name(), step));
             case 3 -> put(atMs, variant(script, other, other.name(), step));
-            default -> delete(atMs, TRIAL);
+            default -> delete(atMs, copy);
           });
     }
     return changes;
