@@ -41,7 +41,7 @@ above the limit and nothing was ever cut. Last, even an admitted batch is 3,000 
 A site keeps no weights, so it reads a key's events again when a bound is passed or a pull comes. For 133,000 events of one key that
 stopped the site for seconds. Cutting the answers into rounds of 8,192 events made it worse, as every round read them all: ordinary
 alerts took 7.5 s. Now such a key is never added up again (`GiantKey`), and they took 1.2 s, though on a quieter machine. The price is
-that a key with over about 30,000 events in one site's window has its new events pushed once its claim is used up.
+that a key with over about 30,000 events in one site's window has its new events pushed once its claim is used up, or [left at the site](flooding-keys.md) if they are many.
 
 ## When is the filter late?
 
@@ -89,5 +89,4 @@ becomes heavy too. The refusal lasts for 10 s after a coordinator's last word, w
 ## What it does not do
 
 - A key whose events all arrive in the same reports as a flood, at one site or at the same several, waits its turn among the flood's keys.
-- A new rule reads each key in doubt in one piece. A giant key under a costly predicate can stop its site for seconds, once.
 - The load is estimated from at most 32 events of a batch, and claims are not counted in it.

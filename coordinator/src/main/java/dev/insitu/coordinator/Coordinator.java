@@ -23,6 +23,7 @@ import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.query.QueryClient;
 import dev.insitu.coordinator.query.QueryServer;
+import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
@@ -70,6 +71,7 @@ public final class Coordinator {
   private final Network network;
   private final AlertLogStateMachine alertLog;
   private final AlertProposer proposer;
+  private final MemoryBudget memory;
   private final Queue<ShardOutput> outputs = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
 
@@ -102,7 +104,7 @@ public final class Coordinator {
       Topology topology,
       Script script,
       Plan plan,
-      long budgetBytes,
+      MemoryBudget memory,
       Network network,
       AlertLogStateMachine alertLog,
       AlertProposer proposer,
@@ -112,6 +114,7 @@ public final class Coordinator {
     this.network = network;
     this.alertLog = alertLog;
     this.proposer = proposer;
+    this.memory = memory;
     sites = new SiteIds(topology);
     liveness = new LivenessTracker(node, topology, network);
     view = liveness.view();
@@ -119,12 +122,12 @@ public final class Coordinator {
     dispatcher =
         new ShardDispatcher(
             topology,
-            new ShardEnvironment(sites, alertLog, proposer, workers, outputs::add),
+            new ShardEnvironment(sites, alertLog, proposer, workers, memory, outputs::add),
             streams);
     gaps = new GapTracker(topology, alertLog, proposer, streams);
     planner = new FilterPlanner(sites, alertLog, proposer);
     supervisor = new RuleSupervisor(alertLog, proposer, dispatcher);
-    overload = new OverloadDetector(budgetBytes, topology, sites);
+    overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
     recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
@@ -365,6 +368,7 @@ public final class Coordinator {
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =
         alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
+    memory.update(dispatcher.stats());
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauser.endRound(load, recovery.loading() != Shards.NONE, dispatcher, router, nowMs);

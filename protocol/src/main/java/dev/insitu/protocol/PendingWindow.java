@@ -7,7 +7,7 @@ import java.util.List;
  * A window that may be a hit, and has no verdict yet.
  *
  * @param waitingFor the sites that must return first
- * @param evaluating whether its key is costly, and is still being evaluated in the background
+ * @param evaluating whether its key is costly, and is still being gathered or evaluated
  */
 public record PendingWindow(
     String rule,

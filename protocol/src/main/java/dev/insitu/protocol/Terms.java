@@ -31,6 +31,16 @@ public record Terms(Steps shared, List<OfRule> own) {
       return claimed.max(allowance).min(limit);
     }
 
+    /**
+     * The first instant from which the ceiling is unlimited all the way to this one, or {@link
+     * Time#MAX_TIME} if it is not unlimited there.
+     */
+    public long unlimitedSince(long timeMs) {
+      return claimed.at(timeMs) < Level.UNLIMITED || limit.at(timeMs) < Level.UNLIMITED
+          ? Time.MAX_TIME
+          : Math.max(claimed.start(claimed.stepAt(timeMs)), limit.start(limit.stepAt(timeMs)));
+    }
+
     /** No more than the ceiling is at any instant from this one on. */
     public int lowestCeiling(Steps allowance, long fromMs) {
       return Math.min(

@@ -47,6 +47,11 @@ final class CatchUpReport implements Rescanner.Report {
     for (Iterator<Request.Pull> pulls = rule.backlog().pulls();
         pulls.hasNext() && hasRoomFor(rule) && !slice.isOver(); ) {
       Request.Pull pull = pulls.next();
+      if (GiantKey.is(cache, rule.state(), pull.key(), pull.fromMs())) {
+        // The key has grown while the pull waited. Its repeat will be answered in slices.
+        pulls.remove();
+        continue;
+      }
       KeyFilter filter = open(pull.key());
       if (filter != null) {
         pulls.remove();

@@ -41,6 +41,12 @@ final class KeyFilter {
    */
   private final List<RuleFilter> claimants = new ArrayList<>(0);
 
+  /** For each rule, unlimited over the window ends that hold an event which was deferred. */
+  private final Map<RuleFilter, Steps> deferred = new HashMap<>(0);
+
+  /** How many more events this report may push unasked. */
+  private int room;
+
   private boolean light = true;
 
   private Terms terms;
@@ -55,6 +61,7 @@ final class KeyFilter {
     this.events = new KeyEvents(cache, key, nowMs);
     this.pushes = new Pushes(lane, history, events);
     this.terms = history.terms;
+    this.room = cache.floods().room(key);
   }
 
   KeyHistory history() {
@@ -85,6 +92,14 @@ final class KeyFilter {
     recheckFromMs.merge(rule, timeMs, Math::min);
   }
 
+  /** Leaves an event unweighed and unsent, and lifts the ceilings of all windows that hold it. */
+  void defer(RuleFilter rule, long timeMs) {
+    long untilMs =
+        Time.ceil(Math.min(timeMs + rule.rule().withinMs(), cache.index().newestMs() + 1));
+    deferred.put(
+        rule, deferred.getOrDefault(rule, Steps.NONE).set(timeMs, untilMs, Level.UNLIMITED));
+  }
+
   void say(Statement.OfKey statement) {
     terms = terms.after(statement);
     said.add(statement);
@@ -104,6 +119,9 @@ final class KeyFilter {
       if (!fresh.isEmpty() && rule.keepUp()) {
         fromMs = Math.min(fromMs, admit(rule, fresh));
       }
+      if (fromMs < Time.MAX_TIME && isFree(rule, fromMs, cache.index().newestMs())) {
+        fromMs = Time.MAX_TIME;
+      }
       if (fromMs < Time.MAX_TIME
           && !recheckFromMs.containsKey(rule)
           && GiantKey.is(cache, rule.state(), history.key, fromMs)) {
@@ -115,11 +133,28 @@ final class KeyFilter {
       } else if (fromMs < Time.MAX_TIME) {
         enforce(rule, Math.max(fromMs, nowMs - Time.KEPT_MS - rule.rule().withinMs()));
       }
+      liftDeferred(rule);
     }
 
     claimants.forEach(rule -> rule.chargeClaim(1.0 / claimants.size(), light));
     pushes.addTo(notes, rules);
     said.forEach(statement -> notes.add(new Note.Said(statement)));
+  }
+
+  /** Whether the ceiling is unlimited from one instant to another, both included. */
+  private boolean isFree(RuleFilter rule, long firstMs, long lastMs) {
+    return terms.of(rule.id()).unlimitedSince(lastMs) <= firstMs;
+  }
+
+  private void liftDeferred(RuleFilter rule) {
+    Steps spans = deferred.getOrDefault(rule, Steps.NONE);
+    for (int step = 0; step < spans.size(); step++) {
+      if (spans.level(step) > Level.NONE && !isFree(rule, spans.start(step), spans.end(step) - 1)) {
+        say(
+            new Statement.Lift(
+                lane.id(), history.key, rule.id(), spans.start(step), spans.end(step)));
+      }
+    }
   }
 
   /**
@@ -290,7 +325,15 @@ final class KeyFilter {
     return window.weight() - Level.weight(ceiling) > 16 * unsent.weight(heaviest) ? last : heaviest;
   }
 
+  /** A key that floods has the event deferred instead, unless a request calls for it. */
   private void push(RuleFilter rule, SavedEvent saved) {
+    if (!recheckFromMs.containsKey(rule) && !pushes.has(saved.seq())) {
+      if (room == 0) {
+        defer(rule, saved.event().time());
+        return;
+      }
+      room--;
+    }
     pushes.add(rule, saved, terms.of(rule.id()).limit().at(saved.event().time()) == Level.NONE);
   }
 }

@@ -28,6 +28,9 @@ final class KeyHistories {
 
   private static final int SENT_BYTES = 24;
 
+  /** A key with more pushed events than this has them sorted by time too. */
+  private static final int MOST_UNSORTED = 4096;
+
   /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
   static final int SLOTS_PER_BUCKET = 4096;
 
@@ -62,16 +65,27 @@ final class KeyHistories {
     return historyBytes;
   }
 
-  void markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
+  KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
     history.mention(nowMs, saved.event().time());
     history.markSent(
         saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
+    if (history.sentByTime == null && history.sentCount() > MOST_UNSORTED) {
+      SeqsByTime byTime = new SeqsByTime();
+      for (long seq : history.sentSeqs()) {
+        SavedEvent sent = store.get(seq);
+        if (sent != null) {
+          byTime.add(seq, sent.event().time());
+        }
+      }
+      history.sentByTime = byTime;
+    }
     if (history.load != null) {
       history.load.forgetRecurring();
     }
     historyBytes += SENT_BYTES;
+    return history;
   }
 
   List<Note> restate(Lane lane, String key, long[] seqs) {

@@ -36,6 +36,9 @@ final class KeyHistory {
 
   private @Nullable Long2ObjectMap<Sent> sent;
 
+  /** The same events, once they are too many to read for each fetch. */
+  @Nullable SeqsByTime sentByTime;
+
   // When a report last mentioned the key, when one last did so late, and how late at most.
   private long mentionedMs = Time.MIN_TIME;
   private long mentionedLateMs = Time.MIN_TIME;
@@ -92,7 +95,9 @@ final class KeyHistory {
     oldestSentMs = Math.min(oldestSentMs, timeMs);
     newestSentMs = Math.max(newestSentMs, timeMs);
     sent = sent == null ? new Long2ObjectOpenHashMap<>(2) : sent;
-    sent.put(seq, how);
+    if (sent.put(seq, how) == null && sentByTime != null) {
+      sentByTime.add(seq, timeMs);
+    }
   }
 
   /** Forgets the events with lower numbers, and the terms before an instant. */
@@ -101,6 +106,10 @@ final class KeyHistory {
     if (sent != null) {
       sent.keySet().removeIf((long pushed) -> pushed < seq);
       sent = sent.isEmpty() ? null : sent;
+      sentByTime = sent == null ? null : sentByTime;
+      if (sentByTime != null) {
+        sentByTime.forgetBefore(seq);
+      }
       oldestSentMs = sent == null ? Time.MAX_TIME : oldestSentMs;
       newestSentMs = sent == null ? Time.MIN_TIME : newestSentMs;
     }

@@ -103,17 +103,45 @@ final class KeyIndex {
     return weight;
   }
 
-  /** The numbers of all the key's events in a span of time, among others, the highest first. */
-  LongList candidates(String key, long fromMs, long untilMs) {
+  /** The numbers of the key's events in a span of time, among others: so many of the highest. */
+  LongList candidates(String key, long fromMs, long untilMs, int most) {
     link();
     long hash = hash(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
       if (tables.get(i).oldestMs < untilMs) {
-        tables.get(i).collect(hash, found);
+        tables.get(i).collect(hash, 0, most, found);
       }
     }
     return found;
+  }
+
+  /** The numbers of all the key's events in a range, among others, the highest first. */
+  LongList numbered(String key, long fromSeq, long untilSeq) {
+    link();
+    long hash = hash(key);
+    LongList found = new LongArrayList();
+    for (int i = tables.size() - 1; i >= 0 && tables.get(i).lastSeq >= fromSeq; i--) {
+      if (tables.get(i).firstSeq < untilSeq) {
+        tables.get(i).collect(hash, fromSeq, Integer.MAX_VALUE, found);
+      }
+    }
+    found.removeIf((long seq) -> seq >= untilSeq);
+    return found;
+  }
+
+  /** The first number of the last table that begins before this one, or 0. */
+  long tableStartBefore(long seq) {
+    return tables.stream()
+        .mapToLong(table -> table.firstSeq)
+        .filter(first -> first < seq)
+        .max()
+        .orElse(0);
+  }
+
+  /** No event of any key is later. */
+  long newestMs() {
+    return tables.isEmpty() ? Time.MIN_TIME : tables.get(tables.size() - 1).newestMs;
   }
 
   /** No event from this instant on has a lower number than the one returned. */

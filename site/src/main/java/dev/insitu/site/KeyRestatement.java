@@ -47,7 +47,13 @@ final class KeyRestatement {
     long[] seqs =
         history == null
             ? new long[0]
-            : between(state, history.sentSeqs(), firstMs, fetch.untilMs());
+            : between(
+                state,
+                history.sentByTime == null
+                    ? history.sentSeqs()
+                    : history.sentByTime.latestBefore(fetch.untilMs(), MOST_FETCHED),
+                firstMs,
+                fetch.untilMs());
     if (seqs.length > MOST_FETCHED) {
       long[] times = Arrays.stream(seqs).map(seq -> timeOf(state, seq)).sorted().toArray();
       firstMs = times[times.length - MOST_FETCHED];

@@ -70,8 +70,10 @@ final class KeyTable {
     return Float.intBitsToFloat(word(bucketOf(hash) + 1));
   }
 
-  void collect(long hash, LongList found) {
-    for (int place = word(bucketOf(hash)); place != 0; ) {
+  /** Adds the numbers from {@code fromSeq} on, the highest first, until the list has so many. */
+  void collect(long hash, long fromSeq, int most, LongList found) {
+    for (int place = word(bucketOf(hash));
+        place != 0 && firstSeq + place > fromSeq && found.size() < most; ) {
       int link = word(place - 1);
       if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0) {
         found.add(firstSeq + place - 1);

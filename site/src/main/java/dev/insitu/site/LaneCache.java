@@ -37,6 +37,7 @@ final class LaneCache {
   private final LaneIndex index;
   private final Map<Integer, RuleState> rules = new TreeMap<>();
   private final KeyHistories histories;
+  private final FloodingKeys floods;
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
   private List<RuleState> ruleList = List.of();
   private EventWeigher weigher = new EventWeigher(List.of(), 0);
@@ -46,11 +47,12 @@ final class LaneCache {
   private long indexed;
   private int slots;
 
-  LaneCache(Lane lane, EventStore store, Tape tape, long closedSeq) {
+  LaneCache(Lane lane, EventStore store, Tape tape, long closedSeq, FloodLimits limits) {
     this.lane = lane;
     this.store = store;
     this.index = new LaneIndex(store, tape, lane, closedSeq);
     this.histories = new KeyHistories(store);
+    this.floods = new FloodingKeys(limits, lane.plan());
     update(lane);
   }
 
@@ -107,6 +109,10 @@ final class LaneCache {
 
   @Nullable RuleState rule(int id) {
     return rules.get(id);
+  }
+
+  FloodingKeys floods() {
+    return floods;
   }
 
   LaneIndex index() {
@@ -194,6 +200,9 @@ final class LaneCache {
       history.lastSeenMs = Math.max(history.lastSeenMs, event.time());
       if (load != null) {
         load.countEvent();
+      }
+      if (isNew) {
+        floods.onNewEvent(history, event, ruleList);
       }
     }
     // A key that has a load is too busy for its bucket to show more.
@@ -331,8 +340,12 @@ final class LaneCache {
     history.mention(startMs, Time.MAX_TIME);
   }
 
-  void markPushed(SavedEvent saved, Note.Pushed pushed, long nowMs) {
-    histories.markPushed(lane.keyOf(saved.event()), saved, pushed, nowMs);
+  /** The event is new if no earlier report has accounted for it. */
+  void markPushed(SavedEvent saved, Note.Pushed pushed, boolean isNew, long nowMs) {
+    KeyHistory history = histories.markPushed(lane.keyOf(saved.event()), saved, pushed, nowMs);
+    if (isNew) {
+      floods.onPushed(history);
+    }
   }
 
   /** All that the site has said of a key: its pushed events from an instant on, then its terms. */
@@ -343,6 +356,7 @@ final class LaneCache {
   /** Does one beat's share of forgetting what has expired. */
   void sweep(long nowMs) {
     index.sweep(nowMs);
+    floods.advanceTo(nowMs);
     histories.sweep(lane, floorMs(nowMs), nowMs);
   }
 

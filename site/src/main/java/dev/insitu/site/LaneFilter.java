@@ -35,12 +35,16 @@ final class LaneFilter {
   /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
   private static final int WITHDRAWN_KEYS = 512;
 
+  /** A sampled key's events are counted up to this many. */
+  private static final int MOST_COUNTED = 4_096;
+
   private final SiteState state;
   private final LaneCache cache;
   private final AdmissionControl admission;
   private final RuleThrottle throttle;
   private final Map<Integer, RuleFilter> rules = new TreeMap<>();
   private final Map<String, KeyFilter> keys = new LinkedHashMap<>();
+  private final List<PacedAnswers.Slice> slices = new ArrayList<>();
 
   /** Rules that each cost less than pushing all their events may together cost more. */
   private FilterStrategy together;
@@ -59,6 +63,11 @@ final class LaneFilter {
     this.accounted = cache.indexed();
   }
 
+  /** Has the next report give this answer. */
+  void answer(PacedAnswers.Slice slice) {
+    slices.add(slice);
+  }
+
   /**
    * What the site must say of this lane now.
    *
@@ -71,6 +80,10 @@ final class LaneFilter {
     doubtNewEvents();
     cache.unchecked().keySet().forEach(this::filterOf);
     serve(requests, urgent);
+    for (PacedAnswers.Slice slice : slices) {
+      RuleFilter rule = Objects.requireNonNull(rules.get(slice.pull().rule()));
+      GiantKey.answer(cache, rule, filterOf(slice.pull().key()), slice);
+    }
     for (KeyHistory history : visited) {
       if (isIdle(history) && !enforced.isEmpty()) {
         responder(history.key).release();
@@ -307,10 +320,12 @@ final class LaneFilter {
               : 0;
     }
 
+    int paced = slices.stream().mapToInt(slice -> slice.events().size()).sum();
+    slices.clear();
     together.record(
         cache.indexed() - accounted,
         requests,
-        pushes,
+        Math.max(0, pushes - paced),
         claims,
         notes.size() - pushes - claims,
         state.closedMs());
@@ -346,8 +361,7 @@ final class LaneFilter {
       String key = lane.keyOf(event);
       KeyHistory history = cache.find(key);
       if (history == null || history.terms.shared().last() == Level.NONE) {
-        LongList seqs =
-            cache.index().candidates(key, fromMs - FilterStrategy.HORIZON_MS, Time.MAX_TIME);
+        LongList seqs = cache.index().newest(key, fromMs - FilterStrategy.HORIZON_MS, MOST_COUNTED);
         long recent = seqs.longStream().filter(other -> other >= fromSeq).count();
         double keysLikeIt = (double) stride / Math.max(1, recent);
         unclaimed += keysLikeIt;

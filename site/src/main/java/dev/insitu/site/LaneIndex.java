@@ -155,7 +155,27 @@ final class LaneIndex {
 
   /** The numbers of all the key's events in a span of time, among others, the highest first. */
   LongList candidates(String key, long fromMs, long untilMs) {
-    return index.candidates(key, fromMs, untilMs);
+    return index.candidates(key, fromMs, untilMs, Integer.MAX_VALUE);
+  }
+
+  /** The first so many of those from an instant on. It takes no longer for a key that has more. */
+  LongList newest(String key, long fromMs, int most) {
+    return index.candidates(key, fromMs, Time.MAX_TIME, most);
+  }
+
+  /** The numbers of all the key's events in a range, among others, the highest first. */
+  LongList numbered(String key, long fromSeq, long untilSeq) {
+    return index.numbered(key, fromSeq, untilSeq);
+  }
+
+  /** Where a range that ends before this number can begin, so that it is quick to search. */
+  long tableStartBefore(long seq) {
+    return index.tableStartBefore(seq);
+  }
+
+  /** No indexed event of any key is later. */
+  long newestMs() {
+    return index.newestMs();
   }
 
   /** No event from this instant on has a lower number than the one returned. */

@@ -8,6 +8,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.site.admission.Load;
 import dev.insitu.site.admission.LoadEstimate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,6 +33,8 @@ final class LoadEstimator {
   /** A longer event counts as several pushes. */
   private static final double BYTES_PER_PUSH = 32;
 
+  private record LaneKey(int lane, String key) {}
+
   private final SplittableRandom random = new SplittableRandom(0);
 
   LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
@@ -41,6 +44,8 @@ final class LoadEstimator {
     int wanted =
         Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
     Map<String, Long> unitsByRule = new TreeMap<>();
+    Map<LaneKey, Integer> pushesByKey = new HashMap<>();
+    int eventsPerSample = events.size() / Math.max(1, wanted);
     long units = 0;
     int sampled = 0;
     int pushed = 0;
@@ -51,7 +56,13 @@ final class LoadEstimator {
         units += addUnits(cache, event, unitsByRule);
       }
       pushed +=
-          lanes.stream().anyMatch(cache -> isLikelyPushed(cache, event, state.closedMs())) ? 1 : 0;
+          lanes.stream()
+                  .anyMatch(
+                      cache ->
+                          isLikelyPushed(cache, event, state.closedMs())
+                              && hasRoom(cache, event, eventsPerSample, pushesByKey))
+              ? 1
+              : 0;
     }
     double scale = (double) events.size() / Math.max(1, sampled);
     double pushesEach =
@@ -81,17 +92,33 @@ final class LoadEstimator {
   }
 
   /**
+   * Whether the key has room for the events that this sample stands for. What it brings beyond that
+   * stays at the site, and delays only the key's own verdicts.
+   */
+  private static boolean hasRoom(
+      LaneCache cache, Event event, int events, Map<LaneKey, Integer> pushesByKey) {
+    String key = cache.lane().keyOf(event);
+    int before =
+        pushesByKey.merge(new LaneKey(cache.lane().id(), key), events, Integer::sum) - events;
+    return before < cache.floods().room(key);
+  }
+
+  /**
    * Whether the event is too heavy for a claim, or its key is watched. A rule that may lag is not
    * counted, as it gives way before a source does.
    */
   private static boolean isLikelyPushed(LaneCache cache, Event event, long nowMs) {
     Lane lane = cache.lane();
-    KeyHistory history = lane.hasKey(event) ? cache.find(lane.keyOf(event)) : null;
+    if (!lane.hasKey(event)) {
+      return false;
+    }
+    KeyHistory history = cache.find(lane.keyOf(event));
     for (RuleState state : cache.rules()) {
       LaneRule rule = state.rule;
       if (!rule.mayLag(nowMs)
           && !state.watermark().lags()
           && rule.isRelevant(event)
+          && (history == null || !FloodingKeys.isFree(history.terms, rule, event.time()))
           && (lane.plan() == Plan.CENTRAL
               || !rule.countsSites() && rule.weight(event) > Level.weight(Lane.STANDARD_CLAIM)
               || history != null

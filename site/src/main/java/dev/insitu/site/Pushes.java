@@ -61,6 +61,12 @@ final class Pushes {
 
   /** A watched event is one under a limit of nothing. */
   void add(RuleFilter rule, SavedEvent saved, boolean watched) {
+    rule.chargePush();
+    addUncharged(rule, saved, watched);
+  }
+
+  /** What one key's backlog costs says nothing of the strategy that suits the other keys. */
+  void addUncharged(RuleFilter rule, SavedEvent saved, boolean watched) {
     Projection columns = rule.rule().columns();
     boolean evidence =
         rule.pushesAll() && Exhibits.isChosen(saved.seq(), rule.rule().weight(saved.event()))
@@ -74,7 +80,6 @@ final class Pushes {
                 before.columns().and(columns),
                 evidence || before.evidence(),
                 before.cause()));
-    rule.chargePush();
     PatternEvidence pattern = rule.rule().patternEvidence();
     if (watched && pattern != null) {
       stepCandidates.computeIfAbsent(pattern, unused -> new ArrayList<>()).add(saved);
@@ -85,6 +90,10 @@ final class Pushes {
   boolean isKnownTo(LaneRule rule, long seq) {
     Push push = pushes.isEmpty() ? null : pushes.get(seq);
     return push != null && push.columns().covers(rule.columns()) || history.isKnownTo(rule, seq);
+  }
+
+  boolean has(long seq) {
+    return pushes.containsKey(seq);
   }
 
   void markPulled(LaneRule rule) {

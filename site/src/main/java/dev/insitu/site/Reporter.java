@@ -37,6 +37,7 @@ final class Reporter {
 
   private final SiteState state;
   private final AdmissionControl admission;
+  private final PacedAnswers paced;
   private final RuleThrottle throttle;
   private final Map<LaneCache, LaneFilter> filters = new LinkedHashMap<>();
   private final Map<LaneCache, ArrayDeque<KeyHistory>> uncarried = new HashMap<>();
@@ -56,6 +57,7 @@ final class Reporter {
     this.admission = admission;
     this.throttle = new RuleThrottle(admission);
     this.state = state;
+    this.paced = new PacedAnswers(state);
   }
 
   void receive(Message.Requests received) {
@@ -155,6 +157,11 @@ final class Reporter {
     if (!admission.admitsRescan()) {
       rescans.end();
     }
+    paced.forgetIdle();
+    requests.removeIf(paced::take);
+    // Slices follow the report of a beat, so that no watermark waits for them.
+    boolean closesBeat = state.reportedBeat() < state.closedBeat();
+    List<PacedAnswers.Slice> slices = closesBeat ? List.of() : paced.next(admission.pushLimit());
 
     for (LaneCache cache : state.lanes()) {
       if (!cache.index().isBuilt()) {
@@ -165,12 +172,15 @@ final class Reporter {
               cache, unused -> new LaneFilter(state, cache, admission, throttle));
       List<Request> own = new ArrayList<>(requests);
       own.removeIf(request -> request.lane() != cache.lane().id());
+      slices.stream()
+          .filter(slice -> slice.pull().lane() == cache.lane().id())
+          .forEach(filter::answer);
       notes.addAll(filter.report(own, urgent, carry(cache, carried), rescans));
     }
 
     split(notes, carried);
     requests.removeIf(request -> !isUnbuilt(state.lane(request.lane())));
-    urgent = false;
+    urgent = closesBeat && paced.hasWaiting();
   }
 
   private static boolean isUnbuilt(@Nullable LaneCache cache) {

@@ -4,7 +4,9 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ final class Rescanner {
   private final List<Rescan> due = new ArrayList<>();
   private final List<RuleState> dueRules = new ArrayList<>();
 
+  /** These keys are not read. Their events are deferred one by one, as the rescans come to them. */
+  private final Map<String, KeyFilter> giantKeys = new LinkedHashMap<>(0);
+
   private Rescanner(
       SiteState state, LaneCache cache, List<Rescan> rescans, Report report, WorkSlice slice) {
     this.state = state;
@@ -57,6 +62,7 @@ final class Rescanner {
             state.closedSeq(),
             running.stream().mapToLong(rescan -> rescan.rule.rule().untilMs()).max().orElseThrow(),
             this::visit);
+    giantKeys.values().forEach(report::close);
     running.forEach(rescan -> rescan.advanceTo(state.closedSeq()));
   }
 
@@ -93,9 +99,15 @@ final class Rescanner {
 
   private void check(String key, SavedEvent first) {
     stop(due.stream().filter(rescan -> !report.hasRoomFor(rescan.rule)).toList(), first.seq());
-    KeyFilter filter = due.isEmpty() ? null : report.open(key);
+    KeyFilter giant = giantKeys.get(key);
+    KeyFilter filter = due.isEmpty() ? null : giant != null ? giant : report.open(key);
     if (filter == null) {
       stop(List.copyOf(due), first.seq());
+      return;
+    }
+    if (giant != null || isGiant(key, first)) {
+      giantKeys.put(key, filter);
+      defer(filter, first);
       return;
     }
     boolean mention = false;
@@ -118,6 +130,23 @@ final class Rescanner {
               cache.lane().id(), key, Statement.ALL_RULES, Time.MIN_TIME, Level.NONE));
     }
     report.close(filter);
+  }
+
+  private boolean isGiant(String key, SavedEvent first) {
+    return cache.floods().isEnabled()
+        && dueRules.stream().anyMatch(rule -> GiantKey.is(cache, rule, key, first.event().time()));
+  }
+
+  /** The lift also has an event looked at that was pushed before the rule joined. */
+  private void defer(KeyFilter filter, SavedEvent saved) {
+    for (Rescan rescan : due) {
+      RuleFilter rule = rescan.rule;
+      if (saved.countsFor(rule.rule())
+          && (!filter.history().isKnownTo(rule.rule(), saved.seq())
+              || wasPushedEarlier(rule, filter.history(), saved))) {
+        filter.defer(rule, saved.event().time());
+      }
+    }
   }
 
   /**

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Chooses the statements with which a site answers a request about a key. Each only sets ceilings:
  * the {@link KeyFilter} then pushes or claims whatever it takes to keep them, so no choice made
- * here can lose a match.
+ * here can lose a match. The pulls of flooding and giant keys go to {@link PacedAnswers} instead.
  */
 final class Responder {
   /** A visitor that has been quiet this long is taken to have left. */
@@ -29,8 +29,8 @@ final class Responder {
   /** Claims under this level are not worth telling apart: it takes dozens of them to matter. */
   private static final int TRIFLE = Level.atMost(1.0 / 64);
 
-  /** All other keys wait behind an answer, so a giant key is sent in several rounds. */
-  static final int MOST_PER_ANSWER = 8_192;
+  /** All other keys wait behind an answer, so a large key is sent in several rounds. */
+  private static final int MOST_PER_ANSWER = 8_192;
 
   private final LaneCache cache;
   private final List<RuleFilter> rules;
@@ -50,10 +50,7 @@ final class Responder {
 
   /** Returns whether the pull would not have come but for the allowance. */
   boolean pull(RuleFilter rule, Request.Pull pull) {
-    if (GiantKey.is(cache, rule.state(), key, pull.fromMs())) {
-      GiantKey.answer(cache, rule, filter, pull);
-      return false;
-    }
+
     UnsentEvents unsent = filter.unsent(rule.rule(), pull.fromMs());
     boolean empty = unsent.indexOf(pull.fromMs()) == unsent.size();
     boolean stray =
@@ -147,7 +144,7 @@ final class Responder {
   }
 
   private boolean isCheapToRead() {
-    return cache.index().candidates(key, Time.MIN_TIME, Time.MAX_TIME).size() <= MOST_TIDIED;
+    return cache.index().newest(key, Time.MIN_TIME, MOST_TIDIED + 1).size() <= MOST_TIDIED;
   }
 
   /**

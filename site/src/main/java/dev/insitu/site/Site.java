@@ -35,6 +35,7 @@ public final class Site {
 
   private final int position;
 
+  private final FloodLimits floodLimits;
   private final Tape tape;
 
   private final Function<byte[], CompletableFuture<?>> log;
@@ -77,6 +78,17 @@ public final class Site {
       Pages pages,
       Network network,
       Function<byte[], CompletableFuture<?>> log) {
+    this(node, topology, FloodLimits.USUAL, pages, network, log);
+  }
+
+  public Site(
+      String node,
+      Topology topology,
+      FloodLimits floodLimits,
+      Pages pages,
+      Network network,
+      Function<byte[], CompletableFuture<?>> log) {
+    this.floodLimits = floodLimits;
     this.tape = new Tape(pages);
 
     this.position = Topology.indexOf(topology.sites(), node);
@@ -215,7 +227,8 @@ public final class Site {
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
       reset();
-      state = new SiteState(topology.sites().get(position).name(), topology, tape, start);
+      state =
+          new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, start);
       inTurn = true;
     } else {
       inTurn = state != null && state.apply(move);

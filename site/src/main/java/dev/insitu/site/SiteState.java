@@ -31,6 +31,7 @@ final class SiteState {
   private final String site;
   private final Topology topology;
 
+  private final FloodLimits floodLimits;
   private final Tape tape;
   private final EventStore store;
   private final Indexer indexer;
@@ -55,7 +56,9 @@ final class SiteState {
   private long checkpointBeat;
   private int closes;
 
-  SiteState(String site, Topology topology, Tape tape, Entry.Checkpoint start) {
+  SiteState(
+      String site, Topology topology, FloodLimits floodLimits, Tape tape, Entry.Checkpoint start) {
+    this.floodLimits = floodLimits;
     this.tape = tape;
     this.site = site;
     this.topology = topology;
@@ -84,6 +87,10 @@ final class SiteState {
 
   Topology topology() {
     return topology;
+  }
+
+  FloodLimits floodLimits() {
+    return floodLimits;
   }
 
   EventStore store() {
@@ -293,7 +300,8 @@ final class SiteState {
       if (note instanceof Note.Pushed pushed) {
         SavedEvent saved = store.get(pushed.seq());
         if (saved != null) {
-          Objects.requireNonNull(lanes.get(pushed.lane())).markPushed(saved, pushed, closedMs());
+          Objects.requireNonNull(lanes.get(pushed.lane()))
+              .markPushed(saved, pushed, pushed.seq() >= reportedSeq, closedMs());
         }
       } else {
         Statement statement = ((Note.Said) note).statement();
@@ -345,7 +353,7 @@ final class SiteState {
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {
-        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq));
+        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
       }
     }
   }

@@ -72,20 +72,17 @@ class SiteTest {
     final List<Statement> said = new ArrayList<>();
     int largestReportBytes;
     final List<Message> sent = new ArrayList<>();
-    final Site site =
-        new Site(
-            "s0a",
-            TOPOLOGY,
-            this,
-            entry -> {
-              log.add(entry);
-              return new CompletableFuture<>();
-            });
+    final Site site;
     int applied;
     long nowMs = 1;
     long catalogVersion;
 
     Harness() {
+      this(FloodLimits.USUAL, new HeapPages());
+    }
+
+    Harness(FloodLimits limits, Pages pages) {
+      site = newSite(limits, pages);
       site.onLeadership(true);
       pass(0);
       offer(LANE);
@@ -95,6 +92,7 @@ class SiteTest {
 
     /** A member that replays what is left of the leader's trimmed log, and then leads. */
     Harness(Harness leader) {
+      site = newSite(FloodLimits.USUAL, new HeapPages());
       log.addAll(leader.log);
       applied = (int) leader.site.trimIndex();
       nowMs = leader.nowMs;
@@ -102,6 +100,19 @@ class SiteTest {
       site.onLeadership(true);
       pass(0);
       tell(SUBSCRIBE);
+    }
+
+    private Site newSite(FloodLimits limits, Pages pages) {
+      return new Site(
+          "s0a",
+          TOPOLOGY,
+          limits,
+          pages,
+          this,
+          entry -> {
+            log.add(entry);
+            return new CompletableFuture<>();
+          });
     }
 
     void pass(long spanMs) {
@@ -189,12 +200,24 @@ class SiteTest {
     checkPromise(seed, new Weather(701, 25, 6, 300_000, 0.3), true);
   }
 
+  /** A few pushes make a key flood, and a pull is answered with a few events. */
+  @Property(tries = 100)
+  void thePromiseHoldsWhenKeysFlood(@ForAll long seed) {
+    FloodLimits limits = new FloodLimits(1 + (int) (seed & 3), 1 + (int) (seed >> 2 & 7));
+    checkPromise(seed, new Weather(120, 1, 2, 60_000, 1), false, limits);
+  }
+
   private record Weather(
       int beats, int checkEvery, int keys, long latestMs, double highestChance) {}
 
   private static void checkPromise(long seed, Weather weather, boolean deletes) {
+    checkPromise(seed, weather, deletes, FloodLimits.USUAL);
+  }
+
+  private static void checkPromise(
+      long seed, Weather weather, boolean deletes, FloodLimits limits) {
     SplittableRandom random = new SplittableRandom(seed);
-    Harness harness = new Harness();
+    Harness harness = new Harness(limits, new HeapPages());
     Lane lane = new Lane(LANE, SCRIPT.streams());
     TreeMap<Long, Event> saved = new TreeMap<>();
     Map<Long, Long> savedAtMs = new HashMap<>();

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -67,9 +68,10 @@ public record KeySnapshot(
     }
     for (KeyState.Party party : state.parties()) {
       Steps ceiling =
-          party.isMissing(span.firstMs())
-              ? Steps.UNLIMITED
-              : party.terms().of(rule.id()).ceiling(ceilings.getOrDefault(party.site, Steps.NONE));
+          party.terms().of(rule.id()).ceiling(ceilings.getOrDefault(party.site, Steps.NONE));
+      if (party.isMissing(span.firstMs())) {
+        ceiling = ceiling.set(Time.MIN_TIME, party.knownFromMs(), Level.UNLIMITED);
+      }
       if (ceiling.highest(span.firstMs(), span.lastMs()) > Level.NONE) {
         ceilings.put(party.site, ceiling);
       } else {

@@ -8,10 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param urgent whether an alert may depend on it now
  * @param asksNeeds whether the sites above the level are only to cut their claims to what they need
+ * @param sparesUnlimited whether the sites whose ceilings are unlimited in the span are left out
  */
-public record PullPlan(Span events, int level, boolean urgent, boolean asksNeeds) {
+public record PullPlan(
+    Span events, int level, boolean urgent, boolean asksNeeds, boolean sparesUnlimited) {
   public PullPlan(Span events, int level, boolean urgent) {
-    this(events, level, urgent, false);
+    this(events, level, urgent, false, false);
+  }
+
+  public PullPlan sparingUnlimited() {
+    return new PullPlan(events, level, urgent, asksNeeds, true);
   }
 
   /** The pull that does the work of both. Null stands for no pull. */
@@ -21,6 +27,8 @@ public record PullPlan(Span events, int level, boolean urgent, boolean asksNeeds
         : new PullPlan(
             one.events.hull(other.events),
             Math.min(one.level, other.level),
-            one.urgent || other.urgent);
+            one.urgent || other.urgent,
+            false,
+            one.sparesUnlimited && other.sparesUnlimited);
   }
 }

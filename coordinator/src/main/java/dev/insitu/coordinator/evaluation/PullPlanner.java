@@ -76,6 +76,12 @@ final class PullPlanner {
         new Span(firstMs, Objects.requireNonNullElse(heard.lastOpen(near), near).lastMs());
     boolean urgent = isUrgent(firstMs, context);
 
+    Span events = doubted.events(rule.withinMs());
+    if (lane.plan() == Plan.ADAPTIVE && urgent && heard.isRuledOutByLimitedSites(doubted)) {
+      // A flood need not move if the other sites turn out to hold too little for a hit.
+      plan = PullPlan.both(plan, new PullPlan(events, Level.NONE, true).sparingUnlimited());
+      return doubted.lastMs();
+    }
     Span sure = heard.under(Level.NONE).firstOpen(doubted);
     int level =
         sure != null
@@ -104,7 +110,11 @@ final class PullPlanner {
       if (level > Level.NONE && plan != null && isCrowdedByClaims(level)) {
         plan =
             new PullPlan(
-                plan.events(), Math.max(highestAllowance(), Level.NONE + 1), plan.urgent(), true);
+                plan.events(),
+                Math.max(highestAllowance(), Level.NONE + 1),
+                plan.urgent(),
+                true,
+                false);
       }
     }
     return doubted.lastMs();

@@ -193,6 +193,21 @@ final class Windows {
         .anyMatch(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) == Level.UNLIMITED);
   }
 
+  /**
+   * Whether some site is free of all limits in these windows, and yet they are ruled out if the
+   * other sites hold no unseen event.
+   */
+  boolean isRuledOutByLimitedSites(Span ends) {
+    Span span = ends.events(withinMs);
+    Map<SiteId, Steps> unlimited = new LinkedHashMap<>(ceilings);
+    unlimited
+        .values()
+        .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) < Level.UNLIMITED);
+    return !unlimited.isEmpty()
+        && new Windows(member, known, events, unlimited, cap, context, work).firstOpen(ends)
+            == null;
+  }
+
   /** The first stretch of ends, with the same window at each, at which a hit is not ruled out. */
   @Nullable Span firstOpen(Span ends) {
     return search(ends, true);

@@ -45,6 +45,7 @@ final class LaneEvaluator {
   private final Map<String, Long> workByRule;
   private final ClaimRebalancer rebalancer;
   private final ProposedAlerts proposals;
+  private final DecidedFloods floods = new DecidedFloods();
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
@@ -160,6 +161,10 @@ final class LaneEvaluator {
     return covered;
   }
 
+  void tick() {
+    floods.poll(state, environment.memory());
+  }
+
   void cancelBackground() {
     state.openKeys().forEach(key -> key.cancelBackground(rule -> true));
   }
@@ -169,6 +174,7 @@ final class LaneEvaluator {
     OpenKey key = state.takeDue();
     EvaluationContext context = state.context();
     takeRecheckIfDue(key);
+    key.backlog.keepWithin(environment.memory(), key.openFromMs(), context);
     Span fresh = key.fresh;
     key.background.values().forEach(costly -> costly.defer(fresh));
     Span ends = takeUndecided(key, context);
@@ -180,14 +186,17 @@ final class LaneEvaluator {
     long units = UNITS_PER_KEY + UNITS_PER_RULE * state.lane().members().size();
     List<LaneRule> doubted = ends == null ? List.of() : state.rulesInDoubt(key.state, ends);
     key.pulls.keySet().removeIf(id -> doubted.stream().noneMatch(rule -> rule.id() == id));
+    key.backlog.retain(doubted);
     if (ends != null && !doubted.isEmpty()) {
       long withinMs = doubted.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
+      long fromMs = ends.events(withinMs).firstMs();
       key.fetch =
           RequestRound.fetch(
               key.fetch,
               key.state,
-              ends.events(withinMs).firstMs(),
-              true,
+              party -> key.backlog.fetches(party, doubted, fromMs),
+              fromMs,
+              !key.backlog.fetchesInBulk(),
               context,
               environment.output());
       if (key.fetch == null) {
@@ -356,13 +365,24 @@ final class LaneEvaluator {
       }
       state.recordPending(key.state, key.pending);
     }
+    key.backlog.note(input, decision, environment, context);
+    if (key.backlog.hasDelays() && environment.memory().isLarge(key.state.events().size())) {
+      floods.add(key.state, context.nowMs());
+    }
     PullPlan plan = decision.pull();
+    plan = plan != null && key.backlog.isPaused() ? plan.sparingUnlimited() : plan;
+    if (plan != null && key.backlog.beginFetching(plan, context)) {
+      state.wake(key);
+    }
     PullRound pull = key.pulls.get(rule.id());
     if (plan != null && (pull == null || !pull.serves(plan, context))) {
       pull = new PullRound(key.state, rule, plan, pull, context, environment.output());
       key.pulls.put(rule.id(), pull);
       // Claims alone call for pulls that allowances would have spared, and not spread.
-      pulls.merge(rule.id(), input.key().events().size() > 1 ? 1L : 0, Long::sum);
+      pulls.merge(
+          rule.id(),
+          input.key().events().size() > 1 && !plan.sparesUnlimited() ? 1L : 0,
+          Long::sum);
     } else if (plan == null && !decision.cutShort()) {
       // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
       key.pulls.remove(rule.id());
@@ -427,6 +447,7 @@ final class LaneEvaluator {
     if (key.waiting == null) {
       key.unblockedMs = context.nowMs();
     } else if (key.waiting.firstMs() < context.horizonMs()
+        && !key.backlog.ownsGap()
         && key.unblockedMs < key.waiting.firstMs() + Time.LATEST_MS + 2 * Time.EARLIEST_MS) {
       for (KeyState.Party party : key.state.parties()) {
         environment.output().accept(new ShardOutput.Owed(party.site, key.waiting.firstMs()));

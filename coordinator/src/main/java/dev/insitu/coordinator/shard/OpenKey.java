@@ -58,6 +58,7 @@ final class OpenKey {
   static final long NO_BEAT = Long.MAX_VALUE;
 
   final KeyState state;
+  final KeyBacklog backlog;
   final List<Proposed> proposed = new ArrayList<>(0);
 
   /** The sites whose lookup or snapshot of the key has come since it was opened. */
@@ -125,6 +126,7 @@ final class OpenKey {
 
   OpenKey(KeyState state) {
     this.state = state;
+    this.backlog = new KeyBacklog(state);
   }
 
   /** An evaluation in the background may count on an alert that was lost, so it is done again. */
@@ -208,7 +210,7 @@ final class OpenKey {
   /** Whether a new beat, or a move of a watermark, may let its waiting ends go on. */
   boolean mayGoOn(EvaluationContext context) {
     boolean asked = fetch != null || !pulls.isEmpty();
-    if (asked && !isAsking(context)) {
+    if (asked && !isAsking(context) && !isDormant(context)) {
       return true;
     } else if (needsWatermark) {
       return context.hasWatermark();
@@ -220,6 +222,13 @@ final class OpenKey {
       }
     }
     return needsBeat || !asked && awaitedBeats.isEmpty();
+  }
+
+  /** Whether it only waits for memory, and has been looked at lately. */
+  private boolean isDormant(EvaluationContext context) {
+    return backlog.isDormant(context.nowMs())
+        && fetch == null
+        && pulls.values().stream().allMatch(pull -> pull.requests.isAnswered());
   }
 
   /** Whether a request is out that its sites may still be expected to answer. */

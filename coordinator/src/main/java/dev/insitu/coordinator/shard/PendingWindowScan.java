@@ -59,7 +59,7 @@ final class PendingWindowScan {
     }
     fetching.removeIf(
         key ->
-            key.fetch == null && !(key.awaitsLookup && key.urgent)
+            (key.fetch == null || key.backlog.fetchesInBulk()) && !(key.awaitsLookup && key.urgent)
                 || key.openFromMs() == Time.MAX_TIME);
     return fetching.isEmpty();
   }
@@ -83,7 +83,8 @@ final class PendingWindowScan {
               ? lane.state.openKeys()
               : Stream.ofNullable(lane.state.openKey(page.key())).toList()) {
         for (int position = 0;
-            (key.pending != null || !key.background.isEmpty()) && position < members.size();
+            (key.pending != null || !key.background.isEmpty() || key.backlog.hasDelays())
+                && position < members.size();
             position++) {
           Cursor last =
               new Cursor(members.get(position).rule().name(), key.state.key, Time.MAX_TIME);
@@ -100,7 +101,13 @@ final class PendingWindowScan {
   private void list(Place place) {
     LaneState lane = place.lane().state;
     OpenKey.Background costly = place.key().background.get(place.rule().id());
-    Span open = costly != null ? costly.ends : place.key().pending;
+    KeyBacklog.Delay delay = place.key().backlog.delayOf(place.rule().id());
+    boolean flooded =
+        delay != null && lane.context().nowMs() - delay.sinceMs() > Timeouts.ALERT_DEADLINE_MS / 2;
+    Span open =
+        delay != null && flooded
+            ? delay.ends()
+            : costly != null ? costly.ends : place.key().pending;
     if (open == null) {
       return;
     }
@@ -113,7 +120,14 @@ final class PendingWindowScan {
     if (ends.isEmpty()) {
       return;
     }
-    if (costly == null) {
+    if (flooded) {
+      // The first end may be that of an event which is still at its site.
+      if (!resumed) {
+        found.add(
+            new PendingWindow(
+                place.last().rule(), place.last().key(), ends.firstMs(), 0, List.of(), true));
+      }
+    } else if (costly == null) {
       try {
         KeyEvaluation.Input input = place.lane().input(place.key(), place.rule(), ends, false);
         found.addAll(

@@ -12,6 +12,7 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.WorkBudget;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,9 @@ final class PullRound {
 
   /** An aggregate's window with more events than this has exhibits enough among its light ones. */
   private static final int MOST_LOOKED_AT = 1024;
+
+  /** Of a pattern's window, so many of the latest events are searched for steps. */
+  private static final int MOST_STEPS_LOOKED_AT = 1 << 14;
 
   final PullPlan plan;
   final RequestRound requests;
@@ -83,15 +87,18 @@ final class PullRound {
       KeyState state, LaneRule rule, EvaluationContext context) {
     Span events = plan.events();
     Map<SiteId, Double> weights = new LinkedHashMap<>();
+    Set<SiteId> spared = new HashSet<>();
     KeySnapshot.ceilings(state, rule, events, context)
         .forEach(
             (site, ceiling) -> {
               int level = ceiling.highest(events.firstMs(), events.lastMs());
-              if (context.hears(site) && level > plan.level()) {
+              if (level == Level.UNLIMITED && plan.sparesUnlimited()) {
+                spared.add(site);
+              } else if (context.hears(site) && level > plan.level()) {
                 weights.put(site, Math.min(Level.weight(level), 16 * PLENTY));
               }
             });
-    if (plan.level() == Level.NONE && plan.urgent()) {
+    if (plan.level() == Level.NONE && plan.urgent() && spared.isEmpty()) {
       // An alert may follow, and wants the steps or the heavy events as exhibits.
       for (SiteId site :
           rule.patternEvidence() != null
@@ -163,8 +170,9 @@ final class PullRound {
 
   /** Any event that has a pattern's columns may be a step, however light it is. */
   private List<SiteId> holdersOfSteps(KeyState state, LaneRule rule, EvaluationContext context) {
-    return PushedEvent.between(state.events(), plan.events().firstMs(), plan.events().lastMs())
-        .stream()
+    List<PushedEvent> known =
+        PushedEvent.between(state.events(), plan.events().firstMs(), plan.events().lastMs());
+    return known.subList(Math.max(0, known.size() - MOST_STEPS_LOOKED_AT), known.size()).stream()
         .filter(pushed -> !pushed.isExhibit() && pushed.columns().covers(rule.columns()))
         .map(PushedEvent::site)
         .distinct()

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * and those that keep a window pending, to the log.
  */
 final class RecoveredEvents {
+  /** Beyond so many events of a key, one in every few seconds will do to hold its windows back. */
+  private static final int MOST_RECORDED = 1024;
+
   private record Subject(String rule, int version, String key) {}
 
   /** The evidence at unheard sites in a key's alerts before an offset of the log. */
@@ -97,8 +100,14 @@ final class RecoveredEvents {
 
   /** Sees that the log has the key's events at unheard sites in a span. */
   void record(EvaluationContext context, KeyState state, Span span) {
+    Map<SiteId, Long> lastGrainMs = new HashMap<>();
+    int count = 0;
     for (PushedEvent pushed : PushedEvent.between(state.events(), span.firstMs(), span.lastMs())) {
-      if (!context.hears(pushed.site())) {
+      if (context.hears(pushed.site())) {
+        continue;
+      }
+      Long grainMs = Time.floor(pushed.timeMs());
+      if (++count <= MOST_RECORDED || !grainMs.equals(lastGrainMs.put(pushed.site(), grainMs))) {
         Command.Known known =
             new Command.Known(context.lane().id(), state.key, pushed.event(), pushed.columns());
         if (!alertLog.knownEvents().has(known)) {

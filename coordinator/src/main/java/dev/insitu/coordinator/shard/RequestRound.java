@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Requests about one key to some sites, until each has answered or is unheard. */
@@ -50,13 +51,14 @@ final class RequestRound {
   static @Nullable RequestRound fetch(
       @Nullable RequestRound last,
       KeyState state,
+      Predicate<KeyState.Party> wanted,
       long fromMs,
       boolean urgent,
       EvaluationContext context,
       Consumer<ShardOutput> output) {
     Map<SiteId, Request> fetches = new LinkedHashMap<>(0);
     for (KeyState.Party party : state.parties()) {
-      if (party.isMissing(fromMs) && context.hears(party.site)) {
+      if (party.isMissing(fromMs) && context.hears(party.site) && wanted.test(party)) {
         fetches.put(
             party.site,
             new Request.Fetch(

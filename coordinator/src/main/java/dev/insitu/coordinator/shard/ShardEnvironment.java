@@ -11,4 +11,5 @@ public record ShardEnvironment(
     AlertLogStateMachine alertLog,
     AlertProposer proposer,
     Workers workers,
+    MemoryBudget memory,
     Consumer<ShardOutput> output) {}

@@ -219,6 +219,7 @@ final class ShardProcessor {
 
   void tick() {
     expireSome();
+    evaluators.values().forEach(LaneEvaluator::tick);
     earnWork();
   }
 

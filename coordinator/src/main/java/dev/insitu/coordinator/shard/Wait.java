@@ -15,7 +15,7 @@ public record Wait(Cause cause, long ms) {
     NO_WATERMARK,
     /** A shard or a key has yet to get its turn on a worker. */
     TURN,
-    /** A key has overrun its budget, and is evaluated in the background. */
+    /** A key is evaluated in the background, or has more events than can be sent at once. */
     COSTLY_KEY,
     /** A pull, a fetch or a lookup is unanswered. */
     ANSWERS,
@@ -44,7 +44,7 @@ public record Wait(Cause cause, long ms) {
       // A hot key always waits for something, but it keeps up if its first open end moves on.
       Wait answers =
           new Wait(Cause.ANSWERS, nowMs - Math.max(key.unblockedMs, key.waiting.firstMs()));
-      if (key.fetch != null || key.awaitsLookup) {
+      if (key.fetch != null && !key.backlog.fetchesInBulk() || key.awaitsLookup) {
         ofAllRules = ofAllRules.longer(answers);
       }
       key.pulls.forEach(
@@ -54,7 +54,11 @@ public record Wait(Cause cause, long ms) {
                 && !rule.isPreparing()
                 && pull.plan.urgent()
                 && !key.background.containsKey(id)) {
-              byRule.merge(rule.rule().name(), answers, Wait::longer);
+              Wait wait =
+                  key.backlog.delayOf(id) == null
+                      ? answers
+                      : new Wait(Cause.COSTLY_KEY, answers.ms);
+              byRule.merge(rule.rule().name(), wait, Wait::longer);
             }
           });
     }

@@ -164,8 +164,31 @@ final class WindowFetch {
     return finding.probability() >= member.rule().threshold() - Rule.TOLERANCE;
   }
 
+  /** Whether the finding waits for a costly evaluation, or for a flood of events. */
   boolean isEvaluating() {
-    return background != null;
+    return background != null || !holdersOfFlood().isEmpty();
+  }
+
+  private List<SiteId> holdersOfFlood() {
+    boolean large = environment.memory().isLarge(lane.peek(key).events().size());
+    return KeyBacklog.sitesAbove(
+        large ? Level.NONE : Level.UNLIMITED - 1, ceilings(), span, lane.context());
+  }
+
+  /**
+   * A client can't make a key large. A revision can, but stops short of what would have the key's
+   * events dropped.
+   */
+  private boolean mayGather(boolean urgent) {
+    OpenKey open = lane.openKey(key);
+    int events = lane.peek(key).events().size();
+    return (open == null || !open.backlog.isPaused() || holdersOfFlood().isEmpty())
+        && (urgent
+            ? !environment.memory().isLarge(events)
+                || KeyBacklog.sitesAbove(Level.UNLIMITED - 1, ceilings(), span, lane.context())
+                        .isEmpty()
+                    && environment.memory().mayHold(events + events / 4)
+            : environment.memory().mayHold(events + events / 4));
   }
 
   void cancel() {
@@ -186,7 +209,13 @@ final class WindowFetch {
     }
     fetch =
         RequestRound.fetch(
-            fetch, lane.peek(key), span.firstMs(), urgent, lane.context(), environment.output());
+            fetch,
+            lane.peek(key),
+            party -> mayGather(urgent),
+            span.firstMs(),
+            urgent,
+            lane.context(),
+            environment.output());
     return fetch == null;
   }
 
@@ -207,7 +236,7 @@ final class WindowFetch {
       complete = foundComplete;
     } else if (!complete && pull != null && pull.requests.isUnderWay(lane.context())) {
       return null;
-    } else if (complete || pull != null) {
+    } else if (complete || pull != null || !mayGather(urgent)) {
       finding = evaluate(pushed(), context, complete);
     }
     if (finding != null
@@ -216,7 +245,9 @@ final class WindowFetch {
                 && finding.counted().stream().anyMatch(sought))) {
       return finding;
     }
-    if (background == null) {
+    if (!mayGather(urgent)) {
+      KeyBacklog.oweGapIfExpiring(holdersOfFlood(), span.lastMs(), lane.context(), environment);
+    } else if (background == null) {
       if (pull != null) {
         // Answers are not tracked here, so each further pull counts as the next round.
         unseen.forEach(pull.requests::answeredBy);

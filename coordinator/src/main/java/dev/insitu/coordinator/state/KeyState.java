@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
 public final class KeyState {
@@ -24,6 +26,9 @@ public final class KeyState {
 
   /** Nor may weighing them take longer than this. */
   private static final long WEIGHING_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
+
+  /** About so many of a site's events stay when most are evicted, and at most one in so many. */
+  private static final int KEPT_ON_EVICTION = 32;
 
   /** What one site has said of the key. */
   public static final class Party {
@@ -62,7 +67,7 @@ public final class KeyState {
   public final String key;
 
   final List<Party> parties = new ArrayList<>(2);
-  final List<PushedEvent> events = new ArrayList<>(0);
+  final ArrayList<PushedEvent> events = new ArrayList<>(0);
 
   /**
    * Whether a higher allowance at some site, or a new rule, could bring the key within reach of a
@@ -70,8 +75,10 @@ public final class KeyState {
    */
   boolean notable;
 
-  /** A batch of late events is appended first and sorted once. */
-  private boolean sorted = true;
+  /**
+   * A batch of late events is appended first, and then merged. So many at the end wait for that.
+   */
+  private int unmerged;
 
   KeyState(String key) {
     this.key = key;
@@ -89,11 +96,26 @@ public final class KeyState {
 
   /** The pushed events, in time order. */
   public List<PushedEvent> events() {
-    if (!sorted) {
-      events.sort(Comparator.comparingLong(PushedEvent::timeMs));
-      sorted = true;
+    if (unmerged > 0) {
+      merge();
     }
     return events;
+  }
+
+  /** Compares only the late events, so that it takes little longer for a key that has many. */
+  private void merge() {
+    List<PushedEvent> tail = events.subList(events.size() - unmerged, events.size());
+    List<PushedEvent> late = new ArrayList<>(tail);
+    late.sort(Comparator.comparingLong(PushedEvent::timeMs));
+    int until = events.size() - unmerged;
+    for (int i = late.size() - 1; i >= 0; i--) {
+      int place = PushedEvent.indexOf(events.subList(0, until), late.get(i).timeMs() + 1);
+      for (; until > place; until--) {
+        events.set(until + i, events.get(until - 1));
+      }
+      events.set(place + i, late.get(i));
+    }
+    unmerged = 0;
   }
 
   /** Takes a site's statement. */
@@ -108,7 +130,10 @@ public final class KeyState {
               push.seq(),
               push.columns());
       if (push.replaces() == null || !replace(pushed, push.replaces())) {
-        sorted &= events.isEmpty() || events.get(events.size() - 1).timeMs() <= push.timeMs();
+        if (unmerged > 0
+            || !events.isEmpty() && events.get(events.size() - 1).timeMs() > push.timeMs()) {
+          unmerged++;
+        }
         events.add(pushed);
       }
     } else if (statement instanceof Statement.Resend resend) {
@@ -127,11 +152,10 @@ public final class KeyState {
    */
   private void forget(Party party, Statement.Resend resend) {
     long fromMs = resend.cutShort() ? Time.MIN_TIME : resend.fromMs();
-    events.removeIf(
-        event ->
-            event.site().equals(party.site)
-                && event.timeMs() >= fromMs
-                && event.timeMs() < resend.untilMs());
+    if (fromMs < resend.untilMs()) {
+      PushedEvent.between(events(), fromMs, resend.untilMs() - 1)
+          .removeIf(event -> event.site().equals(party.site));
+    }
     party.terms = Terms.SILENT;
     if (resend.cutShort()
         || resend.untilMs() >= party.knownFromMs && resend.fromMs() < party.knownFromMs) {
@@ -207,13 +231,37 @@ public final class KeyState {
   }
 
   /** Drops the events before an instant. Their sites still have them, and can be asked again. */
-  void evictBefore(long timeMs) {
+  public void evictBefore(long timeMs) {
     List<PushedEvent> old = events().subList(0, PushedEvent.indexOf(events, timeMs));
     for (PushedEvent event : old) {
       Party party = partyOf(event.site());
       party.knownFromMs = Math.max(party.knownFromMs, timeMs);
     }
     old.clear();
+  }
+
+  /**
+   * Drops the events of the sites that hold the most, and returns those sites. A few are kept, as
+   * they hold windows pending if such a site is cut off.
+   */
+  public Set<SiteId> evictMost() {
+    Map<SiteId, List<PushedEvent>> bySite =
+        events().stream().collect(Collectors.groupingBy(PushedEvent::site));
+    int least = events.size() / (2 * Math.max(1, bySite.size()));
+    bySite.values().removeIf(own -> own.size() <= least);
+    events.removeIf(event -> bySite.containsKey(event.site()));
+    for (Party party : parties) {
+      List<PushedEvent> own = bySite.getOrDefault(party.site, List.of());
+      for (int i = own.size() - 1;
+          i >= 0;
+          i -= Math.max(KEPT_ON_EVICTION, own.size() / KEPT_ON_EVICTION)) {
+        party.knownFromMs = Math.max(party.knownFromMs, own.get(i).timeMs() + 1);
+        events.add(own.get(i));
+        unmerged++;
+      }
+    }
+    events.trimToSize();
+    return bySite.keySet();
   }
 
   /** Drops what no window that is still evaluated can hold. */

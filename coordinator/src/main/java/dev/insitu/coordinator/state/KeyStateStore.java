@@ -22,7 +22,7 @@ public final class KeyStateStore {
   private static final int LEAST_EVICTED = 8;
 
   /** About what an event or a party takes as objects. */
-  private static final int OBJECT_BYTES = 256;
+  public static final int OBJECT_BYTES = 256;
 
   /** Selects the keys of a scan without unpacking them. */
   public enum Selection {

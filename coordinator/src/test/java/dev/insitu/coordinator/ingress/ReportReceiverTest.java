@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteId;
@@ -62,7 +63,10 @@ class ReportReceiverTest implements Workers {
   private final SiteStreams streams = new SiteStreams(SITES);
   private final ShardDispatcher dispatcher =
       new ShardDispatcher(
-          TOPOLOGY, new ShardEnvironment(SITES, log, proposer, this, output -> {}), streams);
+          TOPOLOGY,
+          new ShardEnvironment(
+              SITES, log, proposer, this, new MemoryBudget(Long.MAX_VALUE), output -> {}),
+          streams);
   private final RecoveryScheduler recovery =
       new RecoveryScheduler("c0", TOPOLOGY, log, streams, dispatcher);
   private final GapTracker gaps = new GapTracker(TOPOLOGY, log, proposer, streams);

@@ -61,6 +61,7 @@ class AlertBacklogTest implements Workers {
               new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()),
               new AlertProposer(entry -> new CompletableFuture<>()),
               this,
+              new MemoryBudget(Long.MAX_VALUE),
               output -> {
                 if (output instanceof ShardOutput.ToSite to
                     && to.request() instanceof Request.Pull pull) {

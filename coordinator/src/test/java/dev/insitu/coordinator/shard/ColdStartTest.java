@@ -67,6 +67,7 @@ class ColdStartTest implements Workers {
               new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()),
               new AlertProposer(entry -> new CompletableFuture<>()),
               this,
+              new MemoryBudget(Long.MAX_VALUE),
               output -> {
                 if (output instanceof ShardOutput.ToSite request) {
                   asked.add(request.site());

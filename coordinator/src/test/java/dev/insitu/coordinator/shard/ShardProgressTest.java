@@ -145,6 +145,11 @@ class ShardProgressTest {
           public void executeCostly(int level, String rule, CostlyTask task) {}
         };
     return new ShardEnvironment(
-        SITES, log, new AlertProposer(entry -> new CompletableFuture<>()), idle, output::add);
+        SITES,
+        log,
+        new AlertProposer(entry -> new CompletableFuture<>()),
+        idle,
+        new MemoryBudget(Long.MAX_VALUE),
+        output::add);
   }
 }

@@ -60,6 +60,7 @@ public final class Checker {
       if (sighting.record() instanceof Command.Alert alert) {
         alerts += alert.revision() ? 0 : 1;
       } else if (sighting.record() instanceof Command.Gap gap
+          && !history.allowsFloodGaps()
           && !hadOutage(history, gap.site(), sighting.seenAtMs())) {
         violations.add(new Violation(Kind.GAP, gap + " follows no outage"));
       }

@@ -36,7 +36,10 @@ final class DeadlineCheck {
         (key, records) -> {
           for (Seen seen : records) {
             List<Saved> window = evidence.window(key, seen.alert().endMs());
-            long completedMs = seen.alert().revision() ? Time.MAX_TIME : completedMs(window);
+            long completedMs =
+                seen.alert().revision() || evidence.allowedDelayMs(key) > 0
+                    ? Time.MAX_TIME
+                    : completedMs(window);
             if (completedMs < Time.MAX_TIME && excuse(window, completedMs, seen.atMs()).isEmpty()) {
               delays.add(new Checker.Delay(completedMs, Math.max(0, seen.atMs() - completedMs)));
             }
@@ -62,8 +65,14 @@ final class DeadlineCheck {
         continue;
       }
       long seenMs = firstSeenMs(seenByEnd, endMs);
+      if (evidence.hasFloodGap(key, endMs)) {
+        continue;
+      }
       List<Saved> window = evidence.window(key, endMs);
-      long owedBeforeMs = owedBeforeMs(window, Math.min(seenMs, evidence.endMs));
+      long owedBeforeMs =
+          owedBeforeMs(
+              window,
+              seenMs < Time.MAX_TIME ? seenMs - evidence.allowedDelayMs(key) : evidence.endMs);
       if (openedMs(window) < owedBeforeMs
           && sliding.isHit()
           && isHitBy(window, owedBeforeMs - 1)

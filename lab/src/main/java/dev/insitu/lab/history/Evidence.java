@@ -37,12 +37,18 @@ final class Evidence {
 
   final List<Command.Gap> gaps = new ArrayList<>();
 
+  private final History history;
+
+  /** Of all events, since a key that floods for one rule does so for its whole lane. */
+  private final Map<String, Integer> countByKey = new HashMap<>();
+
   Evidence(History history, Term term, List<Sighting> log, long endMs) {
     this.term = term;
     this.rule = term.rule();
     this.reference = new Reference(rule);
     this.faults = history.faults;
     this.endMs = endMs;
+    this.history = history;
     history.saved.forEach(
         (source, events) -> {
           if (source.stream().equals(rule.stream().name())) {
@@ -83,12 +89,28 @@ final class Evidence {
         countUpTo(events, windowEndMs - rule.withinMs()), countUpTo(events, windowEndMs));
   }
 
+  /** How much later than others the key's alerts may come. */
+  long allowedDelayMs(String key) {
+    return countByKey.getOrDefault(key, 0) > history.floodEvents ? history.floodDelayMs : 0;
+  }
+
+  /** Whether a gap record stands for this window of a flooding key. */
+  boolean hasFloodGap(String key, long windowEndMs) {
+    return history.allowsFloodGaps()
+        && allowedDelayMs(key) > 0
+        && gaps.stream()
+            .anyMatch(gap -> gap.fromMs() <= windowEndMs && windowEndMs <= gap.untilMs());
+  }
+
   static List<Event> select(List<Saved> window, Predicate<Saved> chosen) {
     return window.stream().filter(chosen).map(it -> it.saved().event()).toList();
   }
 
   private void file(Saved saved) {
     Event event = saved.saved().event();
+    if (history.floodEvents < Integer.MAX_VALUE && rule.hasKey(event)) {
+      countByKey.merge(rule.keyOf(event), 1, Integer::sum);
+    }
     if (reference.isRelevant(event)) {
       eventsByKey.computeIfAbsent(rule.keyOf(event), unused -> new ArrayList<>(2)).add(saved);
     }

@@ -58,6 +58,11 @@ public final class History {
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
   final List<KeyAnswer> keyAnswers = new ArrayList<>();
 
+  /** A key with more events than this may be delayed. Unless it is lowered, no key may. */
+  int floodEvents = Integer.MAX_VALUE;
+
+  long floodDelayMs;
+
   /** The history of a cluster that starts with these rules. */
   public History(List<Rule> rules) {
     rules.forEach(rule -> ruleActivated(rule, 1, Time.MIN_TIME));
@@ -111,6 +116,19 @@ public final class History {
   /** The length of a coordinator's log once all was healed and quiet. */
   public synchronized void logEnded(String coordinator, long length) {
     logEnds.put(coordinator, length);
+  }
+
+  /**
+   * The alerts of a key with more events may come so much later than others. If that is over an
+   * hour, a gap record may stand in for them.
+   */
+  public synchronized void keysFloodAbove(int events, long delayMs) {
+    floodEvents = events;
+    floodDelayMs = delayMs;
+  }
+
+  boolean allowsFloodGaps() {
+    return floodDelayMs > Time.LATEST_MS;
   }
 
   public synchronized void fault(Fault fault) {

@@ -135,7 +135,8 @@ final class TruthCheck {
     }
     long allBackMs = firstCalmMs(alert, last.atMs() + Fault.DEADLINE_MS);
     if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)
-        && !expiredWaiting(alert, allBackMs)) {
+        && !expiredWaiting(alert, allBackMs)
+        && !evidence.hasFloodGap(alert.key(), alert.endMs())) {
       double full =
           evidence.reference.probability(Evidence.select(window(alert), it -> isAsOf(alert, it)));
       if (full > alert.probability() + ACCURACY) {

@@ -8,6 +8,7 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.protocol.Message;
@@ -146,7 +147,9 @@ final class CoordinatorMachine extends Machine implements Workers {
         topology,
         world.script,
         world.plan,
-        world.budgetBytes,
+        world.eventsOfOneKey > 0
+            ? new MemoryBudget(world.budgetBytes, world.eventsOfOneKey)
+            : new MemoryBudget(world.budgetBytes),
         this,
         new AlertLogStateMachine(world.topology, new InMemoryStore()),
         proposer,

@@ -50,6 +50,7 @@ public final class Ordeal {
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
   private final RuleEdits ruleEdits;
+  private final KeyFloods keyFloods;
   private final World world;
   private final StreamChanges streamChanges;
   private final History history;
@@ -83,10 +84,11 @@ public final class Ordeal {
     this.extremeKeys =
         new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs, extended);
     this.ruleEdits = new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended);
+    this.keyFloods = new KeyFloods(new SplittableRandom(43 * seed + 29), sites, spanMs, extended);
     this.world =
         new World(
             topology,
-            workload.script(extremeKeys.rules() + ruleEdits.rules()),
+            workload.script(keyFloods.rules() + extremeKeys.rules() + ruleEdits.rules()),
             plan,
             true,
             random.nextLong());
@@ -96,6 +98,7 @@ public final class Ordeal {
     this.membershipChanges =
         forMembers.nextInt(4) == 0 ? new MembershipChanges(world, forMembers, this.diary) : null;
     this.history = new History(List.of());
+    keyFloods.limit(world, history);
     if (diary != null) {
       world.script.rules().forEach(rule -> diary.accept(plan + " " + rule.text()));
       world.fabric.tap(
@@ -123,12 +126,14 @@ public final class Ordeal {
     }
     sendCalls();
     extremeKeys.start(world.timeline, this::nowMs, this::send);
+    keyFloods.start(world.timeline, this::nowMs, this::send);
     ruleEdits.start(world, spanMs, this::nowMs, this::send, diary);
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
     }
     world.timeline.runUntil(spanMs + CALM_MS);
+    keyFloods.awaitVerdicts(world);
     awaitLevelLogs();
     readBack();
     Usage usage = Usage.sum(world.meter.minutes());
@@ -250,7 +255,7 @@ public final class Ordeal {
         .record(history);
     world.coordinators.forEach(machine -> history.logEnded(machine.name, logEndOf(machine)));
     String stream = world.script.streams().get(0).name();
-    if (spanMs < Time.LATEST_MS) {
+    if (world.timeline.nowMs() < Time.LATEST_MS) {
       world.sites.forEach(
           (site, members) ->
               readBack(stream, site, members.get(random.nextInt(members.size())).site()));

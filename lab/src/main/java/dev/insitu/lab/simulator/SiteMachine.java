@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.protocol.Message;
 import dev.insitu.site.BatchCodec;
+import dev.insitu.site.HeapPages;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.Site;
 import java.util.List;
@@ -135,6 +136,8 @@ final class SiteMachine extends Machine {
     return new Site(
         name,
         topology,
+        world.floodLimits,
+        new HeapPages(),
         this,
         entry ->
             log.appendAsLeader(this, entry)

@@ -4,6 +4,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
+import dev.insitu.site.FloodLimits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -48,6 +49,11 @@ final class World {
 
   /** The memory of each coordinator that starts from now on. */
   long budgetBytes = Long.MAX_VALUE;
+
+  FloodLimits floodLimits = FloodLimits.USUAL;
+
+  /** How many events of one key a coordinator holds, or 0 to go by the budget. */
+  int eventsOfOneKey;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes

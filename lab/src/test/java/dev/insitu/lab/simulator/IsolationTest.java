@@ -48,6 +48,10 @@ class IsolationTest {
     for (int batch = 0; batch < 45; batch++) {
       save(stage, 1_000, 0.001, stage.active().nowMs() - 60_000 + batch);
     }
+    watchCanaries(stage, 2);
+    assertThat(stage.pending(stage.active(), 10))
+        .singleElement()
+        .matches(window -> window.rule().equals("crowd") && window.evaluating());
     watchCanaries(stage, 4);
     assertExact(stage, rules);
     assertThat(longest[0]).isLessThan(2_000);

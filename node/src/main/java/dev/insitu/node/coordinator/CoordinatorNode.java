@@ -10,6 +10,7 @@ import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.CoordinatorApi;
@@ -141,7 +142,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         chassis.script(),
         config.plan(),
-        BUDGET_BYTES,
+        new MemoryBudget(BUDGET_BYTES),
         chassis.links(),
         logService.state(),
         logService.proposer(),

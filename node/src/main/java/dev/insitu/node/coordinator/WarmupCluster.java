@@ -7,6 +7,7 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
@@ -86,7 +87,7 @@ final class WarmupCluster implements Workers {
         topology,
         script,
         Plan.ADAPTIVE,
-        Long.MAX_VALUE,
+        new MemoryBudget(Long.MAX_VALUE),
         new Links(COORDINATOR),
         alertLog,
         proposer,

@@ -1,0 +1,38 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.state.KeyState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Frees the events that were gathered for a flooding key, once its verdicts are given and no more
+ * come. They would otherwise stay for three windows.
+ */
+final class DecidedFloods {
+  private static final long IDLE_MS = 60_000;
+
+  private record Seen(int events, long sinceMs) {}
+
+  private final Map<KeyState, Seen> keys = new LinkedHashMap<>(0);
+
+  void add(KeyState state, long nowMs) {
+    keys.put(state, new Seen(state.events().size(), nowMs));
+  }
+
+  /** Call it about once a second. Nothing is freed while a site can't be asked again. */
+  void poll(LaneState lane, MemoryBudget budget) {
+    long nowMs = lane.context().nowMs();
+    keys.keySet().removeIf(state -> !budget.isLarge(state.events().size()));
+    for (Map.Entry<KeyState, Seen> entry : keys.entrySet()) {
+      KeyState state = entry.getKey();
+      OpenKey open = lane.openKey(state.key);
+      if (state.events().size() > entry.getValue().events()
+          || open != null && (open.backlog.hasDelays() || !open.background.isEmpty())
+          || !lane.context().unheard().isEmpty()) {
+        entry.setValue(new Seen(state.events().size(), nowMs));
+      } else if (nowMs - entry.getValue().sinceMs() > IDLE_MS) {
+        state.evictMost();
+      }
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts on one open key that wait for a site to send a flood of events, and what the
+ * coordinator does to bound their cost.
+ *
+ * <p>Where a site's ceiling is unlimited, even the events that it has pushed are fetched only if an
+ * evaluation calls for them. A key that outgrows the {@link MemoryBudget} has its events dropped,
+ * and is <em>paused</em>: it gathers nothing from such a site until there is room for twice as
+ * many. Its windows stay open meanwhile, and get a gap record if they expire.
+ */
+final class KeyBacklog {
+  /** A gap is owed this long before the windows expire, so that a takeover then can't lose it. */
+  private static final long GAP_AHEAD_MS = 120_000;
+
+  /** Old windows that have only just been opened get this long before a gap is owed. */
+  private static final long PATIENCE_MS = 10_000;
+
+  /** Without news, a paused key is evaluated only so often. */
+  private static final long DORMANT_MS = 5_000;
+
+  /** One rule's undecided ends, and since when it has had some. */
+  record Delay(Span ends, long sinceMs) {}
+
+  private final KeyState state;
+  private final Map<Integer, Delay> delays = new HashMap<>(0);
+
+  /** The sites whose events were dropped. The key is paused if there are any. */
+  private Set<SiteId> dropped = Set.of();
+
+  private int neededEvents;
+  private long checkedMs;
+  private boolean fetchesAll;
+  private boolean ownsGap;
+
+  KeyBacklog(KeyState state) {
+    this.state = state;
+  }
+
+  boolean isPaused() {
+    return !dropped.isEmpty();
+  }
+
+  /** Whether the key is paused, and was evaluated a moment ago. */
+  boolean isDormant(long nowMs) {
+    return isPaused() && hasDelays() && Math.abs(nowMs - checkedMs) < DORMANT_MS;
+  }
+
+  boolean hasDelays() {
+    return !delays.isEmpty();
+  }
+
+  @Nullable Delay delayOf(int rule) {
+    return delays.get(rule);
+  }
+
+  /** Whether the key's fetches are bulk work, which the sites serve after all that is urgent. */
+  boolean fetchesInBulk() {
+    return fetchesAll;
+  }
+
+  /** Whether the sites that hold the key's floods are owed the gap for its expiring windows. */
+  boolean ownsGap() {
+    return ownsGap && hasDelays();
+  }
+
+  /** Forgets the delays of all other rules. */
+  void retain(List<LaneRule> doubted) {
+    delays.keySet().removeIf(id -> doubted.stream().noneMatch(rule -> rule.id() == id));
+  }
+
+  /** Pauses or resumes the key. The windows that end before the instant are decided. */
+  void keepWithin(MemoryBudget budget, long openFromMs, EvaluationContext context) {
+    checkedMs = context.nowMs();
+    if (!budget.mayHold(state.events().size()) && context.unheard().isEmpty()) {
+      // A pulled event has the window before its own looked at again.
+      state.evictBefore(
+          Time.floor(
+              Math.min(openFromMs, context.nowMs())
+                  - 2 * (context.lane().withinMs() + Time.GRAIN_MS)));
+    }
+    int events = state.events().size();
+    if (!budget.mayHold(events)) {
+      neededEvents = Math.max(neededEvents, 2 * events);
+      dropped = new HashSet<>(dropped);
+      dropped.addAll(state.evictMost());
+    } else if (isPaused() && budget.hasRoomFor(neededEvents)) {
+      dropped = Set.of();
+    }
+  }
+
+  /**
+   * Whether to fetch what a site has pushed from this instant on, before the rules are evaluated.
+   */
+  boolean fetches(KeyState.Party party, List<LaneRule> doubted, long fromMs) {
+    boolean lifted =
+        doubted.stream()
+            .anyMatch(
+                rule ->
+                    party.terms().of(rule.id()).ceiling(Steps.NONE).highest(fromMs, Time.MAX_TIME)
+                        == Level.UNLIMITED);
+    return !dropped.contains(party.site) && (!lifted || fetchesAll && !isPaused());
+  }
+
+  /** Returns whether a pull needs events that were left unfetched. They are fetched from now on. */
+  boolean beginFetching(PullPlan plan, EvaluationContext context) {
+    if (fetchesAll || plan.sparesUnlimited()) {
+      return false;
+    }
+    fetchesAll =
+        state.parties().stream()
+            .anyMatch(
+                party -> party.isMissing(plan.events().firstMs()) && context.hears(party.site));
+    return fetchesAll;
+  }
+
+  /** Notes whether an evaluation has left its rule waiting for a flood. */
+  void note(
+      KeyEvaluation.Input input,
+      Decision decision,
+      ShardEnvironment environment,
+      EvaluationContext context) {
+    int rule = input.key().rule().id();
+    PullPlan plan = decision.pull();
+    Span ends = decision.waiting();
+    if (plan == null || ends == null || !plan.urgent()) {
+      delays.remove(rule);
+      return;
+    }
+    boolean large = environment.memory().isLarge(state.events().size());
+    List<SiteId> holders =
+        sitesAbove(
+            large ? Level.NONE : Level.UNLIMITED - 1,
+            input.key().ceilings(),
+            plan.events(),
+            context);
+    if (holders.isEmpty()) {
+      delays.remove(rule);
+      return;
+    }
+    Delay before = delays.get(rule);
+    long sinceMs = before == null ? context.nowMs() : before.sinceMs();
+    delays.put(rule, new Delay(ends, sinceMs));
+    if (context.nowMs() - sinceMs > PATIENCE_MS) {
+      ownsGap |= oweGapIfExpiring(holders, ends.firstMs(), context, environment);
+    }
+  }
+
+  /** The heard sites whose ceilings pass this level somewhere in a span. */
+  static List<SiteId> sitesAbove(
+      int level, Map<SiteId, Steps> ceilings, Span span, EvaluationContext context) {
+    return ceilings.entrySet().stream()
+        .filter(site -> site.getValue().highest(span.firstMs(), span.lastMs()) > level)
+        .map(Map.Entry::getKey)
+        .filter(context::hears)
+        .toList();
+  }
+
+  /** Returns whether the window with this end is about to expire. */
+  static boolean oweGapIfExpiring(
+      List<SiteId> sites, long endMs, EvaluationContext context, ShardEnvironment environment) {
+    boolean expiring = endMs < context.horizonMs() + GAP_AHEAD_MS;
+    if (expiring) {
+      long fromMs = Math.min(endMs, context.horizonMs());
+      sites.forEach(site -> environment.output().accept(new ShardOutput.Owed(site, fromMs)));
+    }
+    return expiring;
+  }
+}

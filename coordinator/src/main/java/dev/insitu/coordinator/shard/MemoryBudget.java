@@ -1,0 +1,62 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.state.KeyStateStore;
+import java.util.List;
+
+/**
+ * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
+ * all used. Large keys stop growing well before that, so that they are never the reason. Safe for
+ * concurrent use.
+ */
+public final class MemoryBudget {
+  /** Large keys grow only while less than this share of the budget is used. */
+  private static final double SHARE_FOR_GROWTH = 0.75;
+
+  /** A number that a crowd of thousands dials has fewer events than this, and never waits. */
+  private static final int LARGE_EVENTS = 1 << 14;
+
+  /** One evaluation copies the references to a key's events, so there are never more. */
+  private static final int MOST_EVENTS = 1 << 20;
+
+  private final long bytes;
+  private final int eventsOfOneKey;
+  private volatile long heldBytes;
+
+  /** One key may take a quarter of it. */
+  public MemoryBudget(long bytes) {
+    this(
+        bytes,
+        (int)
+            Math.max(
+                2 * LARGE_EVENTS, Math.min(MOST_EVENTS, bytes / 4 / KeyStateStore.OBJECT_BYTES)));
+  }
+
+  public MemoryBudget(long bytes, int eventsOfOneKey) {
+    this.bytes = bytes;
+    this.eventsOfOneKey = eventsOfOneKey;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Notes what all shards hold now. */
+  public void update(List<ShardStats> shards) {
+    heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
+  }
+
+  boolean isLarge(int events) {
+    return events >= Math.min(LARGE_EVENTS, eventsOfOneKey / 2);
+  }
+
+  /** Whether a key that holds so many events may keep them, and gather more. */
+  boolean mayHold(int events) {
+    return !isLarge(events) || events < eventsOfOneKey && heldBytes < SHARE_FOR_GROWTH * bytes;
+  }
+
+  /** Whether a key that holds nothing could gather so many. */
+  boolean hasRoomFor(int events) {
+    return events <= eventsOfOneKey
+        && heldBytes + (long) KeyStateStore.OBJECT_BYTES * events < SHARE_FOR_GROWTH * bytes;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.lab.reference.Reference;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** A few keys flood a site through its only source. Only their own verdicts may wait. */
+class FloodingKeyTest {
+  private static final long BUDGET_BYTES = 40 << 20;
+
+  @Test
+  void aPhoneThatFloodsEndsInAGapIfItsWindowsDoNotFit() {
+    GatewayStage stage = new GatewayStage(3, world -> world.budgetBytes = BUDGET_BYTES);
+    long startMs = stage.active().nowMs();
+    stage.relay(40, () -> stage.flood(800, i -> "+113", i -> "+2"));
+    stage.relay(5, List::of);
+    stage.assertCanariesOnTime();
+    assertThat(stage.mostHeldBytes).isLessThan(BUDGET_BYTES * 3 / 4);
+    assertThat(stage.heldBytes()).isLessThan(BUDGET_BYTES / 10);
+
+    // The other sites rule the main rule out. The pattern needs every call.
+    assertThat(stage.evaluating("+113")).containsExactly("probe_then_pump");
+    assertThat(stage.status("probe_then_pump", "+113"))
+        .isEqualTo(new KeyStatus(KeyStatus.Verdict.PENDING, 0, List.of(), true));
+    assertThat(stage.records(Command.Gap.class)).isEmpty();
+
+    stage.pass(Time.KEPT_MS + 300_000);
+    assertThat(stage.evaluating("+113")).isEmpty();
+    assertThat(stage.records(Command.Gap.class))
+        .allMatch(gap -> gap.site().equals("s0"))
+        .anyMatch(gap -> gap.fromMs() <= startMs + 30_000 && gap.untilMs() >= startMs + 40_000);
+  }
+
+  @Test
+  void aFloodingCalleeGetsItsExactAlertThroughChangesOfLeaderAndOwner() {
+    GatewayStage stage = new GatewayStage(3, world -> {});
+    Supplier<List<Event>> calls =
+        () -> stage.flood(600, i -> i % 8 == 0 ? stage.stranger() : "+113", i -> "+2");
+    stage.relay(6, calls);
+    stage.world.sites.get("s0").stream()
+        .filter(member -> member.log.leader() == member)
+        .forEach(Machine::kill);
+    stage.relay(6, calls);
+    stage.active().kill();
+    stage.relay(8, calls);
+    stage.relay(40, List::of);
+    stage.assertCanariesOnTime();
+    assertExact(stage, "hot_number", "+2");
+
+    stage.pass(90_000);
+    assertThat(stage.evaluating("")).isEmpty();
+    assertThat(stage.heldBytes()).isLessThan(stage.mostHeldBytes / 8);
+  }
+
+  @Test
+  void aCrowdIsAlertedOnTimeWhileTenPhonesFloodOneOfFiftySites() {
+    GatewayStage stage = new GatewayStage(50, world -> {});
+    Supplier<List<Event>> floods = () -> stage.flood(800, i -> "+11" + i % 10, i -> "+2" + i % 10);
+    stage.relay(12, floods);
+    long[] completedMs = {0};
+    int[] callers = {0};
+    stage.relay(
+        14,
+        () -> {
+          List<Event> calls = new ArrayList<>(floods.get());
+          calls.addAll(stage.flood(100, i -> stage.stranger(), i -> "+900"));
+          callers[0] += 100;
+          completedMs[0] = callers[0] == 5_100 ? stage.world.timeline.nowMs() : completedMs[0];
+          return calls;
+        });
+    stage.assertCanariesOnTime();
+    assertThat(stage.alertedMs("hot_number", "+900") - completedMs[0]).isBetween(0L, 2_000L);
+    assertExact(stage, "hot_number", "+900");
+  }
+
+  @Test
+  void aFloodingPhoneIsAlertedOnceItCallsFromOtherSitesToo() {
+    GatewayStage stage = new GatewayStage(3, world -> {});
+    stage.relay(5, () -> stage.flood(800, i -> "+113", i -> "+2"));
+    stage.save(List.of(stage.longCall("s1", "+113", "+3", 0)));
+    stage.save(List.of(stage.longCall("s2", "+113", "+3", 0)));
+    stage.relay(20, List::of);
+    stage.assertCanariesOnTime();
+    assertExact(stage, "premium_roaming", "+113");
+  }
+
+  private static void assertExact(GatewayStage stage, String name, String key) {
+    Rule rule =
+        stage.world.script.rules().stream()
+            .filter(it -> it.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    List<Event> events =
+        stage.saved.stream()
+            .filter(event -> rule.keyOf(event).equals(key))
+            .sorted(Comparator.comparingLong(Event::time))
+            .toList();
+    List<Command.Alert> alerts =
+        stage.records(Command.Alert.class).stream()
+            .filter(alert -> alert.rule().equals(name) && alert.key().equals(key))
+            .toList();
+    assertThat(alerts).hasSize(1);
+    Command.Alert alert = alerts.get(0);
+    Reference reference = new Reference(rule);
+    assertThat(reference.isHit(events.stream().filter(it -> it.time() < alert.endMs()).toList()))
+        .isFalse();
+    assertThat(
+            reference.probability(
+                events.stream().filter(it -> it.time() <= alert.endMs()).toList()))
+        .isCloseTo(alert.probability(), within(1e-9));
+  }
+}

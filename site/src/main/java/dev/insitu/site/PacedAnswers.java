@@ -1,0 +1,174 @@
+package dev.insitu.site;
+
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.rules.Event;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the pulls of flooding and giant keys, a slice at a time, from one token bucket for the
+ * whole site. The key that has been sent least goes first, and one that has been sent much leaves
+ * most of the bucket to the others. So a number that a crowd dials is answered at once, even while
+ * a flood is being sent.
+ *
+ * <p>Only the leader has this. A new one starts afresh, as the coordinators repeat their pulls.
+ */
+final class PacedAnswers {
+  /** A key that has lately been sent so many reserves gets only the top quarter of the bucket. */
+  private static final int MANY_RESERVES = 4;
+
+  /** Slices take no more than this share of the pushes that the site may admit. */
+  private static final double SHARE_OF_PUSHES = 0.75;
+
+  /** A longer event takes several tokens. */
+  private static final double BYTES_PER_TOKEN = 32;
+
+  /** A key that has not been pulled for this long is forgotten. */
+  private static final long IDLE_MS = 60_000;
+
+  /**
+   * One answer. With these events pushed, the rule knows all from {@code fromMs} until just before
+   * {@code untilMs}. That span may be empty.
+   */
+  record Slice(Request.Pull pull, List<SavedEvent> events, long fromMs, long untilMs) {}
+
+  private record Subject(int lane, String key, int rule) {}
+
+  private static final class Transfer {
+    final RuleState rule;
+    UnsentQueue queue;
+    Request.@Nullable Pull waiting;
+    long askedMs;
+    double spent;
+
+    Transfer(RuleState rule, UnsentQueue queue) {
+      this.rule = rule;
+      this.queue = queue;
+    }
+  }
+
+  private final SiteState state;
+  private final int reserve;
+  private final Map<Subject, Transfer> transfers = new LinkedHashMap<>();
+  private double tokens;
+  private long filledMs;
+
+  PacedAnswers(SiteState state) {
+    this.state = state;
+    this.reserve = state.floodLimits().reserve();
+    this.tokens = reserve;
+    this.filledMs = state.closedMs();
+  }
+
+  /** Returns whether the request is one of those. It replaces the last of its key and rule. */
+  boolean take(Request request) {
+    LaneCache cache = state.lane(request.lane());
+    if (!(request instanceof Request.Pull pull) || cache == null || !cache.index().isBuilt()) {
+      return false;
+    }
+    RuleState rule = cache.rule(pull.rule());
+    if (rule == null
+        || !cache.floods().isFlooding(pull.key())
+            && !GiantKey.is(cache, rule, pull.key(), pull.fromMs())) {
+      return false;
+    }
+    if (rule.isOpen()) {
+      long fromMs = Time.floor(pull.fromMs());
+      Transfer transfer =
+          transfers.computeIfAbsent(
+              new Subject(pull.lane(), pull.key(), pull.rule()),
+              unused -> new Transfer(rule, new UnsentQueue(cache, rule, pull.key(), fromMs)));
+      if (fromMs < transfer.queue.fromMs) {
+        transfer.queue = new UnsentQueue(cache, rule, pull.key(), fromMs);
+      }
+      transfer.waiting = pull;
+      transfer.askedMs = state.closedMs();
+    }
+    return true;
+  }
+
+  /** Whether some pull has yet to be answered. */
+  boolean hasWaiting() {
+    return transfers.values().stream().anyMatch(transfer -> transfer.waiting != null);
+  }
+
+  /** The answers that the next report must give. The limit is in pushes a second. */
+  List<Slice> next(double pushLimit) {
+    long nowMs = state.closedMs();
+    double rate = Math.min(reserve / 2.0, SHARE_OF_PUSHES * pushLimit);
+    tokens = Math.min(reserve, tokens + rate * (nowMs - filledMs) / 1000);
+    filledMs = nowMs;
+    List<Transfer> inTurn = new ArrayList<>(transfers.values());
+    inTurn.sort(Comparator.comparingDouble(transfer -> transfer.spent));
+    List<Slice> slices = new ArrayList<>(0);
+    WorkSlice reading = new WorkSlice();
+    WorkSlice sending = new WorkSlice();
+    for (Transfer transfer : inTurn) {
+      Request.Pull pull = transfer.waiting;
+      Slice slice = pull == null ? null : cut(transfer, pull, reading, sending);
+      if (slice != null) {
+        slices.add(slice);
+        transfer.waiting = null;
+      }
+    }
+    return slices;
+  }
+
+  void forgetIdle() {
+    transfers.entrySet().removeIf(one -> isOver(one.getKey(), one.getValue()));
+  }
+
+  private boolean isOver(Subject subject, Transfer transfer) {
+    LaneCache cache = state.lane(subject.lane());
+    return cache == null
+        || cache.rule(subject.rule()) != transfer.rule
+        || state.closedMs() - transfer.askedMs > IDLE_MS;
+  }
+
+  /** Null if there is nothing to send yet, and the whole span can't be promised. */
+  private @Nullable Slice cut(
+      Transfer transfer, Request.Pull pull, WorkSlice reading, WorkSlice sending) {
+    long fromMs = Time.floor(pull.fromMs());
+    long windowEndMs = fromMs + transfer.rule.withinMs;
+    long untilMs = Time.ceil(pull.untilMs() > pull.fromMs() ? pull.untilMs() : windowEndMs);
+    long anchorMs = Math.min(windowEndMs, untilMs);
+    boolean complete = transfer.queue.fill(reading);
+
+    double keptForOthers = transfer.spent > MANY_RESERVES * reserve ? 0.75 * reserve : 0;
+    int quota = pull.quota() > 0 ? pull.quota() : Integer.MAX_VALUE;
+    List<SavedEvent> events = new ArrayList<>();
+    transfer.queue.drain(
+        fromMs,
+        anchorMs,
+        untilMs,
+        saved -> {
+          if (tokens <= keptForOthers || events.size() == quota || sending.isOver()) {
+            return false;
+          }
+          sending.charge(saved.event(), List.of(transfer.rule));
+          double cost = tokensFor(saved.event(), transfer.rule.rule);
+          tokens -= cost;
+          transfer.spent += cost;
+          return events.add(saved);
+        });
+
+    long firstMs = complete ? Math.max(fromMs, transfer.queue.emptyFromMs(anchorMs)) : fromMs;
+    long endMs = complete ? Math.min(untilMs, transfer.queue.emptyUntilMs(anchorMs)) : fromMs;
+    return events.isEmpty() && (firstMs > fromMs || endMs < untilMs)
+        ? null
+        : new Slice(pull, events, firstMs, endMs);
+  }
+
+  private static double tokensFor(Event event, LaneRule rule) {
+    ByteWriter values = new ByteWriter();
+    rule.columns().apply(event.values()).forEach(values::writeValue);
+    return Math.max(1, values.size() / BYTES_PER_TOKEN);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.insitu.site;
+
+import static dev.insitu.site.SiteTest.LANE;
+import static dev.insitu.site.SiteTest.SCRIPT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a key that floods costs its site. Work is counted in reads of the stored events. */
+class FloodedSiteTest {
+  private static final int PER_BEAT = 2_000;
+
+  private int reads;
+  private final SiteTest.Harness harness =
+      new SiteTest.Harness(FloodLimits.USUAL, new CountedPages());
+
+  @Test
+  void aNewLeaderChargesNothingForTheKeyUntilTheFloodIsOver() {
+    assertThat(estimatedPushes(harness, 40_000)).isBetween(2_000L, 4_000L);
+    watch();
+    flood(6);
+    assertThat(harness.said).filteredOn(Statement.Push.class::isInstance).hasSizeLessThan(4_000);
+
+    SiteTest.Harness next = new SiteTest.Harness(harness);
+    next.pass(5_000);
+    assertThat(estimatedPushes(next, PER_BEAT)).isZero();
+    next.pass(60_000);
+    assertThat(estimatedPushes(next, PER_BEAT)).isPositive();
+  }
+
+  @Test
+  void noStepReadsTheWholeKey() {
+    watch();
+    flood(60);
+    assertThat(readsOf(() -> flood(1))).isLessThan(4 * PER_BEAT);
+
+    int mostReads = 0;
+    for (int round = 0; round < 60; round++) {
+      mostReads = Math.max(mostReads, readsOf(() -> ask(pullOfAll())));
+      mostReads = Math.max(mostReads, readsOf(() -> harness.pass(500)));
+    }
+    assertThat(harness.said)
+        .filteredOn(Statement.Push.class::isInstance)
+        .hasSizeBetween(60_000, 90_000);
+    // An event takes two reads, and its place in the index may take a third.
+    assertThat(mostReads).isLessThan(60 * PER_BEAT);
+
+    assertThat(readsOf(() -> ask(new Request.Fetch(0, "k", 0, Time.MAX_TIME, true))))
+        .isBetween(4_000, 30_000);
+  }
+
+  @Test
+  void aRuleThatJoinsLeavesAGiantKeyAtTheSite() {
+    watch();
+    flood(30);
+    harness.said.clear();
+    List<LaneSpec.Member> members = new ArrayList<>(LANE.members());
+    members.add(
+        new LaneSpec.Member(
+            2, SCRIPT.rules().get(3).text(), 1, 0, harness.nowMs, Time.MAX_TIME, false));
+    harness.offer(LANE.with(members));
+    harness.pass(500);
+    assertThat(harness.said)
+        .anyMatch(said -> said instanceof Statement.Allowance opened && opened.rule() == 2)
+        .anyMatch(said -> said instanceof Statement.Lift lift && lift.rule() == 2)
+        .noneMatch(said -> said instanceof Statement.Push || said instanceof Statement.Claim);
+  }
+
+  private void watch() {
+    harness.pass(500);
+    ask(pullOfAll());
+  }
+
+  private static Request pullOfAll() {
+    return new Request.Pull(0, "k", 0, 0, Time.LATEST_MS, Level.NONE, 0);
+  }
+
+  private void ask(Request request) {
+    harness.tell(new Message.Requests(true, List.of(request)));
+  }
+
+  private void flood(int beats) {
+    for (int beat = 0; beat < beats; beat++) {
+      harness.append(harness.entry(null, calls(harness, PER_BEAT)));
+      harness.pass(500);
+    }
+  }
+
+  private static Event[] calls(SiteTest.Harness at, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> SiteTest.call(at.nowMs + i % 500, "k", 0.9))
+        .toArray(Event[]::new);
+  }
+
+  private static long estimatedPushes(SiteTest.Harness at, int count) {
+    Batch batch = new Batch(SCRIPT.streams().get(0), null, 0, List.of(calls(at, count)));
+    return at.site.estimate(batch, count).load().pushes();
+  }
+
+  private int readsOf(Runnable step) {
+    int before = reads;
+    step.run();
+    return reads - before;
+  }
+
+  private final class CountedPages implements Pages {
+    private final Pages pages = new HeapPages();
+
+    @Override
+    public void add(byte[] page) {
+      pages.add(page);
+    }
+
+    @Override
+    public void read(long page, int offset, byte[] into, int at, int length) {
+      reads++;
+      pages.read(page, offset, into, at, length);
+    }
+
+    @Override
+    public void discardBefore(long page) {
+      pages.discardBefore(page);
+    }
+
+    @Override
+    public long heldBytes() {
+      return pages.heldBytes();
+    }
+  }
+}
