@@ -12,10 +12,6 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,23 +26,15 @@ import java.util.zip.CRC32C;
 /**
  * The cluster's streams, its rules and the lanes that filter for them, as the replicated log has
  * them. It depends on nothing but its commands.
- *
- * <p>A version that is put joins its lane as a preparing member. It is then activated, and retires
- * the version before it, or else it leaves again without a trace in the lanes.
  */
 final class Rulebook {
-  /** Refusals count against no limit, so only those of the latest puts are kept. */
-  static final int MAX_REFUSALS = 100;
 
   private final Map<String, Schema> streams = new LinkedHashMap<>();
-  private final Map<String, NamedRule> rules = new LinkedHashMap<>();
+
   private final RuleHistory history;
   private final LaneTable lanes = new LaneTable();
 
-  /**
-   * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
-   */
-  private final Map<String, Rule> parsed = new HashMap<>();
+  private final RuleTable rules;
 
   private Plan plan = Plan.ADAPTIVE;
   private Message.Catalog catalog = Message.Catalog.NONE;
@@ -62,6 +50,7 @@ final class Rulebook {
   /** Starts from what the store holds. */
   Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
+    rules = new RuleTable(history, lanes, this::parse, () -> plan);
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
@@ -69,7 +58,7 @@ final class Rulebook {
     catalog = stored.catalog();
     catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
     lanes.restore(catalog.lanes(), stored.nextMembers(), stored.nextLane());
-    stored.rules().forEach(this::keep);
+    stored.rules().forEach(rules::keep);
     plan = stored.plan();
     foundedMs = stored.foundedMs();
     recoveredThroughMs = stored.recoveredThroughMs();
@@ -81,7 +70,7 @@ final class Rulebook {
     history.flush(batch);
     new StoredRulebook(
             catalog,
-            List.copyOf(rules.values()),
+            List.copyOf(rules.all().values()),
             lanes.nextMembers(),
             lanes.nextLane(),
             plan,
@@ -105,20 +94,21 @@ final class Rulebook {
 
   /** Whether this version is preparing, or is the current one. */
   boolean isRunning(String name, int version) {
-    return named(name).running().stream().anyMatch(running -> running.version() == version);
+    return rules.named(name).running().stream().anyMatch(running -> running.version() == version);
   }
 
   RuleSet ruleSet() {
     Set<RuleHistory.VersionId> ids =
         lanes
             .members()
-            .map(member -> new RuleHistory.VersionId(ruleOf(member).name(), member.version()))
+            .map(member -> new RuleHistory.VersionId(rules.ruleOf(member).name(), member.version()))
             .collect(Collectors.toSet());
+    Map<String, NamedRule> named = rules.all();
     return new RuleSet(
         catalog,
-        Collections.unmodifiableMap(new LinkedHashMap<>(rules)),
-        rules.values().stream().map(NamedRule::current).filter(Objects::nonNull).toList(),
-        held(),
+        named,
+        named.values().stream().map(NamedRule::current).filter(Objects::nonNull).toList(),
+        rules.held(),
         history.view(ids),
         votes,
         lossFoundMs);
@@ -137,7 +127,7 @@ final class Rulebook {
     found.streams().forEach(stream -> streams.put(stream.name(), stream));
     found.rules().stream()
         .flatMap(text -> parse(text).stream())
-        .forEach(rule -> putInForce(enter(rule, Time.MIN_TIME)));
+        .forEach(rule -> rules.putInForce(rules.enter(rule, Time.MIN_TIME)));
     publish(foundedMs);
   }
 
@@ -156,59 +146,35 @@ final class Rulebook {
 
   void put(Command.PutRule put) {
     Rule rule = parse(put.text()).orElse(null);
-    if (rule == null || named(rule.name()).isAlready(rule.text())) {
+    if (rule == null || rules.named(rule.name()).isAlready(rule.text())) {
       return;
     }
-    if (named(rule.name()).hasCurrent(rule.text())) {
-      dropCandidate(rule.name());
+    if (rules.named(rule.name()).hasCurrent(rule.text())) {
+      rules.dropCandidate(rule.name());
       publish(put.atMs());
-    } else if (held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()) {
-      prepare(enter(rule, put.atMs()));
+    } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()) {
+      rules.prepare(rules.enter(rule, put.atMs()));
       publish(put.atMs());
     }
   }
 
   void activate(Command.ActivateRule activate) {
-    String name = activate.name();
-    RuleVersion next = named(name).preparing();
-    if (next != null && next.version() == activate.version()) {
-      long fromMs =
-          history.changeInTurn(name, next.fromMs(), Math.max(next.fromMs(), activate.fromMs()));
-      endCurrent(name, fromMs);
-      lanes.change(isPreparing(next), member -> member.liveFrom(fromMs));
-      keep(named(name).withCandidate(null).withCurrent(next.from(fromMs)));
-      publish(fromMs);
-    }
+    rules.activate(activate.name(), activate.version(), activate.fromMs()).ifPresent(this::publish);
   }
 
   void refuse(Command.RefuseRule refuse) {
-    NamedRule rule = named(refuse.name());
-    RuleVersion next = rule.preparing();
-    if (next != null && next.version() == refuse.version()) {
-      lanes.remove(isPreparing(next));
-      keep(rule.refused(refuse.reason()));
-      forgetOldRefusals();
+    if (rules.refuse(refuse.name(), refuse.version(), refuse.reason())) {
       publish(refuse.atMs());
     }
   }
 
-  private void forgetOldRefusals() {
-    rules.values().stream()
-        .filter(rule -> rule.refusal() != null)
-        .map(rule -> Objects.requireNonNull(rule.candidate()))
-        .sorted(Comparator.comparingLong(RuleVersion::fromMs).reversed())
-        .skip(MAX_REFUSALS)
-        .toList()
-        .forEach(old -> dropCandidate(old.rule().name()));
-  }
-
   void delete(Command.DeleteRule delete) {
-    if (rules.containsKey(delete.name())) {
+    if (rules.all().containsKey(delete.name())) {
       long fromMs =
-          named(delete.name()).current() == null
+          rules.named(delete.name()).current() == null
               ? delete.fromMs()
               : history.changeInTurn(delete.name(), delete.fromMs(), delete.fromMs());
-      remove(delete.name(), fromMs);
+      rules.remove(delete.name(), fromMs);
       publish(fromMs);
     }
   }
@@ -218,7 +184,8 @@ final class Rulebook {
    */
   boolean abandon(Command.Gap gap) {
     Predicate<LaneSpec.Member> covered =
-        member -> member.untilMs() <= gap.untilMs() && ruleOf(member).name().equals(gap.rule());
+        member ->
+            member.untilMs() <= gap.untilMs() && rules.ruleOf(member).name().equals(gap.rule());
     boolean any = lanes.members().anyMatch(covered);
     if (any) {
       lanes.remove(covered);
@@ -233,9 +200,9 @@ final class Rulebook {
         && !old.preparing()
         && old.untilMs() == Time.MAX_TIME
         && old.fromMs() < change.fromMs()
-        && held().refusal(ruleOf(old), Time.MIN_TIME).isEmpty()) {
+        && rules.held().refusal(rules.ruleOf(old), Time.MIN_TIME).isEmpty()) {
       lanes.change(old::equals, member -> member.endingBy(change.fromMs()));
-      RuleVersion successor = new RuleVersion(ruleOf(old), old.version(), change.fromMs());
+      RuleVersion successor = new RuleVersion(rules.ruleOf(old), old.version(), change.fromMs());
       lanes.add(change.lane(), successor, change.filter(), false);
       publish(catalog.changedMs());
     }
@@ -257,7 +224,7 @@ final class Rulebook {
     long floorMs = nowMs - Time.KEPT_MS;
     if (lanes.members().anyMatch(member -> member.untilMs() < floorMs)) {
       lanes.remove(member -> member.untilMs() < floorMs);
-      rules.replaceAll((name, rule) -> rule.forgetBefore(floorMs));
+      rules.forgetBefore(floorMs);
       publish(catalog.changedMs());
     }
   }
@@ -271,7 +238,7 @@ final class Rulebook {
     if (!isFounded() || history.readableSince(lost.version()) != Long.MAX_VALUE) {
       return;
     }
-    parsed.clear();
+    rules.clearParsed();
     boolean newest = lost.changedMs() > recoveredThroughMs;
     // Rules files never overrule the cluster, so all that came from them alone gives way.
     boolean onlyFiles = newest && catalog.changedMs() == foundedMs;
@@ -291,7 +258,7 @@ final class Rulebook {
     if (newest) {
       recoveredThroughMs = lost.changedMs();
       lossFoundMs = OptionalLong.of(recover.atMs());
-      rebaseOnto(lost);
+      rules.rebaseOnto(lost);
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
@@ -299,63 +266,6 @@ final class Rulebook {
         Math.max(catalog.version(), lost.version()),
         Math.max(recover.atMs(), lost.changedMs() + 1));
     history.putReadableSince(lost.version(), catalog.version());
-  }
-
-  /** Takes the lost catalog's rules, and then repeats the changes that were made after it. */
-  private void rebaseOnto(Message.Catalog lost) {
-    Map<String, NamedRule> own = new LinkedHashMap<>(rules);
-    rules.clear();
-    lanes.reopen(
-        lost.lanes().stream()
-            .map(this::readopt)
-            .filter(lane -> !lane.members().isEmpty())
-            .toList());
-    history
-        .changedAfter(lost.changedMs())
-        .forEach(
-            (name, fromMs) -> {
-              remove(name, fromMs);
-              RuleVersion later = own.getOrDefault(name, NamedRule.none(name)).current();
-              if (later != null) {
-                putInForce(later);
-              }
-            });
-    for (NamedRule rule : own.values()) {
-      RuleVersion later = rule.preparing();
-      if (later != null && later.fromMs() > lost.changedMs()) {
-        dropCandidate(rule.name());
-        if (!named(rule.name()).hasCurrent(later.rule().text())) {
-          prepare(later);
-        }
-      }
-    }
-  }
-
-  /**
-   * A rule keeps its version, and so its alerts keep their ids, unless the number was used again.
-   */
-  private LaneSpec readopt(LaneSpec lane) {
-    List<LaneSpec.Member> members = new ArrayList<>();
-    for (LaneSpec.Member member : lane.members()) {
-      for (Rule rule : parse(member.text()).stream().toList()) {
-        int version = member.version();
-        while (!history.rule(rule.name(), version).orElse(rule).text().equals(rule.text())) {
-          version++;
-        }
-        if (history.rule(rule.name(), version).isEmpty()) {
-          history.put(rule, version);
-        }
-        members.add(member.withVersion(version));
-        NamedRule known = named(rule.name());
-        RuleVersion adopted = new RuleVersion(rule, version, member.fromMs());
-        if (member.preparing()) {
-          keep(known.withCandidate(adopted));
-        } else if (member.untilMs() == Time.MAX_TIME && known.current() == null) {
-          keep(known.withCurrent(adopted));
-        }
-      }
-    }
-    return lane.with(members);
   }
 
   /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */
@@ -367,83 +277,6 @@ final class Rulebook {
     }
   }
 
-  /** Gives a rule the next version of its name. */
-  private RuleVersion enter(Rule rule, long fromMs) {
-    int version = history.of(rule.name()).lastVersion() + 1;
-    history.put(rule, version);
-    return new RuleVersion(rule, version, fromMs);
-  }
-
-  /** Only for a rule that has no current version. */
-  private void putInForce(RuleVersion version) {
-    join(version, false);
-    keep(named(version.rule().name()).withCurrent(version));
-  }
-
-  private void prepare(RuleVersion version) {
-    dropCandidate(version.rule().name());
-    join(version, true);
-    keep(named(version.rule().name()).withCandidate(version));
-  }
-
-  /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
-  private void join(RuleVersion version, boolean preparing) {
-    int lane = held().laneFor(version.rule(), version.fromMs()).orElseGet(() -> lanes.open(plan));
-    parsed.put(version.rule().text(), version.rule());
-    lanes.add(lane, version, 0, preparing);
-  }
-
-  /** Cancels a preparation, or forgets a refusal. */
-  private void dropCandidate(String name) {
-    RuleVersion preparing = named(name).preparing();
-    if (preparing != null) {
-      lanes.remove(isPreparing(preparing));
-    }
-    keep(named(name).withCandidate(null));
-  }
-
-  private void endCurrent(String name, long untilMs) {
-    NamedRule rule = named(name);
-    lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
-  }
-
-  private void remove(String name, long untilMs) {
-    dropCandidate(name);
-    endCurrent(name, untilMs);
-    rules.remove(name);
-  }
-
-  private static Predicate<LaneSpec.Member> isPreparing(RuleVersion version) {
-    return member -> member.preparing() && member.text().equals(version.rule().text());
-  }
-
-  private NamedRule named(String name) {
-    return rules.getOrDefault(name, NamedRule.none(name));
-  }
-
-  private void keep(NamedRule rule) {
-    if (rule.current() == null && rule.candidate() == null) {
-      rules.remove(rule.name());
-    } else {
-      rules.put(rule.name(), rule);
-    }
-  }
-
-  private HeldRules held() {
-    List<HeldRules.Held> all = new ArrayList<>();
-    for (LaneSpec lane : lanes.all()) {
-      for (LaneSpec.Member member : lane.members()) {
-        all.add(
-            new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing()));
-      }
-    }
-    return new HeldRules(all);
-  }
-
-  private Rule ruleOf(LaneSpec.Member member) {
-    return parsed.computeIfAbsent(member.text(), text -> parse(text).orElseThrow());
-  }
-
   private void publish(long atMs) {
     publish(catalog.version(), atMs);
   }
@@ -452,9 +285,7 @@ final class Rulebook {
     long changed = Math.max(catalog.changedMs(), atMs);
     List<Schema> schemas = List.copyOf(streams.values());
     List<LaneSpec> specs = lanes.all();
-    parsed
-        .keySet()
-        .retainAll(lanes.members().map(LaneSpec.Member::text).collect(Collectors.toSet()));
+    rules.trimParsed();
     ByteWriter content = new ByteWriter();
     Plain.writeCatalog(content, new Message.Catalog(afterVersion, changed, schemas, specs));
     CRC32C checksum = new CRC32C();

@@ -167,13 +167,13 @@ class RulebookTest {
   @Test
   void onlyTheLatestRefusalsAreKept() {
     Log log = founded();
-    for (int i = 0; i <= Rulebook.MAX_REFUSALS; i++) {
+    for (int i = 0; i <= RuleTable.MAX_REFUSALS; i++) {
       log.prepare("r" + i, "b = 'y'", 20 + i)
           .then(new Command.RefuseRule("r" + i, 1, "why", 20 + i));
     }
 
     assertThat(log.state.ruleSet().named())
-        .hasSize(1 + Rulebook.MAX_REFUSALS)
+        .hasSize(1 + RuleTable.MAX_REFUSALS)
         .doesNotContainKey("r0");
   }
 

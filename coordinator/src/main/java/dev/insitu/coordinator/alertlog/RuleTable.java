@@ -1,0 +1,246 @@
+package dev.insitu.coordinator.alertlog;
+
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * The versions of each rule of the {@link Rulebook}, which it keeps in step with the lanes.
+ *
+ * <p>A version that is put joins its lane as a preparing member. It is then activated, and retires
+ * the version before it, or else it leaves again without a trace in the lanes.
+ */
+final class RuleTable {
+  /** Refusals count against no limit, so only those of the latest puts are kept. */
+  static final int MAX_REFUSALS = 100;
+
+  private final Map<String, NamedRule> rules = new LinkedHashMap<>();
+  private final RuleHistory history;
+  private final LaneTable lanes;
+  private final Function<String, Optional<Rule>> parser;
+  private final Supplier<Plan> plan;
+
+  /**
+   * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
+   */
+  private final Map<String, Rule> parsed = new HashMap<>();
+
+  RuleTable(
+      RuleHistory history,
+      LaneTable lanes,
+      Function<String, Optional<Rule>> parser,
+      Supplier<Plan> plan) {
+    this.history = history;
+    this.lanes = lanes;
+    this.parser = parser;
+    this.plan = plan;
+  }
+
+  /** A copy, by name and in the order in which the names came. */
+  Map<String, NamedRule> all() {
+    return Collections.unmodifiableMap(new LinkedHashMap<>(rules));
+  }
+
+  NamedRule named(String name) {
+    return rules.getOrDefault(name, NamedRule.none(name));
+  }
+
+  HeldRules held() {
+    List<HeldRules.Held> all = new ArrayList<>();
+    for (LaneSpec lane : lanes.all()) {
+      for (LaneSpec.Member member : lane.members()) {
+        all.add(
+            new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing()));
+      }
+    }
+    return new HeldRules(all);
+  }
+
+  Rule ruleOf(LaneSpec.Member member) {
+    return parsed.computeIfAbsent(member.text(), text -> parser.apply(text).orElseThrow());
+  }
+
+  /** Gives a rule the next version of its name. */
+  RuleVersion enter(Rule rule, long fromMs) {
+    int version = history.of(rule.name()).lastVersion() + 1;
+    history.put(rule, version);
+    return new RuleVersion(rule, version, fromMs);
+  }
+
+  /** Only for a rule that has no current version. */
+  void putInForce(RuleVersion version) {
+    join(version, false);
+    keep(named(version.rule().name()).withCurrent(version));
+  }
+
+  void prepare(RuleVersion version) {
+    dropCandidate(version.rule().name());
+    join(version, true);
+    keep(named(version.rule().name()).withCandidate(version));
+  }
+
+  /** Returns the instant from which the version is live, unless it is not the one preparing. */
+  OptionalLong activate(String name, int version, long wantedMs) {
+    RuleVersion next = named(name).preparing();
+    if (next == null || next.version() != version) {
+      return OptionalLong.empty();
+    }
+    long fromMs = history.changeInTurn(name, next.fromMs(), Math.max(next.fromMs(), wantedMs));
+    endCurrent(name, fromMs);
+    lanes.change(isPreparing(next), member -> member.liveFrom(fromMs));
+    keep(named(name).withCandidate(null).withCurrent(next.from(fromMs)));
+    return OptionalLong.of(fromMs);
+  }
+
+  /** Returns whether the version was the one preparing. */
+  boolean refuse(String name, int version, String reason) {
+    RuleVersion next = named(name).preparing();
+    if (next == null || next.version() != version) {
+      return false;
+    }
+    lanes.remove(isPreparing(next));
+    keep(named(name).refused(reason));
+    forgetOldRefusals();
+    return true;
+  }
+
+  /** Forgets the versions that were replaced before this instant. */
+  void forgetBefore(long timeMs) {
+    rules.replaceAll((name, rule) -> rule.forgetBefore(timeMs));
+  }
+
+  /** Forgets how the texts parse that no lane holds any more. */
+  void trimParsed() {
+    parsed
+        .keySet()
+        .retainAll(lanes.members().map(LaneSpec.Member::text).collect(Collectors.toSet()));
+  }
+
+  /** Call it before the streams are replaced. */
+  void clearParsed() {
+    parsed.clear();
+  }
+
+  /** Cancels a preparation, or forgets a refusal. */
+  void dropCandidate(String name) {
+    RuleVersion preparing = named(name).preparing();
+    if (preparing != null) {
+      lanes.remove(isPreparing(preparing));
+    }
+    keep(named(name).withCandidate(null));
+  }
+
+  void remove(String name, long untilMs) {
+    dropCandidate(name);
+    endCurrent(name, untilMs);
+    rules.remove(name);
+  }
+
+  /** Takes the lost catalog's rules, and then repeats the changes that were made after it. */
+  void rebaseOnto(Message.Catalog lost) {
+    Map<String, NamedRule> own = new LinkedHashMap<>(rules);
+    rules.clear();
+    lanes.reopen(
+        lost.lanes().stream()
+            .map(this::readopt)
+            .filter(lane -> !lane.members().isEmpty())
+            .toList());
+    history
+        .changedAfter(lost.changedMs())
+        .forEach(
+            (name, fromMs) -> {
+              remove(name, fromMs);
+              RuleVersion later = own.getOrDefault(name, NamedRule.none(name)).current();
+              if (later != null) {
+                putInForce(later);
+              }
+            });
+    for (NamedRule rule : own.values()) {
+      RuleVersion later = rule.preparing();
+      if (later != null && later.fromMs() > lost.changedMs()) {
+        dropCandidate(rule.name());
+        if (!named(rule.name()).hasCurrent(later.rule().text())) {
+          prepare(later);
+        }
+      }
+    }
+  }
+
+  void keep(NamedRule rule) {
+    if (rule.current() == null && rule.candidate() == null) {
+      rules.remove(rule.name());
+    } else {
+      rules.put(rule.name(), rule);
+    }
+  }
+
+  /**
+   * A rule keeps its version, and so its alerts keep their ids, unless the number was used again.
+   */
+  private LaneSpec readopt(LaneSpec lane) {
+    List<LaneSpec.Member> members = new ArrayList<>();
+    for (LaneSpec.Member member : lane.members()) {
+      for (Rule rule : parser.apply(member.text()).stream().toList()) {
+        int version = member.version();
+        while (!history.rule(rule.name(), version).orElse(rule).text().equals(rule.text())) {
+          version++;
+        }
+        if (history.rule(rule.name(), version).isEmpty()) {
+          history.put(rule, version);
+        }
+        members.add(member.withVersion(version));
+        NamedRule known = named(rule.name());
+        RuleVersion adopted = new RuleVersion(rule, version, member.fromMs());
+        if (member.preparing()) {
+          keep(known.withCandidate(adopted));
+        } else if (member.untilMs() == Time.MAX_TIME && known.current() == null) {
+          keep(known.withCurrent(adopted));
+        }
+      }
+    }
+    return lane.with(members);
+  }
+
+  /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
+  private void join(RuleVersion version, boolean preparing) {
+    int lane =
+        held().laneFor(version.rule(), version.fromMs()).orElseGet(() -> lanes.open(plan.get()));
+    parsed.put(version.rule().text(), version.rule());
+    lanes.add(lane, version, 0, preparing);
+  }
+
+  private void endCurrent(String name, long untilMs) {
+    NamedRule rule = named(name);
+    lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
+  }
+
+  private void forgetOldRefusals() {
+    rules.values().stream()
+        .filter(rule -> rule.refusal() != null)
+        .map(rule -> Objects.requireNonNull(rule.candidate()))
+        .sorted(Comparator.comparingLong(RuleVersion::fromMs).reversed())
+        .skip(MAX_REFUSALS)
+        .toList()
+        .forEach(old -> dropCandidate(old.rule().name()));
+  }
+
+  private static Predicate<LaneSpec.Member> isPreparing(RuleVersion version) {
+    return member -> member.preparing() && member.text().equals(version.rule().text());
+  }
+}
