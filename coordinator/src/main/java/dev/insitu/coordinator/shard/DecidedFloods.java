@@ -15,8 +15,11 @@ final class DecidedFloods {
 
   private final Map<KeyState, Seen> keys = new LinkedHashMap<>(0);
 
-  void add(KeyState state, long nowMs) {
-    keys.put(state, new Seen(state.events().size(), nowMs));
+  /** Call it before each evaluation. It notes the key if it is large and a verdict waits for it. */
+  void watch(OpenKey key, MemoryBudget budget, long nowMs) {
+    if (key.backlog.hasDelays() && budget.isLarge(key.state.events().size())) {
+      keys.put(key.state, new Seen(key.state.events().size(), nowMs));
+    }
   }
 
   /** Call it about once a second. Nothing is freed while a site can't be asked again. */

@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -38,7 +39,12 @@ final class KeyBacklog {
   private static final long DORMANT_MS = 5_000;
 
   /** One rule's undecided ends, and since when it has had some. */
-  record Delay(Span ends, long sinceMs) {}
+  record Delay(String rule, Span ends, long sinceMs) {
+    /** A shorter wait is that of any pull. */
+    boolean isLong(long nowMs) {
+      return nowMs - sinceMs > Timeouts.ALERT_DEADLINE_MS / 2;
+    }
+  }
 
   private final KeyState state;
   private final Map<Integer, Delay> delays = new HashMap<>(0);
@@ -46,7 +52,9 @@ final class KeyBacklog {
   /** The sites whose events were dropped. The key is paused if there are any. */
   private Set<SiteId> dropped = Set.of();
 
-  private int neededEvents;
+  /** The most events that the key has held when it was paused. */
+  private int pausedEvents;
+
   private long checkedMs;
   private boolean fetchesAll;
   private boolean ownsGap;
@@ -70,6 +78,20 @@ final class KeyBacklog {
 
   @Nullable Delay delayOf(int rule) {
     return delays.get(rule);
+  }
+
+  /**
+   * Adds the rules that have waited long, other than those that are evaluated in the background.
+   */
+  void addCostly(Set<Integer> inBackground, long nowMs, List<ShardStats.CostlyKey> costly) {
+    delays.forEach(
+        (id, delay) -> {
+          if (delay.isLong(nowMs) && !inBackground.contains(id)) {
+            costly.add(
+                new ShardStats.CostlyKey(
+                    delay.rule(), state.key, state.events().size(), delay.sinceMs()));
+          }
+        });
   }
 
   /** Whether the key's fetches are bulk work, which the sites serve after all that is urgent. */
@@ -99,10 +121,11 @@ final class KeyBacklog {
     }
     int events = state.events().size();
     if (!budget.mayHold(events)) {
-      neededEvents = Math.max(neededEvents, 2 * events);
+      pausedEvents = Math.max(pausedEvents, events);
       dropped = new HashSet<>(dropped);
       dropped.addAll(state.evictMost());
-    } else if (isPaused() && budget.hasRoomFor(neededEvents)) {
+      budget.release(events - state.events().size());
+    } else if (isPaused() && budget.reserveRetry(pausedEvents)) {
       dropped = Set.of();
     }
   }
@@ -158,7 +181,7 @@ final class KeyBacklog {
     }
     Delay before = delays.get(rule);
     long sinceMs = before == null ? context.nowMs() : before.sinceMs();
-    delays.put(rule, new Delay(ends, sinceMs));
+    delays.put(rule, new Delay(input.key().rule().rule().name(), ends, sinceMs));
     if (context.nowMs() - sinceMs > PATIENCE_MS) {
       ownsGap |= oweGapIfExpiring(holders, ends.firstMs(), context, environment);
     }

@@ -175,6 +175,7 @@ final class LaneEvaluator {
     EvaluationContext context = state.context();
     takeRecheckIfDue(key);
     key.backlog.keepWithin(environment.memory(), key.openFromMs(), context);
+    floods.watch(key, environment.memory(), context.nowMs());
     Span fresh = key.fresh;
     key.background.values().forEach(costly -> costly.defer(fresh));
     Span ends = takeUndecided(key, context);
@@ -366,9 +367,7 @@ final class LaneEvaluator {
       state.recordPending(key.state, key.pending);
     }
     key.backlog.note(input, decision, environment, context);
-    if (key.backlog.hasDelays() && environment.memory().isLarge(key.state.events().size())) {
-      floods.add(key.state, context.nowMs());
-    }
+
     PullPlan plan = decision.pull();
     plan = plan != null && key.backlog.isPaused() ? plan.sparingUnlimited() : plan;
     if (plan != null && key.backlog.beginFetching(plan, context)) {

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.state.KeyStateStore;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
@@ -20,7 +21,9 @@ public final class MemoryBudget {
 
   private final long bytes;
   private final int eventsOfOneKey;
-  private volatile long heldBytes;
+
+  /** Between updates it is corrected, so that not all large keys are paused or resumed at once. */
+  private final AtomicLong heldBytes = new AtomicLong();
 
   /** One key may take a quarter of it. */
   public MemoryBudget(long bytes) {
@@ -42,7 +45,7 @@ public final class MemoryBudget {
 
   /** Notes what all shards hold now. */
   public void update(List<ShardStats> shards) {
-    heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
+    heldBytes.set(shards.stream().mapToLong(ShardStats::totalHeldBytes).sum());
   }
 
   boolean isLarge(int events) {
@@ -51,12 +54,22 @@ public final class MemoryBudget {
 
   /** Whether a key that holds so many events may keep them, and gather more. */
   boolean mayHold(int events) {
-    return !isLarge(events) || events < eventsOfOneKey && heldBytes < SHARE_FOR_GROWTH * bytes;
+    return !isLarge(events)
+        || events < eventsOfOneKey && heldBytes.get() < SHARE_FOR_GROWTH * bytes;
   }
 
-  /** Whether a key that holds nothing could gather so many. */
-  boolean hasRoomFor(int events) {
-    return events <= eventsOfOneKey
-        && heldBytes + (long) KeyStateStore.OBJECT_BYTES * events < SHARE_FOR_GROWTH * bytes;
+  void release(int events) {
+    heldBytes.addAndGet(-(long) KeyStateStore.OBJECT_BYTES * events);
+  }
+
+  /**
+   * Takes room for another try of a key that was paused with so many events, if there is room for
+   * twice as many. One that has had all that a key may have gets none.
+   */
+  boolean reserveRetry(int events) {
+    long wanted = (long) KeyStateStore.OBJECT_BYTES * Math.min(2 * events, eventsOfOneKey);
+    boolean fits = events < eventsOfOneKey && heldBytes.get() + wanted < SHARE_FOR_GROWTH * bytes;
+    heldBytes.addAndGet(fits ? wanted : 0);
+    return fits;
   }
 }

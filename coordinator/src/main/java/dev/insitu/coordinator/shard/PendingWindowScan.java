@@ -102,8 +102,7 @@ final class PendingWindowScan {
     LaneState lane = place.lane().state;
     OpenKey.Background costly = place.key().background.get(place.rule().id());
     KeyBacklog.Delay delay = place.key().backlog.delayOf(place.rule().id());
-    boolean flooded =
-        delay != null && lane.context().nowMs() - delay.sinceMs() > Timeouts.ALERT_DEADLINE_MS / 2;
+    boolean flooded = delay != null && delay.isLong(lane.context().nowMs());
     Span open =
         delay != null && flooded
             ? delay.ends()

@@ -251,6 +251,7 @@ final class ShardProcessor {
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
       for (OpenKey key : lane.state.openKeys()) {
+        key.backlog.addCostly(key.background.keySet(), nowMs, costlyKeys);
         for (OpenKey.Background costly : key.background.values()) {
           String rule = costly.ruleName();
           workByRule.merge(rule, costly.work.takeSpent(), Long::sum);

@@ -35,6 +35,6 @@ public record ShardStats(
     return site.seat() < heldBytes.length ? heldBytes[site.seat()] : 0;
   }
 
-  /** A key that is being evaluated in the background. */
+  /** A key that is being evaluated in the background, or waits for a flood of events. */
   public record CostlyKey(String rule, String key, int events, long sinceMs) {}
 }

@@ -3,21 +3,30 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.site.FloodLimits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A few keys flood a site through its only source. Only their own verdicts may wait. */
 class FloodingKeyTest {
   private static final long BUDGET_BYTES = 40 << 20;
+  private static final String COUNT_RULE =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 2 MINUTES
+      WHERE premium HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.8 QUIET %s;
+      """;
 
   @Test
   void aPhoneThatFloodsEndsInAGapIfItsWindowsDoNotFit() {
@@ -33,6 +42,11 @@ class FloodingKeyTest {
     assertThat(stage.evaluating("+113")).containsExactly("probe_then_pump");
     assertThat(stage.status("probe_then_pump", "+113"))
         .isEqualTo(new KeyStatus(KeyStatus.Verdict.PENDING, 0, List.of(), true));
+    assertThat(
+            stage.active().coordinator().stats().stream()
+                .flatMap(shard -> shard.costlyKeys().stream()))
+        .extracting(ShardStats.CostlyKey::key)
+        .contains("+113");
     assertThat(stage.records(Command.Gap.class)).isEmpty();
 
     stage.pass(Time.KEPT_MS + 300_000);
@@ -82,6 +96,44 @@ class FloodingKeyTest {
     stage.assertCanariesOnTime();
     assertThat(stage.alertedMs("hot_number", "+900") - completedMs[0]).isBetween(0L, 2_000L);
     assertExact(stage, "hot_number", "+900");
+  }
+
+  @Test
+  void floodsThatDoNotFitTogetherAreDecidedInTurn() {
+    Stage stage =
+        new Stage(
+            COUNT_RULE.formatted(1_500, "1 HOUR"),
+            1,
+            world -> {
+              world.budgetBytes = 2_400_000;
+              world.eventsOfOneKey = 2_200;
+              world.floodLimits = new FloodLimits(64, 1_024);
+            });
+    List<String> phones = IntStream.range(0, 8).mapToObj(i -> "+" + i).toList();
+    for (int tick = 0; tick < 200; tick++) {
+      stage.save(
+          "s0",
+          IntStream.range(0, 80).mapToObj(i -> phones.get(i % 8)).toList(),
+          0.9,
+          stage.active().nowMs());
+      stage.pass(100);
+    }
+    stage.pass(240_000);
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::key)
+        .containsExactlyInAnyOrderElementsOf(phones);
+  }
+
+  @Test
+  void aKeyThatGoesOnFloodingIsAlertedOnTimeWhenItsQuietEnds() {
+    Stage stage = new Stage(COUNT_RULE.formatted(3_000, "2 MINUTES"));
+    for (int tick = 0; tick < 1_400; tick++) {
+      stage.call("s0", 40, 0.9);
+      stage.pass(100);
+    }
+    assertThat(stage.alerts())
+        .hasSize(2)
+        .allSatisfy(alert -> assertThat(stage.servedMs(alert) - alert.endMs()).isLessThan(2_000));
   }
 
   @Test

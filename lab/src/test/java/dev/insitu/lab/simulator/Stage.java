@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Three sites and three teams, for tests that play out one phone's story step by step. */
 final class Stage {
@@ -40,6 +41,10 @@ final class Stage {
   }
 
   Stage(String rules, int teamSize) {
+    this(rules, teamSize, world -> {});
+  }
+
+  Stage(String rules, int teamSize, Consumer<World> settings) {
     Topology topology =
         World.topology(List.of("s0", "s1", "s2"), 3 * teamSize, Topology.DEFAULT_BEAT_MS);
     world = new World(topology, Script.parse(rules), Plan.ADAPTIVE, true, 1);
@@ -48,6 +53,7 @@ final class Stage {
           records.put(offset, record);
           servedMs.putIfAbsent(record, world.machine(coordinator).nowMs());
         };
+    settings.accept(world);
     world.start();
     world.timeline.runUntil(0);
   }

@@ -48,7 +48,7 @@ final class CostMonitor {
         .register(registry);
     GaugeWithCallback.builder()
         .name("insitu_rule_background_keys")
-        .help("Keys that overran their budget under a rule, and are evaluated in the background")
+        .help("Keys whose verdict under a rule waits for the background, or for a flood of events")
         .labelNames("rule")
         .callback(
             series -> costs.rules().forEach(it -> series.call(it.backgroundKeys(), it.rule())))
