@@ -84,10 +84,19 @@ public final class FieldCommand {
               paramLabel = "KIND:SITE:FROM:UNTIL",
               converter = FaultConverter.class,
               description = "What else was done, in seconds from the start: site_cut:s7:900:930.")
-          @Nullable List<Fault> faults)
+          @Nullable List<Fault> faults,
+      @Option(
+              names = "--lost",
+              paramLabel = "HOST",
+              split = ",",
+              description = "Goes on without this machine, and leaves out the keys that it called.")
+          @Nullable List<String> lost)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
-    new Examiner(machine.host(), Objects.requireNonNullElse(faults, List.of()))
+    new Examiner(
+            machine.host(),
+            Objects.requireNonNullElse(faults, List.of()),
+            Objects.requireNonNullElse(lost, List.of()))
         .check(
             step -> System.err.printf("%4.0f s  %s%n", (System.nanoTime() - startNs) / 1e9, step));
   }

@@ -35,8 +35,12 @@ final class Dealer {
     this.observations = new Observations(host.fleet(), programme);
   }
 
-  /** The files appear all at once, when they are whole. */
-  void deal() throws IOException {
+  /**
+   * The files appear all at once, when they are whole.
+   *
+   * @param lostSites those of lost machines for which this one stands in
+   */
+  void deal(List<Integer> lostSites) throws IOException {
     Path partial = Files.createDirectories(host.file(Host.DEALT + ".partial"));
     for (int checker = 0; checker < piles.checkers.size(); checker++) {
       hands.add(new Parcels(partial.resolve(Integer.toString(checker))));
@@ -45,6 +49,7 @@ final class Dealer {
       stretches(Receipt.readAll(host.receipts(site))).parallelStream()
           .forEach(stretch -> dealCalls(site, stretch));
     }
+    lostSites.forEach(this::dealUnknownCalls);
     Map<String, Integer> keyings =
         host.fleet().rules().stream().collect(Collectors.toMap(Rule::name, piles::keyingOf));
     for (LocalNode coordinator : host.coordinators()) {
@@ -84,6 +89,16 @@ final class Dealer {
         for (int keying = 0; keying < piles.keyings.size(); keying++) {
           give(keying, piles.keyings.get(keying).keyOf(call), parcel);
         }
+      }
+    }
+  }
+
+  private void dealUnknownCalls(int site) {
+    for (Iterator<Event> calls = traffic.atSite(site, 0); calls.hasNext(); ) {
+      Event call = calls.next();
+      for (int keying = 0; keying < piles.keyings.size(); keying++) {
+        String key = piles.keyings.get(keying).keyOf(call);
+        give(keying, key, Observations.unknown(key));
       }
     }
   }

@@ -18,10 +18,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,19 +37,24 @@ public final class Examiner {
   private final Host host;
   private final Programme programme;
   private final List<Fault> faults;
+  private final List<String> lost;
   private final List<Rule> rules;
   private final Piles piles;
   private final Observations observations;
   private final Path pileFolder;
   private final Journal findings = Journal.empty();
 
-  /** The times of the faults count from the start. The programme's kills need not be given. */
-  public Examiner(Host host, List<Fault> faults) throws IOException {
+  /**
+   * @param faults with times that count from the start. The programme's kills need not be given.
+   * @param lost machines that are gone. Keys with a call at a site that they fed are left out.
+   */
+  public Examiner(Host host, List<Fault> faults, List<String> lost) throws IOException {
+    this.lost = lost;
     this.host = host;
     this.programme = host.programme();
     this.faults = Stream.concat(programme.faults().stream(), faults.stream()).toList();
     this.rules = host.fleet().rules();
-    this.piles = new Piles(host.fleet(), programme);
+    this.piles = new Piles(host.fleet(), programme, lost);
     this.observations = new Observations(host.fleet(), programme);
     this.pileFolder = host.file("piles");
   }
@@ -62,7 +69,7 @@ public final class Examiner {
     }
     if (!Files.exists(host.file(Host.DEALT))) {
       progress.accept("dealing");
-      new Dealer(host, programme, piles).deal();
+      new Dealer(host, programme, piles).deal(lostSitesToDeal());
     }
     for (int site : host.fedSites()) {
       checkNumbering(site);
@@ -79,9 +86,19 @@ public final class Examiner {
       progress.accept("judging " + piles.countAt(checker) + " piles");
       checkPiles(piles.countAt(checker));
     }
+    if (checker == 0 && !lost.isEmpty()) {
+      findings.count(FieldReport.LOST, lost.size());
+    }
     findings.count(FieldReport.CHECKED, 1);
     findings.save(host.file(Host.FINDINGS));
     progress.accept("done");
+  }
+
+  private List<Integer> lostSitesToDeal() {
+    return lost.stream()
+        .flatMap(other -> host.fleet().sitesFedFrom(other).stream())
+        .filter(site -> piles.checkers.get(site % piles.checkers.size()).equals(host.name()))
+        .toList();
   }
 
   private void checkNumbering(int site) throws IOException {
@@ -116,6 +133,7 @@ public final class Examiner {
       mine.add(new Parcels(partial.resolve(Integer.toString(pile))));
     }
     List<String> dealers = new ArrayList<>(host.fleet().hosts(host.fleet().nodes));
+    dealers.removeAll(lost);
     Collections.rotate(dealers, -checker); // Or all would ask the same machine first.
     Queue<String> waiting = new ConcurrentLinkedQueue<>(dealers);
     Shelf shelf = new Shelf(host.fleet());
@@ -132,7 +150,8 @@ public final class Examiner {
               Thread.sleep(250);
               waiting.add(dealer);
             } else {
-              throw new IOException(dealer + " offers nothing; is it serving and checking?");
+              throw new IOException(
+                  dealer + " offers nothing. If it is gone for good, name it with --lost");
             }
           }
         });
@@ -154,9 +173,10 @@ public final class Examiner {
   }
 
   private void checkPile(int pile) throws IOException {
-    int keyColumn = piles.keyColumnOf(pile);
+    int keyColumn = piles.keyingAt(pile).keyColumn();
     List<byte[]> parcels = new ArrayList<>();
     Parcels.read(pileFolder.resolve(Integer.toString(pile)), (label, it) -> parcels.add(it));
+    leaveOutUnknownKeys(parcels, piles.keyingAt(pile));
     long originMs = observations.startInClusterTime(parcels);
     History history =
         history(rules.stream().filter(it -> it.keyColumn() == keyColumn).toList(), originMs);
@@ -173,6 +193,18 @@ public final class Examiner {
     String column = Traffic.CALLS.columns().get(keyColumn).name();
     findings.count("events checked by " + column, calls);
     findings.count("sightings of records checked", parcels.size() - calls);
+  }
+
+  private void leaveOutUnknownKeys(List<byte[]> parcels, Rule keying) {
+    Set<String> unknown =
+        parcels.stream()
+            .filter(Observations::isUnknown)
+            .map(parcel -> observations.keyOf(parcel, keying))
+            .collect(Collectors.toSet());
+    if (!unknown.isEmpty()) {
+      parcels.removeIf(parcel -> unknown.contains(observations.keyOf(parcel, keying)));
+      findings.count("keys left out, as a lost machine had their calls", unknown.size());
+    }
   }
 
   private History history(List<Rule> inForce, long originMs) {

@@ -22,6 +22,7 @@ import org.HdrHistogram.Histogram;
 public final class FieldReport {
   static final String PLAYED = "machines that played to the end";
   static final String CHECKED = "machines that finished their check";
+  static final String LOST = "machines that were lost";
   private static final long WINDOW_MS = 600_000;
   private static final int MOST_NOTES_OF_A_KIND = 6;
 
@@ -47,18 +48,22 @@ public final class FieldReport {
       }
     }
     Files.deleteIfExists(copy);
-    if (isWhole() && Set.copyOf(journal.logEnds().values()).size() > 1) {
+    if (isWhole() && lost() == 0 && Set.copyOf(journal.logEnds().values()).size() > 1) {
       journal.violated(new Violation(Violation.Kind.DIVERGED, "the logs differ in length"));
     }
   }
 
   /** Whether all machines have finished their check, and none found a promise broken. */
   public boolean isClean() {
-    return isWhole() && journal.broken().isEmpty();
+    return isWhole() && lost() == 0 && journal.broken().isEmpty();
   }
 
   private boolean isWhole() {
-    return journal.counts().getOrDefault(CHECKED, 0L) == machines;
+    return journal.counts().getOrDefault(CHECKED, 0L) + lost() == machines;
+  }
+
+  private long lost() {
+    return journal.counts().getOrDefault(LOST, 0L);
   }
 
   /** Keeps the sum of the journals, with every step of the run. */
@@ -98,7 +103,12 @@ public final class FieldReport {
     if (!journal.broken().isEmpty()) {
       return "PROMISES BROKEN: " + journal.broken();
     }
-    return isWhole() ? "no promise broken" : "not yet checked on all " + machines + " machines";
+    if (!isWhole()) {
+      return "not yet checked on all " + machines + " machines";
+    }
+    return lost() == 0
+        ? "no promise broken"
+        : "no promise broken on the keys that could be checked";
   }
 
   private String phaseAt(long timeMs) {

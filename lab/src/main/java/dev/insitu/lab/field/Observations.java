@@ -10,6 +10,7 @@ import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import dev.insitu.site.SavedEvent;
 import java.util.List;
@@ -19,9 +20,13 @@ final class Observations {
   private static final int CALL = 0;
   private static final int RECORD = 1;
   private static final int STATUS = 2;
+  private static final int UNKNOWN = 3;
 
   /** Generated scores have four decimals. */
   private static final double SCORE_STEPS = 10_000;
+
+  /** Its acknowledgement's time counts from the start of the run. */
+  private record Call(SavedEvent saved, long ackedAtMs) {}
 
   private final List<String> sites;
   private final long startMs;
@@ -51,6 +56,28 @@ final class Observations {
       }
     }
     return out.toByteArray();
+  }
+
+  /** Says that a key has a call whose receipt is lost, so that it can't be checked. */
+  static byte[] unknown(String key) {
+    ByteWriter out = new ByteWriter(24);
+    out.writeByte(UNKNOWN);
+    out.writeString(key);
+    return out.toByteArray();
+  }
+
+  static boolean isUnknown(byte[] parcel) {
+    return parcel[0] == UNKNOWN;
+  }
+
+  /** The key of a call, of an alert, or of a call that is unknown. */
+  String keyOf(byte[] parcel, Rule keying) {
+    ByteReader in = new ByteReader(parcel);
+    return switch (in.readByte()) {
+      case CALL -> keying.keyOf(readCall(in).saved().event());
+      case RECORD -> ((Command.Alert) readRecord(in)).key();
+      default -> in.readString();
+    };
   }
 
   byte[] record(String coordinator, long offset, Command.Published record, long seenAtMs) {
@@ -86,7 +113,10 @@ final class Observations {
   void enter(byte[] parcel, History history, long originMs) {
     ByteReader in = new ByteReader(parcel);
     switch (in.readByte()) {
-      case CALL -> enterCall(in, history, originMs);
+      case CALL -> {
+        Call call = readCall(in);
+        history.saved(Traffic.CALLS.name(), List.of(call.saved()), originMs + call.ackedAtMs());
+      }
       case RECORD -> {
         Command.Published record = readRecord(in);
         history.seen(in.readString(), in.readVarLong(), record, originMs + in.readSignedLong());
@@ -126,9 +156,9 @@ final class Observations {
     return parcel[0] == CALL;
   }
 
-  private void enterCall(ByteReader in, History history, long originMs) {
+  private Call readCall(ByteReader in) {
     long savedAtMs = startMs + in.readSignedLong();
-    long ackedAtMs = originMs + in.readSignedLong();
+    long ackedAtMs = in.readSignedLong();
     long timeMs = savedAtMs + in.readSignedLong();
     String site = sites.get(in.readVarInt());
     long seq = in.readVarLong();
@@ -139,8 +169,7 @@ final class Observations {
             new Value.Int(in.readVarLong()),
             new Value.Chance(in.readVarLong() / SCORE_STEPS),
             new Value.Chance(in.readVarLong() / SCORE_STEPS));
-    Event call = new Event(timeMs, site, values);
-    history.saved(Traffic.CALLS.name(), List.of(new SavedEvent(seq, savedAtMs, call)), ackedAtMs);
+    return new Call(new SavedEvent(seq, savedAtMs, new Event(timeMs, site, values)), ackedAtMs);
   }
 
   private static Command.Published readRecord(ByteReader in) {

@@ -28,15 +28,18 @@ final class Piles {
   /** A pile, by its machine's position among the checkers and its number there. */
   record Place(int checker, int pile) {}
 
-  Piles(Fleet fleet, Programme programme) throws IOException {
-    checkers = fleet.hosts(fleet.members());
+  /** Lost machines get no piles. */
+  Piles(Fleet fleet, Programme programme, List<String> lost) throws IOException {
+    List<LocalNode> members =
+        fleet.members().stream().filter(it -> !lost.contains(fleet.hostOf(it.name()))).toList();
+    checkers = fleet.hosts(members);
     Map<Integer, Rule> byColumn = new TreeMap<>();
     fleet.rules().forEach(rule -> byColumn.putIfAbsent(rule.keyColumn(), rule));
     keyings = List.copyOf(byColumn.values());
     counts = new int[checkers.size()];
     long events = programme.spanMs() * programme.phones() / TrafficSpec.phonesFor(1000);
-    long perMember = 1 + events / EVENTS_IN_A_PILE / fleet.members().size();
-    for (LocalNode member : fleet.members()) {
+    long perMember = 1 + events / EVENTS_IN_A_PILE / members.size();
+    for (LocalNode member : members) {
       int checker = checkers.indexOf(fleet.hostOf(member.name()));
       for (int i = 0; i < perMember; i++) {
         places.add(new Place(checker, counts[checker]));
@@ -54,8 +57,8 @@ final class Piles {
     return keyings.stream().map(Rule::keyColumn).toList().indexOf(rule.keyColumn());
   }
 
-  int keyColumnOf(int pile) {
-    return keyings.get(pile % keyings.size()).keyColumn();
+  Rule keyingAt(int pile) {
+    return keyings.get(pile % keyings.size());
   }
 
   int countAt(int checker) {

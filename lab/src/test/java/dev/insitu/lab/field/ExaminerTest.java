@@ -44,6 +44,7 @@ class ExaminerTest {
   @TempDir Path folder;
   private final List<Host> hosts = new ArrayList<>();
   private final List<Command.Alert> due = new ArrayList<>();
+  private final List<String> lost = new ArrayList<>();
 
   @BeforeEach
   void saveCalls() throws IOException {
@@ -115,6 +116,14 @@ class ExaminerTest {
     assertThat(verdictOn(due, 2_100)).endsWith("{LATE=" + due.size() + "}");
   }
 
+  @Test
+  void goesOnWithoutALostMachine() throws Exception {
+    lost.add(hosts.remove(1).name());
+    assertThat(verdictOn(due, 1_500))
+        .contains("keys left out", "events checked by caller")
+        .endsWith("no promise broken on the keys that could be checked");
+  }
+
   private static long pidDigit(long weight) {
     return ProcessHandle.current().pid() / weight % 250;
   }
@@ -148,7 +157,7 @@ class ExaminerTest {
       List<CompletableFuture<Void>> checks = new ArrayList<>();
       for (Host host : hosts) {
         shelves.add(new Shelf(host.fleet()).offer(host));
-        checks.add(crew.start(() -> new Examiner(host, List.of()).check(step -> {})));
+        checks.add(crew.start(() -> new Examiner(host, List.of(), lost).check(step -> {})));
       }
       crew.await(CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new)));
       return new FieldReport(watching).toText(List.of());
