@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * other. The first that is fit speaks for them all to one member of each other location, and passes
  * on what it hears from there, so the wide area carries the same for any number of them.
  *
- * <p>One thread calls {@link #receive} and {@link #poll}. Any thread may call the rest.
+ * <p>One thread calls {@link #receive}, {@link #setWarm} and {@link #poll}. Any thread may call the
+ * rest.
  */
 public final class LivenessTracker {
   private final String node;
@@ -41,6 +42,7 @@ public final class LivenessTracker {
 
   private MemberStatus own;
   private boolean healthy;
+  private boolean warm = true;
   private boolean settled;
   private long fitSinceMs = Time.MAX_TIME;
   private long joinedMs;
@@ -110,6 +112,14 @@ public final class LivenessTracker {
     ingress = latest;
   }
 
+  /**
+   * A coordinator whose code is not yet compiled would make alerts late. So it takes no shards from
+   * teammates that serve without it, but it joins at once if it is needed.
+   */
+  public void setWarm(boolean isWarm) {
+    warm = isWarm;
+  }
+
   public void receive(String from, Message message) {
     SiteId site = sites.ofMember(from);
     if (site != null && message instanceof Message.ProbeAck ack) {
@@ -165,7 +175,11 @@ public final class LivenessTracker {
     boolean wasStale = stale;
     stale = awakeMs - servedMs > Timeouts.ALERT_DEADLINE_MS;
     // A member that has just started listens first, so that it knows what the others know.
-    fit = healthy && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS && !mayBeDeposed();
+    fit =
+        healthy
+            && awakeMs - joinedMs > Timeouts.SESSION_TIMEOUT_MS
+            && !mayBeDeposed()
+            && (fit || warm || !isOwnLocationServing());
     fitSinceMs = fit ? Math.min(fitSinceMs, awakeMs) : Time.MAX_TIME;
     // It does not take over before it can have heard from others that became fit at the same time,
     // or from a new active location of which it has only been told.
@@ -198,6 +212,10 @@ public final class LivenessTracker {
       silent += other != location && table.distant(other, idleTimeoutMs()).isEmpty() ? 1 : 0;
     }
     return 2 * silent > locations;
+  }
+
+  private boolean isOwnLocationServing() {
+    return view.assignment().isServing() && view.assignment().activeLocation() == location;
   }
 
   private void decide(List<List<MemberStatus>> heard) {

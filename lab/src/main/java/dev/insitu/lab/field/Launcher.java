@@ -39,6 +39,8 @@ public final class Launcher {
       List<String> options = new ArrayList<>();
       options.addAll(List.of("-XX:-UsePerfData", "-XX:+ExitOnOutOfMemoryError"));
       options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
+      options.addAll(
+          List.of("-XX:MaxInlineLevel=5", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=600"));
       if (node.site() == null) {
         options.add("-XX:MaxRAMPercentage=" + 65 / host.nodes().size());
         // Memory that is first touched during a collection prolongs it, and a long one is taken

@@ -227,11 +227,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     boolean caughtUp = chassis.log().isCaughtUp();
     if (!tracking) {
       tracking = true;
+      LivenessTracker liveness = coordinator.liveness();
       Runnable poll =
-          () ->
-              coordinator
-                  .liveness()
-                  .poll(chassis.hindrance().isEmpty(), monotonicMs(), chassis.nowMs());
+          () -> {
+            liveness.setWarm(WarmupCluster.isDone());
+            liveness.poll(chassis.hindrance().isEmpty(), monotonicMs(), chassis.nowMs());
+          };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
       chassis.links().repeat(Chassis.POLL_MS, () -> livenessThread.execute(poll));
     }

@@ -29,26 +29,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Two sites and a coordinator that find made-up matches on one thread, and are then thrown away.
+ * A few sites and a coordinator that find made-up matches on one thread, and are then thrown away.
  * Ordinary traffic seldom reaches an alert, so without this a coordinator would meet its first
  * flood with code that is neither loaded nor compiled.
  */
 final class WarmupCluster implements Workers {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmupCluster.class);
   private static final String COORDINATOR = "coordinator";
-  private static final List<String> SITES = List.of("one", "other");
-  private static final int BEATS = 30;
-  private static final int BEATS_PER_TAKEOVER = 8;
+  private static final List<String> SITES = List.of("one", "two", "three", "four");
+  private static final int BEATS = 22;
+  private static final int BEATS_PER_TAKEOVER = 6;
   private static final int POLLS_PER_BEAT = 10;
-  private static final int KEYS_PER_BEAT = 250;
+  private static final int KEYS_PER_BEAT = 100;
+  private static final int NEAR_MATCHES = 400;
   private static final String RULES =
       """
       CREATE STREAM s (k TEXT, n INT, p UNCERTAIN BOOLEAN);
       CREATE RULE total ON s PARTITION BY k WITHIN 10 MINUTES WHERE p
-        HAVING COUNT(DISTINCT site) >= 2 AND SUM(n) > 1000
+        HAVING COUNT(DISTINCT site) >= 2 AND SUM(n) > 2000
         WITH PROBABILITY >= 0.7 QUIET 10 MINUTES;
       CREATE RULE steps ON s PARTITION BY k WITHIN 5 MINUTES
         PATTERN (small large large) DEFINE small AS p AND n < 10, large AS p AND n > 500
@@ -56,6 +62,7 @@ final class WarmupCluster implements Workers {
       """;
 
   private static final AtomicBoolean STARTED = new AtomicBoolean();
+  private static final CompletableFuture<Long> DONE = new CompletableFuture<>();
 
   private final Script script = Script.parse(RULES);
   private final Topology topology =
@@ -69,6 +76,7 @@ final class WarmupCluster implements Workers {
       new AlertLogStateMachine(topology, new InMemoryStore());
   private final AlertProposer proposer = new AlertProposer(this::appendToAlertLog);
   private Coordinator coordinator = newCoordinator();
+  private final SplittableRandom random = new SplittableRandom(1);
   private long index;
   private long nowMs = 1_000_000_000_000L;
 
@@ -97,8 +105,19 @@ final class WarmupCluster implements Workers {
   /** It takes some seconds, which a node that restarts must not lose. Once a process is enough. */
   static void runInBackground() {
     if (!STARTED.getAndSet(true)) {
-      new DefaultThreadFactory("warm-up", true).newThread(WarmupCluster::run).start();
+      ThreadFactory threads = new DefaultThreadFactory("warm-up", true);
+      DONE.completeAsync(WarmupCluster::run, task -> threads.newThread(task).start())
+          .whenComplete(
+              (alerts, bug) -> {
+                if (bug != null) {
+                  LOG.warn("The first takeover may be slow, as a rehearsal failed", bug);
+                }
+              });
     }
+  }
+
+  static boolean isDone() {
+    return DONE.isDone();
   }
 
   /** Returns the number of alerts that were raised. */
@@ -118,26 +137,44 @@ final class WarmupCluster implements Workers {
     return cluster.alertLog.records().nextOffset();
   }
 
-  /** Each key gets a small and two large events, and every eighth gets them at both sites. */
+  /** Each key gets a small and two large events, and every fourth gets them at all sites. */
   private void saveMatches() {
     int step = 1;
     for (Topology.Group group : topology.sites()) {
       List<Event> events = new ArrayList<>();
       for (int key = 0; key < KEYS_PER_BEAT; key += step) {
         for (int nth = 0; nth < 3; nth++) {
-          List<Value> values =
-              List.of(
-                  new Value.Text("+" + (nowMs + key)),
-                  new Value.Int(nth == 0 ? 1 : 600 + key),
-                  new Value.Chance(0.95));
-          events.add(new Event(nowMs - 3 + nth, group.name(), values));
+          events.add(event(group, nowMs + key, 3 - nth, nth == 0 ? 1 : 600 + key, 0.95));
         }
       }
+      addNearMatches(group, events);
       Site site = site(group.members().get(0));
       Batch batch = new Batch(script.streams().get(0), null, 0, events);
       site.apply(index++, site.entryFor(List.of(BatchCodec.encode(batch)), nowMs));
-      step = 8;
+      step = 4;
     }
+  }
+
+  /**
+   * These keys creep up on the threshold over many beats and at all sites, between harmless events.
+   * Ruling them out is most of the work in a storm.
+   */
+  private void addNearMatches(Topology.Group site, List<Event> events) {
+    for (int key = 0; key < NEAR_MATCHES; key++) {
+      long number = nowMs / (10L * topology.beatMs()) * NEAR_MATCHES + key;
+      if (random.nextInt(2 * SITES.size()) == 0) {
+        events.add(event(site, number, 0, random.nextInt(300, 900), random.nextDouble(0.4, 0.9)));
+      } else if (random.nextInt(SITES.size()) == 0) {
+        events.add(event(site, number, 0, random.nextInt(300), random.nextInt(1, 30) / 1e4));
+      }
+    }
+  }
+
+  private Event event(Topology.Group site, long key, long ageMs, int amount, double chance) {
+    return new Event(
+        nowMs - ageMs,
+        site.name(),
+        List.of(new Value.Text("+" + key), new Value.Int(amount), new Value.Chance(chance)));
   }
 
   private Site site(String member) {
