@@ -38,11 +38,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int LARGE_CODED_BYTES = LARGE_BYTES / 4;
 
   private final Channel channel;
+  private final Executor codecThreads;
   private final CodecQueue codec;
   private final BiFunction<String, TrafficClass, @Nullable Peer> welcome;
   private final Inbox inbox;
   private final Datagrams datagrams;
   private final int beatMs;
+
+  /**
+   * On a distant link this is the one queue, since answers are coded by the requests that went the
+   * other way. Near links carry the statements of many sites and their bytes are free, so there the
+   * two directions share nothing and are coded side by side.
+   */
+  private CodecQueue incoming;
+
   private @Nullable Peer dialed;
   private @Nullable Peer peer;
   private @Nullable OrderedTransport transport;
@@ -70,6 +79,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Executor codecThreads,
       int beatMs) {
     this.codec = new CodecQueue(channel.eventLoop(), codecThreads, this::fail);
+    this.incoming = codec;
+    this.codecThreads = codecThreads;
     this.datagrams = datagrams;
     this.beatMs = beatMs;
     this.channel = channel;
@@ -108,7 +119,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void read(String from, byte[] payload) {
     inbox.adjust(payload.length);
-    codec.decode(
+    incoming.decode(
         payload.length > LARGE_CODED_BYTES,
         () -> decode(payload),
         message -> {
@@ -182,6 +193,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.pipeline().get(ByteMeter.class).chargeTo(peer.counters);
     if (peer.distant) {
       Sockets.narrow(channel);
+    } else {
+      incoming = new CodecQueue(channel.eventLoop(), codecThreads, this::fail);
     }
     transport = new OrderedTransport(channel, peer, datagrams, payload -> read(name, payload));
     transport.greet();
@@ -213,7 +226,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Null if it fails. The encoder then remembers what the decoder will never see. */
   private byte @Nullable [] encode(Message message, LinkCounters counters) {
     if (encoder == null) {
-      encoder = new LinkEncoder(beatMs, linkContext, counters.byRule());
+      encoder =
+          new LinkEncoder(
+              beatMs, identified().distant ? linkContext : new LinkContext(), counters.byRule());
     }
     byte[] payload;
     try {
@@ -230,14 +245,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private Message decode(byte[] payload) {
     if (decoder == null) {
-      decoder = new LinkDecoder(beatMs, linkContext);
+      decoder = new LinkDecoder(beatMs, identified().distant ? linkContext : new LinkContext());
     }
     return decoder.decode(payload);
   }
 
   /** What was read after a bad message must not be delivered. */
   private void fail(RuntimeException unfit) {
-    codec.dropIncoming();
+    incoming.dropIncoming();
     refuse(unfit.getMessage());
   }
 

@@ -16,6 +16,8 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Relay;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.link.LinkEncoder;
 import io.netty.channel.epoll.Epoll;
@@ -98,6 +100,23 @@ class LinksTest {
     }
     await(() -> site.received().size() == 200 && coordinator.received().size() == 200);
     assertThat(site.links().distant().get(Count.CONNECTIONS)).isBetween(1L, 2L);
+  }
+
+  /** The two directions of a near link are coded apart, so no answer may refer to a request. */
+  @Test
+  void aNearLinkCarriesPullsAndTheirAnswersBothWays() throws Exception {
+    End one = nodes.open("s0a");
+    End other = nodes.open("s0b");
+    for (int i = 0; i < 20; i++) {
+      Message pull =
+          new Message.Requests(true, List.of(new Request.Pull(0, "+" + i, 0, 0, 4096, 0, 0)));
+      List<Statement> limit = List.of(new Statement.Limit(0, "+" + i, 0, 0, 4096, 0));
+      Message answer = new Message.Reports(Shards.ALL, false, i, i + 1, i, 0, 1, true, limit);
+      other.links().send("s0a", pull);
+      assertThat(one.next().message()).isEqualTo(pull);
+      one.links().send("s0b", answer);
+      assertThat(other.next().message()).isEqualTo(answer);
+    }
   }
 
   @Test
