@@ -4,6 +4,7 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -34,9 +35,15 @@ final class KeyHistories {
   /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
   static final int SLOTS_PER_BUCKET = 4096;
 
+  /** Knowing when its keys were last mentioned lets a scan for mentions pass over most buckets. */
+  private static final class Bucket {
+    final List<KeyHistory> histories = new ArrayList<>(2);
+    long mentionedMs = Time.MIN_TIME;
+  }
+
   private final EventStore store;
   private final Map<String, KeyHistory> histories = new Object2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<List<KeyHistory>> buckets = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
   private long historyBytes;
@@ -56,9 +63,21 @@ final class KeyHistories {
     return Collections.unmodifiableCollection(sweep);
   }
 
-  /** The histories in the bucket of this slot, in no order. */
-  List<KeyHistory> bucketOf(int slot) {
-    return buckets.getOrDefault(slot / SLOTS_PER_BUCKET, List.of());
+  /** The histories in this slot's bucket, in no order, if any was mentioned since an instant. */
+  List<KeyHistory> bucketOf(int slot, long sinceMs) {
+    Bucket bucket = buckets.get(slot / SLOTS_PER_BUCKET);
+    return bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket.histories;
+  }
+
+  /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
+  void mention(KeyHistory history, long nowMs, long fromMs) {
+    history.mention(nowMs, fromMs);
+    Bucket bucket = bucketOf(history);
+    bucket.mentionedMs = Math.max(bucket.mentionedMs, nowMs);
+  }
+
+  private Bucket bucketOf(KeyHistory history) {
+    return buckets.computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new Bucket());
   }
 
   long heldBytes() {
@@ -68,7 +87,7 @@ final class KeyHistories {
   KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
-    history.mention(nowMs, saved.event().time());
+    mention(history, nowMs, saved.event().time());
     history.markSent(
         saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
     if (history.sentByTime == null && history.sentCount() > MOST_UNSORTED) {
@@ -122,7 +141,7 @@ final class KeyHistories {
       history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
       if (history.isBlank()) {
         histories.remove(history.key);
-        bucketOf(history.slot).remove(history);
+        bucketOf(history).histories.remove(history);
       } else {
         sweep.add(history);
         sweptBytes +=
@@ -140,9 +159,7 @@ final class KeyHistories {
     if (history == null) {
       history = new KeyHistory(key, seenMs);
       histories.put(key, history);
-      buckets
-          .computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new ArrayList<>(2))
-          .add(history);
+      bucketOf(history).histories.add(history);
       historyBytes += HISTORY_BYTES + key.length();
       sweep.add(history);
     }

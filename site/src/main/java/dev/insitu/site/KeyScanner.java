@@ -21,6 +21,12 @@ final class KeyScanner {
   /** By {@link Notes#guessBytes}. Reports and urgent answers wait behind a page, so it is short. */
   private static final int PAGE_BYTES = 8 << 10;
 
+  /**
+   * A key with more pushed events is restated for one window only. Busy keys are mentioned in every
+   * beat, so they are all in a new owner's first lookups, and other keys wait behind them.
+   */
+  private static final int FEW_EVENTS = 64;
+
   private record Found(LaneCache cache, KeyHistory history) {}
 
   private final SiteState state;
@@ -59,8 +65,7 @@ final class KeyScanner {
       bytes += addFromBucket(statements, room - bytes);
     }
     bytesLeft -= scan.isUrgent() ? 0 : bytes;
-    boolean ofNews = scan.scope() == Scan.Scope.MENTIONS || scan.scope() == Scan.Scope.MISSED;
-    boolean sumsUp = ofNews && firstSlot == 0;
+    boolean sumsUp = isOfNews() && firstSlot == 0;
     if (sumsUp) {
       statements.addAll(state.allowances());
     }
@@ -72,6 +77,10 @@ final class KeyScanner {
         nextSlot == Slots.END || bytesLeft <= 0,
         sumsUp ? lateMinutes() : 0,
         sumsUp ? allowancesChangedFromMs() : Time.MAX_TIME);
+  }
+
+  private boolean isOfNews() {
+    return scan.scope() == Scan.Scope.MENTIONS || scan.scope() == Scan.Scope.MISSED;
   }
 
   private void skipUnwanted() {
@@ -111,7 +120,7 @@ final class KeyScanner {
     int end = indexOfWanted(endSlot);
     List<Found> found = new ArrayList<>();
     for (LaneCache cache : state.lanes()) {
-      for (KeyHistory history : cache.bucketOf(nextSlot)) {
+      for (KeyHistory history : cache.bucketOf(nextSlot, isOfNews() ? sinceMs : Time.MIN_TIME)) {
         boolean selected =
             switch (scan.scope()) {
               case MENTIONS, MISSED -> history.changedFromMs(sinceMs) < Time.MAX_TIME;
@@ -143,10 +152,10 @@ final class KeyScanner {
           new Statement.Claim(
               lane.id(), history.key, Statement.ALL_RULES, changedFromMs, Level.NONE));
     }
-    // The answer to a pull reopens windows that reach back two. A snapshot leaves the older one to
-    // be
-    // fetched if need be, but an alert that waits for a lookup has no round trip to spare.
-    long spanMs = (scan.scope() == Scan.Scope.SNAPSHOT ? 1 : 2) * lane.withinMs();
+    // The answer to a pull reopens windows that reach back two. The older one can be fetched if
+    // need be, but an alert that waits for a lookup has no round trip to spare.
+    boolean twoWindows = scan.scope() != Scan.Scope.SNAPSHOT && history.sentCount() <= FEW_EVENTS;
+    long spanMs = (twoWindows ? 2 : 1) * lane.withinMs();
     long fromMs =
         Math.min(changedFromMs - lane.withinMs(), sinceMs - KeyHistory.PROMPT_MS - spanMs);
     List<Statement> whole =

@@ -153,8 +153,8 @@ final class LaneCache {
   }
 
   /** The histories whose slots lie in the same bucket as this one. */
-  List<KeyHistory> bucketOf(int slot) {
-    return histories.bucketOf(slot);
+  List<KeyHistory> bucketOf(int slot, long mentionedSinceMs) {
+    return histories.bucketOf(slot, mentionedSinceMs);
   }
 
   @Nullable KeyHistory find(String key) {
@@ -324,7 +324,7 @@ final class LaneCache {
     if (statement instanceof Statement.OfKey ofKey) {
       KeyHistory history = histories.open(ofKey.key(), nowMs);
       history.terms = history.terms.after(ofKey);
-      history.mention(nowMs, ofKey.raisesFromMs());
+      histories.mention(history, nowMs, ofKey.raisesFromMs());
     } else if (statement instanceof Statement.Allowance given) {
       Objects.requireNonNull(rules.get(given.rule())).apply(given, nowMs);
     }
@@ -337,7 +337,7 @@ final class LaneCache {
   void carry(Statement.Restate carried, long startMs, long nowMs) {
     KeyHistory history = histories.open(carried.key(), nowMs);
     history.terms = carried.terms();
-    history.mention(startMs, Time.MAX_TIME);
+    histories.mention(history, startMs, Time.MAX_TIME);
   }
 
   /** The event is new if no earlier report has accounted for it. */

@@ -8,6 +8,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SlotSet;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -67,6 +69,34 @@ class ScanTest {
     assertThat(leader.site.trimIndex()).isGreaterThan(leader.log.size() / 4L);
 
     checkMentions(new SiteTest.Harness(leader), mentions(leader), random);
+  }
+
+  @Example
+  void aLookupOfABusyKeyLeavesItsOlderWindowToBeFetched() {
+    SiteTest.Harness site = new SiteTest.Harness();
+    long endMs = site.nowMs + 100_000;
+    for (String key : List.of("busy", "quiet")) {
+      Request pull = new Request.Pull(0, key, 0, site.nowMs, endMs, Level.NONE, 0);
+      site.tell(new Message.Requests(true, List.of(pull)));
+    }
+    for (int second = 0; second < 100; second++) {
+      site.append(site.entry(null, SiteTest.call(site.nowMs, "busy", 0.01)));
+      if (second % 2 == 0) {
+        site.append(site.entry(null, SiteTest.call(site.nowMs, "quiet", 0.01)));
+      }
+      site.pass(1_000);
+    }
+    assertThat(lookUp(site, "quiet").fromMs() + LANE.withinMs() - lookUp(site, "busy").fromMs())
+        .isBetween(-Time.GRAIN_MS, Time.GRAIN_MS);
+  }
+
+  private Statement.Resend lookUp(SiteTest.Harness site, String key) {
+    long shards = Shards.only(Shards.of(key));
+    List<SlotSet> slots = List.of(SlotSet.of(Slots.of(key)));
+    long beat = site.nowMs / 500;
+    site.tell(new Scan(++lastId, Scan.Scope.LOOKUP, shards, 0, beat, 0, Scan.URGENT, slots));
+    Message.Restatements answer = (Message.Restatements) site.sent.get(site.sent.size() - 1);
+    return (Statement.Resend) answer.statements().get(0);
   }
 
   /** Windows that end before the horizon are no longer evaluated. */

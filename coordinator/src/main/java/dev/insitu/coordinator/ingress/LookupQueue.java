@@ -31,6 +31,12 @@ final class LookupQueue {
 
   private record Round(IntList slots, Map<SiteStream, ScanCursor> cursors) {}
 
+  /**
+   * A burst is cut into rounds of about so many slots. A site then answers one while the next is
+   * still on its line, and the shards evaluate the first keys while the last are being answered.
+   */
+  private static final int SLOTS_PER_ROUND = 384;
+
   private final List<IntSortedSet> waiting =
       Stream.<IntSortedSet>generate(IntLinkedOpenHashSet::new).limit(Shards.COUNT).toList();
   private final int[] inFlight = new int[Shards.COUNT];
@@ -74,27 +80,35 @@ final class LookupQueue {
     }
   }
 
-  /** Begins a round, if slots wait and the window has room. */
-  void beginRound(List<SiteStream> streams, int windowPerShard, long nowMs) {
-    if (withWaiting == Shards.NONE || Math.abs(nowMs - begunMs) < gatherMs) {
+  /** Begins rounds for the slots that wait, as far as the window has room. */
+  void beginRounds(List<SiteStream> streams, int windowPerShard, long nowMs) {
+    if (Math.abs(nowMs - begunMs) < gatherMs) {
       return;
     }
-    IntList slots = new IntArrayList();
-    Map<Integer, SlotSet> sets = new HashMap<>();
-    Shards.forEach(
-        withWaiting, shard -> takeWaiting(shard, windowPerShard - inFlight[shard], slots, sets));
+    for (long left = withWaiting; left != Shards.NONE; ) {
+      IntList slots = new IntArrayList();
+      Map<Integer, SlotSet> sets = new HashMap<>();
+      for (; left != Shards.NONE && slots.size() < SLOTS_PER_ROUND; left &= left - 1) {
+        int shard = Long.numberOfTrailingZeros(left);
+        takeWaiting(shard, windowPerShard - inFlight[shard], slots, sets);
+      }
+      if (!sets.isEmpty()) {
+        begin(streams, slots, sets);
+        begunMs = nowMs;
+      }
+    }
+  }
+
+  private void begin(List<SiteStream> streams, IntList slots, Map<Integer, SlotSet> sets) {
     long shards = sets.keySet().stream().mapToLong(Shards::only).sum();
     Map<SiteStream, ScanCursor> cursors = new LinkedHashMap<>();
-    for (SiteStream stream : sets.isEmpty() ? List.<SiteStream>of() : streams) {
+    for (SiteStream stream : streams) {
       ScanCursor cursor = new ScanCursor(stream, Message.Scan.Scope.LOOKUP, sets);
       cursor.add(shards & stream.snapshot.shards(), Message.Scan.Scope.LOOKUP, 0);
       cursors.put(stream, cursor);
     }
-    if (!sets.isEmpty()) {
-      rounds.add(new Round(slots, cursors));
-      slotsInFlight.addAll(slots);
-      begunMs = nowMs;
-    }
+    rounds.add(new Round(slots, cursors));
+    slotsInFlight.addAll(slots);
   }
 
   private void takeWaiting(int shard, int room, IntList slots, Map<Integer, SlotSet> sets) {

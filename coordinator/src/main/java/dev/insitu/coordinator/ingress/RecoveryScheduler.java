@@ -32,8 +32,11 @@ import java.util.stream.Stream;
  * them.
  */
 public final class RecoveryScheduler {
-  /** A key that was last mentioned before so many beats is decided, or else its alert is late. */
-  private static final int RECENT_BEATS = 3;
+  /**
+   * A key that was last mentioned longer ago is decided, or else its alert is late. Its owner had
+   * four round trips for it before it fell silent.
+   */
+  private static final long RECENT_MS = Timeouts.SESSION_TIMEOUT_MS + 4 * Timeouts.ROUND_TRIP_MS;
 
   /** These take about 640 ms of a 1 Mbit/s line, for all shards together. */
   private static final int URGENT_SLOTS_PER_SHARD = 1024;
@@ -105,7 +108,7 @@ public final class RecoveryScheduler {
     Shards.forEach(acquired, shard -> starts.add(alertLog.checkpointOf(shard)));
     starts.forEach(start -> replay(start.shards(), start.beat()));
     for (SiteStream stream : streams.all()) {
-      stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs) - RECENT_BEATS);
+      stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs - RECENT_MS));
       stream.snapshot.add(acquired, Scan.Scope.SNAPSHOT, 0);
     }
     if (acquired != Shards.NONE) {
@@ -130,8 +133,8 @@ public final class RecoveryScheduler {
 
   /** Tells the shards which keys have become complete. */
   public void passOnProgress() {
-    urgentLookups.endRounds(dispatcher::onLookedUp);
-    slowLookups.endRounds(dispatcher::onLookedUp);
+    urgentLookups.endRounds(slot -> dispatcher.onLookedUp(slot, true));
+    slowLookups.endRounds(slot -> dispatcher.onLookedUp(slot, false));
     long stillLoading = dispatcher.owned() == Shards.NONE ? Shards.NONE : streams.loading();
     if (stillLoading != loading) {
       loading = stillLoading;
@@ -149,7 +152,7 @@ public final class RecoveryScheduler {
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
 
     unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
-    urgentLookups.beginRound(streams.all(), URGENT_SLOTS_PER_SHARD, nowMs);
+    urgentLookups.beginRounds(streams.all(), URGENT_SLOTS_PER_SHARD, nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {
       askForBulk(unfinished, send);
@@ -161,7 +164,8 @@ public final class RecoveryScheduler {
     int shards = Long.bitCount(dispatcher.owned());
     int partBytes = Math.min(window.bytes(), PART_BYTES * Math.max(8, shards) / Shards.COUNT);
     int slotsPerShard = window.bytes() / BYTES_PER_SLOT / shards;
-    slowLookups.beginRound(streams.all(), Math.min(SLOW_SLOTS_PER_SHARD, 1 + slotsPerShard), nowMs);
+    slowLookups.beginRounds(
+        streams.all(), Math.min(SLOW_SLOTS_PER_SHARD, 1 + slotsPerShard), nowMs);
     slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, partBytes, send));
     if (slowLookups.hasWaiting() && slotsPerShard < SLOW_SLOTS_PER_SHARD) {
       window.onFull();
@@ -197,13 +201,14 @@ public final class RecoveryScheduler {
         && !cursor.needsRepeat(stream.early.isEmpty() && stream.isCurrent(nowBeat), nowMs)) {
       return;
     }
+    long recentBeat = topology.beatOf(nowMs - RECENT_MS);
     long sinceBeat =
         switch (cursor.scope()) {
           // A site that was away for long must not hold itself up with all that it has said since.
-          case MENTIONS -> cursor == stream.recent ? nowBeat - RECENT_BEATS : cursor.sinceBeat();
+          case MENTIONS -> cursor == stream.recent ? recentBeat : cursor.sinceBeat();
           case MISSED -> cursor.sinceBeat();
           case LOOKUP -> replayBeat;
-          case SNAPSHOT -> nowBeat - RECENT_BEATS;
+          case SNAPSHOT -> recentBeat;
         };
     Scan scan =
         cursor.request(
@@ -226,6 +231,10 @@ public final class RecoveryScheduler {
   void onAnswer(SiteStream stream, long tookMs) {
     stream.leastRoundTripMs = Math.min(stream.leastRoundTripMs, tookMs);
     window.onAnswer(tookMs - stream.leastRoundTripMs);
+  }
+
+  void onLookupPage(SiteStream stream, ScanCursor scan) {
+    urgentLookups.cursorsOf(stream).forEach(cursor -> cursor.onPageOf(scan, nowMs));
   }
 
   /** The scan that a page belongs to, unless that has ended. */

@@ -248,6 +248,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
       return;
     }
+    if (scan.scope() == Scan.Scope.LOOKUP) {
+      recovery.onLookupPage(stream, scan);
+    }
     if (scan.scope() == Scan.Scope.LOOKUP || scan.scope() == Scan.Scope.SNAPSHOT) {
       dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.LOADED);
     } else {

@@ -39,6 +39,10 @@ final class ScanCursor {
   private boolean repeated;
   private long askedMs = Time.MIN_TIME;
   private long progressMs;
+
+  /** When its site last answered a request that it may be queued behind. */
+  private long queuedMs = Time.MIN_TIME;
+
   private int reconnections;
   private int tries;
   private int askedBytes;
@@ -118,10 +122,10 @@ final class ScanCursor {
   /** Whether the request or its answer may be lost. A site that is silent will reconnect first. */
   boolean needsRepeat(boolean siteIsReporting, long nowMs) {
     long timeoutMs = 2 * Timeouts.ROUND_TRIP_MS << Math.min(tries, MOST_DOUBLINGS);
-    long queuedMs = Math.max(0, stream.busyMs - progressMs);
+    long waitedMs = Math.max(0, Math.max(stream.busyMs, queuedMs) - progressMs);
     return asked
         && (reconnections != stream.reconnections
-            || siteIsReporting && Math.abs(nowMs - progressMs) > queuedMs + timeoutMs);
+            || siteIsReporting && Math.abs(nowMs - progressMs) > waitedMs + timeoutMs);
   }
 
   Scan request(LongSupplier ids, long askedBeat, long settledBeat, int mostBytes, long nowMs) {
@@ -136,6 +140,11 @@ final class ScanCursor {
     List<SlotSet> wanted = new ArrayList<>();
     Shards.forEach(slots.isEmpty() ? Shards.NONE : shards, shard -> wanted.add(slots.get(shard)));
     return new Scan(id, scope, shards, nextSlot, askedBeat, settledBeat, mostBytes, wanted);
+  }
+
+  /** A site serves requests in turn, so this one is not lost while earlier ones are answered. */
+  void onPageOf(ScanCursor other, long nowMs) {
+    queuedMs = other.askedMs <= askedMs ? nowMs : queuedMs;
   }
 
   boolean isFor(Scan.Page page) {

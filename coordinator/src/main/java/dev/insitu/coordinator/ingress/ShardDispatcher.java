@@ -79,6 +79,10 @@ public final class ShardDispatcher {
 
   private long unrevisedVersion;
   private boolean newReports;
+
+  /** Whether some of what has been gathered is for alerts that a takeover has already delayed. */
+  private boolean behind;
+
   private long watermark;
   private long beat;
 
@@ -201,7 +205,10 @@ public final class ShardDispatcher {
     onChanged();
   }
 
-  /** Gives the shards what is due, unless more of this beat's reports are about to come. */
+  /**
+   * Gives the shards what is due, unless more of this beat's reports are about to come. Alerts that
+   * a takeover has delayed do not wait for those.
+   */
   public void poll(long nowMs) {
     long nowBeat = topology.beatOf(nowMs) - 1;
     if (owned == Shards.NONE) {
@@ -212,7 +219,8 @@ public final class ShardDispatcher {
       if (closed < nowBeat
           && closed >= nowBeat - 1
           && nowMs - topology.timeOf(nowBeat) < Timeouts.HEARTBEAT_INTERVAL_MS
-          && changed == Shards.NONE) {
+          && changed == Shards.NONE
+          && !behind) {
         return;
       }
       if (closed != watermark || nowBeat != beat) {
@@ -223,6 +231,7 @@ public final class ShardDispatcher {
       beat = nowBeat;
       newReports = false;
     }
+    behind = false;
     long due = withStatements | changed | moved & withUnrevised;
     for (long left = owned & ~due; left != 0; left &= left - 1) {
       Shard.Interest interest = shards.get(Long.numberOfTrailingZeros(left)).interest();
@@ -333,6 +342,7 @@ public final class ShardDispatcher {
       }
     }
     withStatements |= begun;
+    behind |= kind == ShardBatch.Kind.RECENT;
   }
 
   /** A report for lagging rules ends with their watermarks. */
@@ -358,7 +368,8 @@ public final class ShardDispatcher {
     }
   }
 
-  void onLookedUp(int slot) {
+  void onLookedUp(int slot, boolean urgent) {
+    behind |= urgent;
     gathered.get(Slots.shardOf(slot)).lookedUp.add(slot);
     withStatements |= Shards.only(Slots.shardOf(slot));
   }

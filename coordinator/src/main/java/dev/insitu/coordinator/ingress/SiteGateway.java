@@ -44,6 +44,8 @@ public final class SiteGateway {
    */
   private static final long HANDOVER_MS = 2 * Timeouts.SESSION_TIMEOUT_MS;
 
+  private static final int MOST_EARLY_SCANS = 16;
+
   private final String node;
   private final Topology topology;
   private final SiteIds sites;
@@ -61,6 +63,9 @@ public final class SiteGateway {
    * The sites for which an owner took this coordinator to be the gateway before it knew so itself.
    */
   private final Set<SiteId> dropped = new HashSet<>();
+
+  /** The first scans for such a site are kept, since asking again would take a round trip. */
+  private final Map<SiteId, List<Message>> earlyScans = new HashMap<>();
 
   private final Set<String> unreachable = new TreeSet<>();
 
@@ -154,7 +159,12 @@ public final class SiteGateway {
   public void toSite(SiteId site, Message message) {
     SiteSubscription subscription = subscriptions.get(site);
     if (subscription == null) {
-      dropped.add(site);
+      List<Message> kept = earlyScans.computeIfAbsent(site, unused -> new ArrayList<>());
+      if (message instanceof Message.Scan && kept.size() < MOST_EARLY_SCANS) {
+        kept.add(message);
+      } else {
+        dropped.add(site);
+      }
       return;
     }
     if (message instanceof Message.Requests requests) {
@@ -230,6 +240,8 @@ public final class SiteGateway {
         }
         subscriptions.put(site, fresh);
         fresh.tryAllPaths(carriersOf(position), 0, clock.awakeMs());
+        earlyScans.getOrDefault(site, List.of()).forEach(scan -> toSite(site, scan));
+        earlyScans.remove(site);
       }
     }
   }

@@ -49,6 +49,18 @@ class LookupQueueTest {
   }
 
   @Test
+  void theFirstKeysOfABurstDoNotWaitForTheLast() {
+    Shards.forEach(
+        Shards.ALL,
+        shard -> IntStream.range(0, 50).forEach(i -> queue.add(Slots.firstOf(shard) + i)));
+    queue.beginRounds(List.of(one, other), 50, nowMs);
+    Stream.of(one, other).forEach(site -> queue.cursorsOf(site).limit(1).forEach(this::answer));
+    assertThat(ended()).hasSizeBetween(50, 500);
+    answer(one, other);
+    assertThat(ended()).hasSizeBetween(64 * 50 - 500, 63 * 50);
+  }
+
+  @Test
   void anUnheardSiteIsNotWaitedFor() {
     begin(3);
     answer(one);
@@ -102,12 +114,15 @@ class LookupQueueTest {
   private void begin(int... slots) {
     IntStream.of(slots).forEach(queue::add);
     nowMs += 1000;
-    queue.beginRound(List.of(one, other), 2, nowMs);
+    queue.beginRounds(List.of(one, other), 2, nowMs);
   }
 
   private void answer(SiteStream... sites) {
-    Scan.Page all = new Scan.Page(1, Shards.ALL, 0, Slots.END, true, 0, Time.MAX_TIME);
-    Stream.of(sites).flatMap(queue::cursorsOf).forEach(cursor -> cursor.receive(all, true, nowMs));
+    Stream.of(sites).flatMap(queue::cursorsOf).forEach(this::answer);
+  }
+
+  private void answer(ScanCursor cursor) {
+    cursor.receive(new Scan.Page(1, Shards.ALL, 0, Slots.END, true, 0, Time.MAX_TIME), true, nowMs);
   }
 
   private List<Integer> ended() {

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.shard.MemoryBudget;
+import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteId;
@@ -110,6 +111,14 @@ class ReportReceiverTest implements Workers {
     receive(1, 4, call(1));
 
     assertThat(proposed).noneMatch(Command.Alert.class::isInstance);
+  }
+
+  @Test
+  void recentMentionsDoNotWaitForTheReportsOfANewBeat() {
+    turns.clear();
+    dispatcher.add(SITE, List.of(call(2)), FIRST_BEAT, ShardBatch.Kind.RECENT);
+    dispatcher.poll(TOPOLOGY.timeOf(FIRST_BEAT + 3) + 10);
+    assertThat(turns).isNotEmpty();
   }
 
   @Test

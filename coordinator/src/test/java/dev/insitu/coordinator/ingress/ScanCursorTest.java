@@ -9,6 +9,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ScanCursorTest {
@@ -67,6 +68,23 @@ class ScanCursorTest {
 
     assertThat(next.fromSlot()).isEqualTo(10);
     assertThat(cursor.isFor(answer)).isFalse();
+  }
+
+  @Test
+  void aRequestIsNotRepeatedWhileEarlierOnesAreBeingAnswered() {
+    ScanCursor earlier = askedAt(0);
+    ScanCursor later = askedAt(50);
+    later.onPageOf(earlier, 900);
+    earlier.onPageOf(later, 900);
+    assertThat(later.needsRepeat(true, 1_000)).isFalse();
+    assertThat(earlier.needsRepeat(true, 1_000)).isTrue();
+  }
+
+  private ScanCursor askedAt(long nowMs) {
+    ScanCursor cursor = new ScanCursor(stream, Scan.Scope.MENTIONS, Map.of());
+    cursor.add(Shards.ALL, Scan.Scope.MENTIONS, 0);
+    cursor.request(() -> 1 + nowMs, 0, 0, Scan.URGENT, nowMs);
+    return cursor;
   }
 
   @Test

@@ -94,21 +94,33 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
     return new Message.Restatements(next, 10, 1, page, List.of());
   }
 
-  private long givenUpAfterMs(List<String> alive) {
+  @Test
+  void aScanThatComesJustBeforeItBecomesTheGatewayIsPassedOn() {
+    SiteGateway gateway = newGateway();
+    Message scan = new Message.Scan(1, Message.Scan.Scope.MENTIONS, 1, 0, 0, 0, 0, List.of());
+    gateway.toSite(new SiteId(0, "s0"), scan);
+    gateway.follow(view(List.of("c1"), "c1"));
+    assertThat(sent).hasSize(2).endsWith(scan);
+  }
+
+  private SiteGateway newGateway() {
     AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
     AlertProposer proposer = new AlertProposer(entry -> new CompletableFuture<>());
     Script script = Script.parse("CREATE STREAM calls (caller TEXT);");
-    SiteGateway gateway =
-        new SiteGateway(
-            "c1",
-            TOPOLOGY,
-            new SiteIds(TOPOLOGY),
-            this,
-            log,
-            new CatalogBootstrap("c1", TOPOLOGY, script, Plan.ADAPTIVE, log, proposer),
-            new IncarnationCheck(log, proposer),
-            view(List.of("c0", "c1"), "c0"),
-            this);
+    return new SiteGateway(
+        "c1",
+        TOPOLOGY,
+        new SiteIds(TOPOLOGY),
+        this,
+        log,
+        new CatalogBootstrap("c1", TOPOLOGY, script, Plan.ADAPTIVE, log, proposer),
+        new IncarnationCheck(log, proposer),
+        view(List.of("c0", "c1"), "c0"),
+        this);
+  }
+
+  private long givenUpAfterMs(List<String> alive) {
+    SiteGateway gateway = newGateway();
     gateway.follow(view(alive, "c1"));
     for (long nowMs = 0; nowMs < Timeouts.ALERT_DEADLINE_MS; nowMs += 10) {
       gateway.poll(nowMs);
