@@ -5,33 +5,51 @@ import dev.insitu.protocol.Time;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * The keys of one lane and shard that wait to be evaluated. They fall into three queues that take
- * turns, each in the order of its deadlines: keys of which some site spoke in a short report, keys
- * that came only in bulk from several sites, and those that came in bulk from one. A flood fills
- * one of the last two, and so delays few keys but its own.
+ * The keys of one lane and shard that wait to be evaluated. They fall into four queues that take
+ * turns, each in the order of its deadlines: keys of which some site spoke in a short report, the
+ * same once they have an urgent pull, keys that came only in bulk from several sites, and those
+ * that came in bulk from one. A flood fills one of the last two, and so delays few keys but its
+ * own. A takeover fills the first, which an alert then passes only once.
  */
 final class DueKeys {
   private final List<Set<OpenKey>> queues =
-      List.of(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+      Stream.<Set<OpenKey>>generate(LinkedHashSet::new).limit(4).toList();
+  private int size;
   private int turn;
 
   int size() {
-    return queues.get(0).size() + queues.get(1).size() + queues.get(2).size();
+    return size;
   }
 
   /** Adds the key, or moves it to the queue that it now belongs in. */
   void add(OpenKey key, long nowMs) {
-    Set<OpenKey> queue = queues.get(!key.onlyInBulk ? 0 : contributors(key.state) > 1 ? 1 : 2);
+    Set<OpenKey> queue = queues.get(queueOf(key));
     if (!queue.contains(key)) {
       key.dueSinceMs = remove(key) ? key.dueSinceMs : nowMs;
       queue.add(key);
+      key.due = true;
+      size++;
     }
   }
 
+  private static int queueOf(OpenKey key) {
+    if (key.onlyInBulk) {
+      return contributors(key.state) > 1 ? 2 : 3;
+    }
+    return key.hasUrgentPull() ? 1 : 0;
+  }
+
   boolean remove(OpenKey key) {
-    return queues.get(0).remove(key) || queues.get(1).remove(key) || queues.get(2).remove(key);
+    if (!key.due) {
+      return false;
+    }
+    queues.forEach(queue -> queue.remove(key));
+    key.due = false;
+    size--;
+    return true;
   }
 
   /** Some key must be due. */
@@ -40,20 +58,23 @@ final class DueKeys {
       turn = (turn + 1) % queues.size();
     } while (queues.get(turn).isEmpty());
     OpenKey next = queues.get(turn).iterator().next();
-    queues.get(turn).remove(next);
+    remove(next);
     return next;
   }
 
   /** Since when the first key has waited that did not come in bulk, or {@link Time#MAX_TIME}. */
   long urgentSinceMs() {
-    return queues.get(0).isEmpty() ? Time.MAX_TIME : queues.get(0).iterator().next().dueSinceMs;
+    return Math.min(sinceMs(queues.get(0)), sinceMs(queues.get(1)));
+  }
+
+  private static long sinceMs(Set<OpenKey> queue) {
+    return queue.isEmpty() ? Time.MAX_TIME : queue.iterator().next().dueSinceMs;
   }
 
   long delayMs(long nowMs) {
     long delayMs = 0;
     for (Set<OpenKey> queue : queues) {
-      delayMs =
-          queue.isEmpty() ? delayMs : Math.max(delayMs, nowMs - queue.iterator().next().dueSinceMs);
+      delayMs = Math.max(delayMs, nowMs - sinceMs(queue));
     }
     return delayMs;
   }

@@ -96,7 +96,13 @@ final class OpenKey {
   /** False if only a replay or a rescan has opened it, so that no deadline depends on it. */
   boolean urgent;
 
+  /** Whether the log has told of it, by a checkpoint or by an event at an unheard site. */
+  boolean mayBePending;
+
   boolean awaitsLookup;
+
+  /** Whether it is in the queue of due keys. */
+  boolean due;
 
   /** When it last joined the queue of due keys. */
   long dueSinceMs;
@@ -193,17 +199,25 @@ final class OpenKey {
 
   /** Whether it waits for its turn, or for the answers to an urgent pull. */
   boolean isInProgress() {
-    return fresh != null
-        || waiting != null && pulls.values().stream().anyMatch(pull -> pull.plan.urgent());
+    return fresh != null || waiting != null && hasUrgentPull();
+  }
+
+  /**
+   * Whether it has been evaluated under the sites that are unheard now, and waits only for them.
+   */
+  boolean isOnlyPending() {
+    return !due && suspended == null && inProgressFromMs() == Time.MAX_TIME;
+  }
+
+  boolean hasUrgentPull() {
+    return !pulls.isEmpty() && pulls.values().stream().anyMatch(pull -> pull.plan.urgent());
   }
 
   /** Whether an alert may be about to be raised, which rechecking must not hold up. */
   boolean defersRecheck(EvaluationContext context) {
     return waiting != null
         && proposed.isEmpty()
-        && (needsBeat
-            || fetch != null
-            || pulls.values().stream().anyMatch(pull -> pull.plan.urgent()))
+        && (needsBeat || fetch != null || hasUrgentPull())
         && Math.abs(context.nowMs() - recheckSinceMs) < Timeouts.ALERT_DEADLINE_MS / 2;
   }
 

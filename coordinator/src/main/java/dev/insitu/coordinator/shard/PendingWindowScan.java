@@ -53,13 +53,16 @@ final class PendingWindowScan {
     if (fetching == null) {
       fetching = new ArrayList<>();
       for (LaneEvaluator lane : lanes) {
-        fetching.addAll(
-            lane.state.context().unheard().isEmpty() ? List.of() : lane.state.openKeys());
+        fetching.addAll(lane.state.context().unheard().isEmpty() ? List.of() : keysIn(lane));
+        if (lane.state.openKey(page.key()) != null) {
+          lane.state.coverage().require(page.key(), true);
+        }
       }
     }
     fetching.removeIf(
         key ->
-            (key.fetch == null || key.backlog.fetchesInBulk()) && !(key.awaitsLookup && key.urgent)
+            (key.fetch == null || key.backlog.fetchesInBulk())
+                    && !(key.awaitsLookup && (key.urgent || key.mayBePending))
                 || key.openFromMs() == Time.MAX_TIME);
     return fetching.isEmpty();
   }
@@ -73,15 +76,18 @@ final class PendingWindowScan {
     return places.isEmpty() || found.size() >= page.limit() ? Optional.of(found) : Optional.empty();
   }
 
+  private Collection<OpenKey> keysIn(LaneEvaluator lane) {
+    return page.key().isEmpty()
+        ? lane.state.openKeys()
+        : Stream.ofNullable(lane.state.openKey(page.key())).toList();
+  }
+
   private PriorityQueue<Place> findPlaces() {
     PriorityQueue<Place> all = new PriorityQueue<>(Place.ORDER);
     for (LaneEvaluator lane : lanes) {
       List<LaneRule> members =
           lane.state.lane().members().stream().filter(rule -> !rule.isPreparing()).toList();
-      for (OpenKey key :
-          page.key().isEmpty()
-              ? lane.state.openKeys()
-              : Stream.ofNullable(lane.state.openKey(page.key())).toList()) {
+      for (OpenKey key : keysIn(lane)) {
         for (int position = 0;
             (key.pending != null || !key.background.isEmpty() || key.backlog.hasDelays())
                 && position < members.size();

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -81,12 +82,17 @@ final class QueryExecutor {
   }
 
   boolean hasDue() {
-    return !due.isEmpty() || !pages.isEmpty() && pages.element().scan().isReady();
+    return !due.isEmpty() || firstReadyPage().isPresent();
+  }
+
+  private Optional<PageQuestion> firstReadyPage() {
+    return pages.stream().filter(question -> question.scan().isReady()).findFirst();
   }
 
   void advanceNext() {
     if (due.isEmpty()) {
-      PageQuestion question = pages.remove();
+      PageQuestion question = firstReadyPage().orElseThrow();
+      pages.remove(question);
       question.scan().advance().ifPresent(question.answer()::complete);
       if (!question.answer().isDone()) {
         pages.add(question);

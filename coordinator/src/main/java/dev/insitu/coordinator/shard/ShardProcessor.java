@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +99,10 @@ final class ShardProcessor {
     this.queries = new QueryExecutor(lanes.values(), evaluators.values(), environment, mailbox);
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
-      reopen(open.lane(), open.key(), open.sinceBeat(), lane -> Span.from(open.fromMs()));
+      LaneState lane = lanes.get(open.lane());
+      if (lane != null) {
+        lane.reopen(open.key(), Span.from(open.fromMs()), open.sinceBeat()).mayBePending = true;
+      }
     }
     apply(first);
   }
@@ -319,20 +321,12 @@ final class ShardProcessor {
             : unheard.isEmpty() ? null : lostSiteScan;
     for (Command.Known known :
         lost ? environment.alertLog().knownEvents().all() : List.<Command.Known>of()) {
-      if (Shards.of(known.key()) == id && unheard.contains(known.event().site())) {
-        reopen(
-            known.lane(),
-            known.key(),
-            OpenKey.NO_BEAT,
-            lane -> lane.endsHolding(known.event().time()));
+      LaneState lane = Shards.of(known.key()) == id ? lanes.get(known.lane()) : null;
+      if (lane != null && unheard.contains(known.event().site())) {
+        // A storm leaves thousands of these. No alert is due for them, so they are not urgent.
+        Span ends = lane.endsHolding(known.event().time());
+        lane.reopen(known.key(), ends, OpenKey.NO_BEAT).mayBePending = true;
       }
-    }
-  }
-
-  private void reopen(int laneId, String key, long sinceBeat, Function<LaneState, Span> ends) {
-    LaneState lane = lanes.get(laneId);
-    if (lane != null) {
-      lane.reopen(key, ends.apply(lane), sinceBeat).urgent = true;
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -26,6 +27,9 @@ final class ShardProgress {
   private static final int LISTED_BYTES = 1024;
 
   private static final int BYTES_PER_KEY = 8;
+
+  /** An open key, and the unheard sites if nothing but the return of one can decide it. */
+  private record Undecided(Checkpoint.OpenKey key, Set<SiteId> awaited) {}
 
   private final int shard;
   private final ShardEnvironment environment;
@@ -86,33 +90,42 @@ final class ShardProgress {
   Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat) {
     long beat = Math.min(received.beat(), rescanSinceBeat);
     List<Checkpoint.OpenKey> listed = new ArrayList<>();
-    int bytes = 0;
-    for (Checkpoint.OpenKey key : openedBefore(beat)) {
-      bytes += BYTES_PER_KEY + key.key().length();
-      if (bytes > LISTED_BYTES) {
-        beat = key.sinceBeat();
-        break;
-      }
-      listed.add(key);
-    }
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
     owedSinceBeat.forEach((site, since) -> laggards.merge(site.name(), since, Math::min));
+    int bytes = 0;
+    for (Undecided open : openedBefore(beat)) {
+      Checkpoint.OpenKey key = open.key();
+      bytes += BYTES_PER_KEY + key.key().length();
+      if (bytes <= LISTED_BYTES) {
+        listed.add(key);
+      } else if (open.awaited().isEmpty()) {
+        beat = Math.min(beat, key.sinceBeat());
+      } else {
+        // Holding the beat back for as long as a site is away would make every takeover replay that
+        // long.
+        open.awaited().forEach(site -> laggards.merge(site.name(), key.sinceBeat(), Math::min));
+      }
+    }
     return new Checkpoint(Shards.only(shard), beat, laggards, listed);
   }
 
-  /** The oldest first. */
-  private List<Checkpoint.OpenKey> openedBefore(long beat) {
-    List<Checkpoint.OpenKey> keys = new ArrayList<>();
+  /** The oldest first, but those that only wait for unheard sites last. */
+  private List<Undecided> openedBefore(long beat) {
+    List<Undecided> keys = new ArrayList<>();
     for (LaneState lane : lanes) {
       for (OpenKey key : lane.openKeys()) {
         if (key.sinceBeat < beat && key.openFromMs() < Time.MAX_TIME) {
           keys.add(
-              new Checkpoint.OpenKey(
-                  lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat));
+              new Undecided(
+                  new Checkpoint.OpenKey(
+                      lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat),
+                  key.isOnlyPending() ? lane.context().unheard() : Set.of()));
         }
       }
     }
-    keys.sort(Comparator.comparingLong(Checkpoint.OpenKey::sinceBeat));
+    keys.sort(
+        Comparator.comparing((Undecided open) -> !open.awaited().isEmpty())
+            .thenComparingLong(open -> open.key().sinceBeat()));
     return keys;
   }
 }

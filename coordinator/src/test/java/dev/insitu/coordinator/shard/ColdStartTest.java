@@ -15,13 +15,17 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -58,21 +62,30 @@ class ColdStartTest implements Workers {
 
   private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
   private final List<SiteId> asked = new ArrayList<>();
+  private final List<String> pulledKeys = new ArrayList<>();
   private final List<Integer> lookedUp = new ArrayList<>();
+  private final List<Integer> urgentlyLookedUp = new ArrayList<>();
+  private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
   private final Shard shard =
       new Shard(
           0,
           new ShardEnvironment(
               SITES,
-              new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()),
+              log,
               new AlertProposer(entry -> new CompletableFuture<>()),
               this,
               new MemoryBudget(Long.MAX_VALUE),
               output -> {
                 if (output instanceof ShardOutput.ToSite request) {
                   asked.add(request.site());
+                  if (request.request() instanceof Request.Pull pull) {
+                    pulledKeys.add(pull.key());
+                  }
                 } else if (output instanceof ShardOutput.LookUp lookup) {
                   lookedUp.add(lookup.slot());
+                  if (lookup.urgent()) {
+                    urgentlyLookedUp.add(lookup.slot());
+                  }
                 }
               }));
   private Allowances allowances =
@@ -123,6 +136,38 @@ class ColdStartTest implements Workers {
     assertThat(lookedUp).containsExactly(Slots.of("+0"));
   }
 
+  @Test
+  void theLoggedEventsOfALostSiteAreLookedUpBehindTheAlertsUnlessAClientAsks() {
+    String key =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "+" + i)
+            .filter(it -> Shards.of(it) == 0)
+            .findFirst()
+            .orElseThrow();
+    Event call = new Event(1_000, SECOND.name(), List.of(new Value.Text(key)));
+    List<String> rules = List.of(RULE.rule().text());
+    log.apply(
+        0,
+        CommandCodec.encode(
+            List.of(
+                new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0),
+                new Command.Known(0, key, call, LANE.allColumns()))));
+    ShardBatch cut = whileSecondLoads(false, List.of());
+    ShardBatch.Sites sites =
+        new ShardBatch.Sites(cut.sites().positions(), List.of(SECOND), Shards.ALL);
+    acquire(new ShardBatch(List.of(), IntList.of(), sites, cut.contexts(), true));
+    CompletableFuture<?> listing = shard.pending("", PendingWindow.Cursor.START, 10);
+    takeTurns();
+    assertThat(lookedUp).containsExactly(Slots.of(key));
+    assertThat(urgentlyLookedUp).isEmpty();
+    assertThat(listing).isNotDone();
+
+    CompletableFuture<?> ofKey = shard.pending(key, PendingWindow.Cursor.START, 10);
+    takeTurns();
+    assertThat(urgentlyLookedUp).containsExactly(Slots.of(key));
+    assertThat(ofKey).isNotDone();
+  }
+
   private ShardBatch whileSecondLoads(boolean heard, List<Statement.OfKey> fromFirst) {
     ShardBatch usual = batch(heard, fromFirst);
     SitePosition loading =
@@ -140,6 +185,20 @@ class ColdStartTest implements Workers {
             usual.sites().unheard(),
             heard ? Shards.ALL : Shards.NONE);
     return new ShardBatch(usual.statements(), IntList.of(), sites, usual.contexts(), true);
+  }
+
+  @Test
+  void theAnswerToAPullDoesNotWaitBehindABurstOfNewKeys() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    List<Statement.OfKey> claims = claims(Level.WHOLE + 1);
+    acquire(batch(true, claims.subList(0, 1)));
+    takeTurns();
+    pulledKeys.clear();
+    List<Statement.OfKey> burst = new ArrayList<>(claims.subList(1, claims.size()));
+    burst.add(new Statement.Limit(0, "+0", RULE.id(), 0, 0, Level.WHOLE + 1));
+    shard.deliver(batch(true, burst, false), NOW_MS);
+    takeTurns();
+    assertThat(pulledKeys.indexOf("+0")).isBetween(0, 1);
   }
 
   /** Each beat has the shard look at all open keys, which must not leave the turn a few of them. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStreams;
@@ -64,6 +65,27 @@ class ShardProgressTest {
     assertThat(checkpoint.beat()).isBetween(1L, 499L);
     assertThat(checkpoint.openKeys().stream().map(Checkpoint.OpenKey::key).toList())
         .isEqualTo(IntStream.range(0, (int) checkpoint.beat()).mapToObj(i -> "k" + i).toList());
+  }
+
+  @Test
+  void keysThatOnlyWaitForAnUnheardSiteAreOwedAReplayAndHoldNothingBack() {
+    EvaluationContext heard = lane.context();
+    lane.update(
+        EvaluationContext.of(
+            0, TOPOLOGY, heard.lane(), SITES.all(), heard.allowances(), ABSENT.positions()));
+    for (int i = 0; i < 500; i++) {
+      lane.reopen("k" + i, Span.from(0), i);
+      OpenKey key = lane.takeDue();
+      key.pending = key.fresh;
+      key.fresh = null;
+    }
+    lane.reopen("busy", Span.from(0), 600);
+    Checkpoint checkpoint = checkpoint();
+    assertThat(checkpoint.beat()).isEqualTo(1000);
+    assertThat(checkpoint.openKeys().get(0).key()).isEqualTo("busy");
+    long firstUnlisted = checkpoint.openKeys().size() - 1;
+    startFrom(checkpoint).update(HEARD);
+    assertThat(output).containsExactly(new ShardOutput.Replay(0, firstUnlisted));
   }
 
   @Test
