@@ -44,7 +44,9 @@ public final class Lane {
       if (rule == null || !rule.spec().equals(member)) {
         rule =
             new LaneRule(
-                member, rule == null ? Script.parseRule(member.text(), streams) : rule.rule());
+                member,
+                rule == null ? Script.parseRule(member.text(), streams) : rule.rule(),
+                versionFromMs(spec, member));
       }
       all.add(rule);
       byId.put(member.id(), rule);
@@ -52,6 +54,13 @@ public final class Lane {
     this.members = List.copyOf(all);
     this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
     this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
+  }
+
+  private static long versionFromMs(LaneSpec spec, LaneSpec.Member member) {
+    return spec.members().stream()
+        .filter(other -> other.version() == member.version() && other.text().equals(member.text()))
+        .mapToLong(LaneSpec.Member::fromMs)
+        .reduce(member.fromMs(), Math::min);
   }
 
   /** Deals rules into their lanes. */

@@ -33,6 +33,7 @@ public final class LaneRule {
 
   private final LaneSpec.Member spec;
   private final Rule rule;
+  private final long versionFromMs;
   private final Evaluator evaluator;
   private final @Nullable PatternEvidence patternEvidence;
   private final List<Filter> filters;
@@ -44,6 +45,12 @@ public final class LaneRule {
   private volatile @Nullable Cost cost;
 
   public LaneRule(LaneSpec.Member spec, Rule rule) {
+    this(spec, rule, spec.fromMs());
+  }
+
+  /** A member that only changes the filter of a version begins later than that version. */
+  LaneRule(LaneSpec.Member spec, Rule rule, long versionFromMs) {
+    this.versionFromMs = versionFromMs;
     this.spec = spec;
     this.rule = rule;
     this.evaluator = Evaluator.of(rule);
@@ -96,7 +103,7 @@ public final class LaneRule {
    * laid on the source whose traffic has changed instead.
    */
   public boolean mayLag(long nowMs) {
-    return fromMs() > nowMs - Time.LATEST_MS;
+    return versionFromMs > nowMs - Time.LATEST_MS;
   }
 
   /** The first window end that it no longer answers for. */

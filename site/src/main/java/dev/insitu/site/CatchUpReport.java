@@ -44,9 +44,9 @@ final class CatchUpReport implements Rescanner.Report {
   }
 
   private void answerPulls(RuleFilter rule) {
-    for (Iterator<Request.Pull> pulls = rule.backlog().pulls();
+    for (Iterator<RuleBacklog.WaitingPull> pulls = rule.backlog().pulls();
         pulls.hasNext() && hasRoomFor(rule) && !slice.isOver(); ) {
-      Request.Pull pull = pulls.next();
+      Request.Pull pull = pulls.next().pull();
       if (GiantKey.is(cache, rule.state(), pull.key(), pull.fromMs())) {
         // The key has grown while the pull waited. Its repeat will be answered in slices.
         pulls.remove();

@@ -17,8 +17,10 @@ final class RuleBacklog {
   final Rescan rescan;
   private final SiteState site;
 
-  /** The latest for each key. */
-  private final Map<String, Request.Pull> pulls = new LinkedHashMap<>();
+  /** A key's latest pull, and the beat since which one has been waiting. */
+  record WaitingPull(Request.Pull pull, long sinceBeat) {}
+
+  private final Map<String, WaitingPull> pulls = new LinkedHashMap<>();
 
   private long pushes;
 
@@ -30,12 +32,15 @@ final class RuleBacklog {
 
   void add(Request.Pull pull) {
     if (pulls.size() < MOST_PULLS) {
-      pulls.put(pull.key(), pull);
+      pulls.merge(
+          pull.key(),
+          new WaitingPull(pull, site.closedBeat()),
+          (first, next) -> new WaitingPull(pull, first.sinceBeat()));
     }
   }
 
   /** The pulls that wait, the oldest first. Whoever answers one removes it. */
-  Iterator<Request.Pull> pulls() {
+  Iterator<WaitingPull> pulls() {
     return pulls.values().iterator();
   }
 
@@ -48,13 +53,15 @@ final class RuleBacklog {
   }
 
   /**
-   * Events that expire are passed over, which moves the watermark even of a rule that stands still.
+   * It passes no pull that waits, so that it tells how late the rule is. Events that expire are
+   * passed over, which moves the watermark even of a rule that stands still.
    */
   RuleWatermark watermark() {
     rescan.advanceTo(site.store().firstSeq());
     SavedEvent next = rescan.isDone(site.closedSeq()) ? null : site.store().get(rescan.nextSeq());
+    long beat = next == null ? site.closedBeat() : site.topology().beatOf(next.savedAtMs()) - 1;
     return new RuleWatermark(
-        next == null ? site.closedBeat() : site.topology().beatOf(next.savedAtMs()) - 1,
+        pulls.isEmpty() ? beat : Math.min(beat, pulls().next().sinceBeat()),
         rescan.percent(site.closedSeq()),
         pushRate());
   }

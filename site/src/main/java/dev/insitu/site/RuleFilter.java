@@ -67,6 +67,8 @@ final class RuleFilter {
     this.accounted = state.indexed;
     this.talliedBeat = site.closedBeat();
     this.enforced = state.isOpen();
+    // An old rule is opened anew when its filter changes, and after a loss.
+    account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
     if (state.watermark().lags()) {
       backlog =
           new RuleBacklog(

@@ -41,6 +41,11 @@ final class RuleThrottle {
     private double tokens;
 
     private long pausedUntilMs = Time.MIN_TIME;
+
+    /**
+     * Whether it keeps the first pace, however far other rules have brought the shared one down.
+     */
+    boolean established;
   }
 
   private final AdmissionControl admission;
@@ -71,11 +76,13 @@ final class RuleThrottle {
     } else if (nowMs - limitedMs < PAUSE_MS && nowMs - cutMs > PAUSE_MS) {
       pace *= StrictMath.pow(GROWTH_PER_SECOND, seconds);
     }
-    pace = Math.min(pace, most);
+    pace = Math.max(LEAST_SHARE * most, Math.min(pace, most));
     double each = pace / Math.max(1, lagging.size());
     for (Account account : lagging) {
       account.level = 0;
-      account.tokens = Math.min(account.tokens + each * seconds, 2 * GATHER_SECONDS * each);
+      limitedMs = account.tokens < 0 ? nowMs : limitedMs;
+      double own = account.established ? Math.max(each, admission.firstRulePace()) : each;
+      account.tokens = Math.min(account.tokens + own * seconds, 2 * GATHER_SECONDS * own);
     }
     gathered = GATHER_SECONDS * each;
   }
@@ -122,7 +129,7 @@ final class RuleThrottle {
     limitedMs = nowMs;
     if (nowMs - cutMs > PAUSE_MS / 2) {
       cutMs = nowMs;
-      pace = Math.max(LEAST_SHARE * admission.mostRulePace(), pace / 2);
+      pace /= 2;
     }
   }
 }

@@ -449,7 +449,11 @@ public final class AlertLogStateMachine {
     lagging.addAll(later.laggards().keySet());
     knownEvents.retainSites(batch, lagging);
     settled.put(batch, LATEST, later);
-    owed.removeIf(batch, debt -> !later.laggards().containsKey(debt.site()));
+    // A site that is only held back by a lagging rule moves on, and owes nothing for an absence.
+    owed.removeIf(
+        batch,
+        debt ->
+            settledBeat(debt.site()) > before.laggards().getOrDefault(debt.site(), before.beat()));
     changeRules(batch, later);
     unrevised.expire(batch, horizonMs());
     sweep(batch, IDLE_SWEEP_ROWS);

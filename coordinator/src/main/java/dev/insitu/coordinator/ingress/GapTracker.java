@@ -2,11 +2,14 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -126,19 +129,37 @@ public final class GapTracker {
   private void settle(ShardDispatcher shards, long nowMs) {
     long beat = topology.beatOf(nowMs - MINUTE_MS / 2);
     Map<String, Long> laggards = new TreeMap<>();
+    List<EvaluationContext> contexts = shards.contexts(nowMs);
     for (SiteStream stream : streams.all()) {
       long settledBeat = alertLog.settledBeat(stream.site.name());
+      long laggingBeat = laggingBeat(contexts, stream.site);
       if (isAway(stream)
           || stream.closedBeat < beat
           || debts.containsKey(stream)
           || settledBeat < beat && nowMs - stream.changedMs < MINUTE_MS / 2) {
         laggards.put(stream.site.name(), settledBeat);
-      } else if (shards.laggingBeat(stream.site) < topology.beatOf(nowMs)) {
-        long behind = topology.beatOf(nowMs) - shards.laggingBeat(stream.site);
+      } else if (laggingBeat < topology.beatOf(nowMs)) {
+        long behind = topology.beatOf(nowMs) - laggingBeat;
         laggards.put(stream.site.name(), Math.max(settledBeat, beat - behind));
       }
     }
     proposer.propose(new Command.Settled(beat, laggards));
+  }
+
+  /**
+   * The least beat that a live rule of this site has reached where it lags, or the most there is. A
+   * rule that lags at any site holds up its matches at all.
+   */
+  private static long laggingBeat(List<EvaluationContext> contexts, SiteId site) {
+    long beat = Long.MAX_VALUE;
+    for (EvaluationContext context : contexts) {
+      for (LaneRule rule : context.lane().members()) {
+        if (!rule.isPreparing() && context.lane().covers(site.name())) {
+          beat = Math.min(beat, context.allowances().laggingBeat(rule, context.unheard()));
+        }
+      }
+    }
+    return beat;
   }
 
   /** Returns whether the site is back, and the log has all that it should of its absence. */

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message;
@@ -134,13 +135,14 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   /**
    * A rule that went live while the site was away would lag everywhere until the site had prepared
-   * it. So that is part of the site's backlog, for as long as a preparation may take.
+   * it. So that is part of the site's backlog, but only for a moment, since all other rules wait
+   * too.
    */
   private boolean hasCaughtUp(SiteStream stream) {
     return stream.isComplete()
         && isCurrent(stream)
         && dispatcher.hasOpenedAllLanes(stream.site)
-        && (nowMs - stream.backSinceMs > RuleSupervisor.LONGEST_PREPARATION_MS
+        && (nowMs - stream.backSinceMs > Timeouts.ALERT_DEADLINE_MS
             || !dispatcher.isPreparingLiveRule(stream.site));
   }
 

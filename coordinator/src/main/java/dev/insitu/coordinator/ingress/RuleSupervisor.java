@@ -32,11 +32,11 @@ public final class RuleSupervisor {
   private static final long NOTICE_MS = 1_000;
 
   /** Leaves time for the notice and for a takeover, within the minute that users are promised. */
-  static final long LONGEST_PREPARATION_MS = 55_000;
+  private static final long LONGEST_PREPARATION_MS = 55_000;
 
   private static final long PROGRESS_EVERY_MS = 2_000;
 
-  /** A deleted rule that lags by more than this, so long after its end, leaves a gap instead. */
+  /** A deleted rule that lags for so long after its end leaves a gap instead. */
   private static final long DELETED_RULE_PATIENCE_MS = 10_000;
 
   /** A rule that needs more events a second than this from one site could never catch up there. */
@@ -65,6 +65,7 @@ public final class RuleSupervisor {
   private static final class Watch {
     long behindSinceMs = Time.MAX_TIME;
     long costlySinceMs = Time.MAX_TIME;
+    long hopelessSinceMs = Time.MAX_TIME;
     long loggedMs = Time.MIN_TIME;
     AlertProposer.@Nullable Ticket ticket;
   }
@@ -73,6 +74,9 @@ public final class RuleSupervisor {
   private final AlertProposer proposer;
   private final ShardDispatcher shards;
   private final Map<VersionId, Watch> watches = new HashMap<>();
+
+  /** By name. A rule also lags while a version that it has replaced does. */
+  private final Map<String, Long> retiredBehindSinceMs = new HashMap<>();
 
   public RuleSupervisor(
       AlertLogStateMachine alertLog, AlertProposer proposer, ShardDispatcher shards) {
@@ -85,7 +89,10 @@ public final class RuleSupervisor {
   public void poll(boolean lead, long nowMs) {
     Set<VersionId> running = new HashSet<>();
     Map<String, NamedRule> rules = alertLog.ruleSet().named();
-    for (EvaluationContext context : lead ? shards.contexts(nowMs) : List.<EvaluationContext>of()) {
+    List<EvaluationContext> lanes = lead ? shards.contexts(nowMs) : List.of();
+    retiredBehindSinceMs.clear();
+    lanes.forEach(this::noteRetiredLags);
+    for (EvaluationContext context : lanes) {
       for (LaneRule member : context.lane().members()) {
         NamedRule rule = rules.get(member.rule().name());
         RuleVersion version =
@@ -106,20 +113,36 @@ public final class RuleSupervisor {
     watches.keySet().retainAll(running);
   }
 
+  private void noteRetiredLags(EvaluationContext context) {
+    for (LaneRule member : context.lane().members()) {
+      if (member.untilMs() < Time.MAX_TIME && context.lags(member)) {
+        retiredBehindSinceMs.merge(
+            member.rule().name(),
+            Math.max(
+                member.fromMs(),
+                context.allowances().laggingBeat(member, context.unheard()) * context.beatMs()),
+            Math::min);
+      }
+    }
+  }
+
   /**
    * Whether a version that has ended is to give up its backlog. Whoever deletes a rule wants its
    * cost to end. One that was replaced goes on for as long as its windows are evaluated.
    */
   private static boolean isHopeless(EvaluationContext context, LaneRule member, boolean deleted) {
-    return context.nowMs() - member.untilMs()
-            > (deleted ? DELETED_RULE_PATIENCE_MS : Time.LATEST_MS)
-        && context.allowances().laggingBeat(member, context.unheard())
-            < Math.floorDiv(context.nowMs() - DELETED_RULE_PATIENCE_MS, context.beatMs());
+    return context.nowMs() - member.untilMs() >= (deleted ? 0 : Time.LATEST_MS)
+        && context.lags(member);
   }
 
-  /** The gap also covers the late events that the rule's earlier versions were held for. */
+  /**
+   * A site that has just returned gets a moment to catch up. The gap also covers the late events
+   * that the rule's earlier versions were held for.
+   */
   private void abandon(EvaluationContext context, LaneRule member, Watch watch) {
-    if (watch.ticket == null || watch.ticket.isDone()) {
+    watch.hopelessSinceMs = Math.min(watch.hopelessSinceMs, context.nowMs());
+    if (context.nowMs() - watch.hopelessSinceMs >= DELETED_RULE_PATIENCE_MS
+        && (watch.ticket == null || watch.ticket.isDone())) {
       String name = member.rule().name();
       long firstMs =
           shards.contexts(context.nowMs()).stream()
@@ -229,9 +252,12 @@ public final class RuleSupervisor {
   }
 
   /** Of a live version only the lag changes, so nothing is logged while it is on time. */
-  private static RuleProgress shown(
-      Assessment now, LaneRule member, RuleProgress logged, long nowMs) {
-    long lagMs = nowMs - Math.max(now.behindSinceMs(), member.fromMs());
+  private RuleProgress shown(Assessment now, LaneRule member, RuleProgress logged, long nowMs) {
+    long lagMs =
+        nowMs
+            - Math.min(
+                Math.max(now.behindSinceMs(), member.fromMs()),
+                retiredBehindSinceMs.getOrDefault(logged.name(), Time.MAX_TIME));
     return member.isPreparing()
         ? new RuleProgress(
             logged.name(), logged.version(), now.percent(), 0, now.statementsPerSecond())

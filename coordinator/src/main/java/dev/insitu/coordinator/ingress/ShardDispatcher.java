@@ -276,22 +276,6 @@ public final class ShardDispatcher {
     return environment.alertLog().ruleSet().readableSince(siteCatalog) <= catalogVersion;
   }
 
-  /**
-   * The least beat that a live rule has reached where it lags at this site, or the most there is.
-   */
-  long laggingBeat(SiteId site) {
-    long beat = Long.MAX_VALUE;
-    for (LaneEntry entry : lanes.values()) {
-      for (LaneRule rule : entry.lane.members()) {
-        beat =
-            rule.isPreparing()
-                ? beat
-                : Math.min(beat, entry.allowances.watermarkOf(rule, site).beat());
-      }
-    }
-    return beat;
-  }
-
   /** Whether the site has yet to go through its cache for a live rule that is new to it. */
   boolean isPreparingLiveRule(SiteId site) {
     return lanes.values().stream()

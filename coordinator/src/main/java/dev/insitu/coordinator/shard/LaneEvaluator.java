@@ -439,15 +439,15 @@ final class LaneEvaluator {
   }
 
   /**
-   * Takes all the ends that the key has open, or null if there are none. If the log was out of
-   * reach for so long that some grew too old, they are owed a gap record.
+   * Takes all the ends that the key has open, or null if there are none. If it has waited for the
+   * log or for a lagging rule for so long that some grew too old, they are owed a gap record.
    */
   private @Nullable Span takeUndecided(OpenKey key, EvaluationContext context) {
     if (key.waiting == null) {
       key.unblockedMs = context.nowMs();
     } else if (key.waiting.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap()
-        && key.unblockedMs < key.waiting.firstMs() + Time.LATEST_MS + 2 * Time.EARLIEST_MS) {
+        && key.unblockedMs - Time.EVALUATED_MS < context.horizonMs()) {
       for (KeyState.Party party : key.state.parties()) {
         environment.output().accept(new ShardOutput.Owed(party.site, key.waiting.firstMs()));
       }
@@ -477,7 +477,7 @@ final class LaneEvaluator {
             .anyMatch(
                 rule ->
                     rule.untilMs() == later.fromMs()
-                        && rule.rule().name().equals(later.rule().name()))
-        && (open.waiting != null || open.fresh != null || !open.background.isEmpty());
+                        && rule.rule().name().equals(later.rule().name())
+                        && open.mayBeUndecided(rule));
   }
 }

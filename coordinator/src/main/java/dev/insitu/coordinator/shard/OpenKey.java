@@ -197,6 +197,20 @@ final class OpenKey {
     return open == null ? Time.MAX_TIME : open.firstMs();
   }
 
+  /** Whether some of the ends in progress may be this rule's, and not only those of other rules. */
+  boolean mayBeUndecided(LaneRule rule) {
+    if (fresh != null || background.containsKey(rule.id())) {
+      return true;
+    }
+    return waiting != null
+        && (needsBeat
+            || awaitsLookup
+            || fetch != null
+            || awaitedBeats.containsKey(rule.id())
+            || pulls.containsKey(rule.id())
+            || awaitedBeats.isEmpty() && pulls.isEmpty());
+  }
+
   /** Whether it waits for its turn, or for the answers to an urgent pull. */
   boolean isInProgress() {
     return fresh != null || waiting != null && hasUrgentPull();

@@ -55,7 +55,7 @@ public final class AdmissionControl {
     beatMs = topology.beatMs();
     double share = USUAL_CLUSTER_PUSHES / topology.sites().size();
     pushes = new FairQueue(Math.max(FEWEST_SITE_PUSHES, share));
-    firstRulePace = Math.max(FEWEST_SITE_PUSHES / 16, share);
+    firstRulePace = Math.min(FEWEST_SITE_PUSHES, Math.max(FEWEST_SITE_PUSHES / 16, share));
   }
 
   /** Into how many batches this load must be split, if any of them is ever to be admitted. */
