@@ -60,9 +60,8 @@ public final class Checker {
       if (sighting.record() instanceof Command.Alert alert) {
         alerts += alert.revision() ? 0 : 1;
       } else if (sighting.record() instanceof Command.Gap gap
-          && !history.allowsFloodGaps()
-          && !hadOutage(history, gap.site(), sighting.seenAtMs())) {
-        violations.add(new Violation(Kind.GAP, gap + " follows no outage"));
+          && !hasCause(history, gap, sighting.seenAtMs())) {
+        violations.add(new Violation(Kind.GAP, gap + " follows no outage or lag"));
       }
     }
     List<Delay> delays = judgeRules(history, log, endMs, violations);
@@ -83,9 +82,18 @@ public final class Checker {
       new TruthCheck(evidence, violations).run();
       DeadlineCheck deadlines = new DeadlineCheck(evidence, violations);
       deadlines.run();
+      new LagStatusCheck(history, evidence, violations).run(deadlines);
       delays.addAll(deadlines.delays());
     }
     return delays;
+  }
+
+  private static boolean hasCause(History history, Command.Gap gap, long seenMs) {
+    return gap.rule().isEmpty()
+        ? history.allowsFloodGaps()
+            || hadOutage(history, gap.site(), seenMs)
+            || Lags.explainSiteGap(history, gap, seenMs)
+        : Lags.explainRuleGap(history, gap, seenMs);
   }
 
   private static boolean hadOutage(History history, String site, long beforeMs) {

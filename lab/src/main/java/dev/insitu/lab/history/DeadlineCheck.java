@@ -64,7 +64,7 @@ final class DeadlineCheck {
       if (!endsWindow || endMs < fromMs || endMs >= evidence.term.untilMs()) {
         continue;
       }
-      long seenMs = firstSeenMs(seenByEnd, endMs);
+      long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(endMs));
       if (evidence.hasFloodGap(key, endMs)) {
         continue;
       }
@@ -104,7 +104,7 @@ final class DeadlineCheck {
   }
 
   private Optional<Fault> excuse(List<Saved> window, long firstMs, long lastMs) {
-    for (Fault fault : evidence.faults) {
+    for (Fault fault : evidence.hindrances) {
       if (fault.showsBetween(firstMs, lastMs) && delays(fault, window)) {
         return Optional.of(fault);
       }
@@ -114,7 +114,7 @@ final class DeadlineCheck {
 
   private boolean delays(Fault fault, List<Saved> window) {
     if (!fault.delaysItsSite()) {
-      return fault.delaysEverything();
+      return fault.delaysEverything() || fault.kind() == Fault.Kind.THROTTLE;
     }
     return rule.waitsForAllSites()
         ? rule.covers(fault.site())
@@ -128,7 +128,7 @@ final class DeadlineCheck {
     long completedMs = completedMs(window);
     String name = "%s/%s/%d, complete at %d,".formatted(rule.name(), key, endMs, completedMs);
     List<Fault> outages =
-        evidence.faults.stream()
+        evidence.hindrances.stream()
             .filter(it -> it.recoveredMs() > Math.max(completedMs, endMs + Time.LATEST_MS))
             .filter(it -> it.fromMs() <= endMs + Time.EVALUATED_MS && delays(it, window))
             .toList();
@@ -139,7 +139,7 @@ final class DeadlineCheck {
       found.add(new Violation(Kind.LATE, detail));
     } else if (outages.isEmpty()) {
       found.add(new Violation(Kind.MISSED, name + " has no alert"));
-    } else if (outages.stream().anyMatch(outage -> hasGap(outage, endMs))) {
+    } else if (outages.stream().anyMatch(outage -> hasGap(outage, window, endMs))) {
       return false;
     } else {
       found.add(new Violation(Kind.GAP, name + " has neither an alert nor a gap record"));
@@ -149,15 +149,20 @@ final class DeadlineCheck {
 
   /** For a late alert, the end of its 2 s or of the last outage that excused it. */
   private long dueMs(List<Saved> window, long completedMs, long seenMs) {
-    return evidence.faults.stream()
+    return evidence.hindrances.stream()
         .filter(fault -> fault.recoveredMs() < seenMs && delays(fault, window))
         .mapToLong(Fault::recoveredMs)
         .reduce(completedMs + Fault.DEADLINE_MS, Math::max);
   }
 
-  private boolean hasGap(Fault outage, long endMs) {
+  /** A rule that lags at one site holds up its matches at all, so their own sites need the gap. */
+  private boolean hasGap(Fault outage, List<Saved> window, long endMs) {
     return evidence.gaps.stream()
-        .filter(gap -> outage.delaysEverything() || gap.site().equals(outage.site()))
+        .filter(
+            gap ->
+                outage.kind() == Fault.Kind.THROTTLE
+                    ? window.stream().anyMatch(event -> event.site().equals(gap.site()))
+                    : outage.delaysEverything() || gap.site().equals(outage.site()))
         .anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
@@ -172,7 +177,7 @@ final class DeadlineCheck {
   }
 
   /** The time of the acknowledgement that made the window a hit, or {@code Time.MAX_TIME}. */
-  private long completedMs(List<Saved> window) {
+  long completedMs(List<Saved> window) {
     long[] acksMs = window.stream().mapToLong(Saved::ackedAtMs).sorted().distinct().toArray();
     int low = 0;
     int high = acksMs.length;

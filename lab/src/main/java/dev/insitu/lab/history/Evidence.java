@@ -5,6 +5,7 @@ import dev.insitu.lab.history.History.Sighting;
 import dev.insitu.lab.history.History.Term;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The part of a history that bears on one version of one rule, arranged by key. */
 final class Evidence {
@@ -24,6 +26,13 @@ final class Evidence {
   final Rule rule;
   final Reference reference;
   final List<Fault> faults;
+
+  /** When this version may lag. */
+  final List<Fault> lags;
+
+  /** The faults and the lags together. */
+  final List<Fault> hindrances;
+
   final long endMs;
 
   /** Relevant events, in time order. */
@@ -35,7 +44,11 @@ final class Evidence {
   /** The same for all versions of the rule, since an alert of one stands for the hits of all. */
   final Map<String, List<Seen>> allVersionsByKey = new LinkedHashMap<>();
 
+  /** Those that name no rule. */
   final List<Command.Gap> gaps = new ArrayList<>();
+
+  /** Those that name this rule, and when each was first seen. */
+  private final Map<Command.Gap, Long> ruleGaps = new LinkedHashMap<>();
 
   private final History history;
 
@@ -47,6 +60,8 @@ final class Evidence {
     this.rule = term.rule();
     this.reference = new Reference(rule);
     this.faults = history.faults;
+    this.lags = Lags.of(history, term);
+    this.hindrances = Stream.concat(faults.stream(), lags.stream()).toList();
     this.endMs = endMs;
     this.history = history;
     history.saved.forEach(
@@ -58,7 +73,11 @@ final class Evidence {
     eventsByKey.values().forEach(events -> events.sort(Comparator.comparingLong(Saved::timeMs)));
     for (Sighting sighting : log) {
       if (sighting.record() instanceof Command.Gap gap) {
-        gaps.add(gap);
+        if (gap.rule().isEmpty()) {
+          gaps.add(gap);
+        } else if (gap.rule().equals(rule.name())) {
+          ruleGaps.putIfAbsent(gap, sighting.seenAtMs());
+        }
       } else if (sighting.record() instanceof Command.Alert alert
           && alert.rule().equals(rule.name())) {
         Seen seen = new Seen(alert, sighting.seenAtMs());
@@ -80,6 +99,15 @@ final class Evidence {
         && term.fromMs() <= alert.endMs()
         && Math.min(alert.endMs(), alert.revision() ? alert.asOfMs() : alert.raisedAtMs())
             < term.untilMs();
+  }
+
+  /** When a gap record first gave up the rule's window with this end, or {@code Time.MAX_TIME}. */
+  long givenUpMs(long windowEndMs) {
+    return ruleGaps.entrySet().stream()
+        .filter(
+            gap -> gap.getKey().fromMs() <= windowEndMs && windowEndMs <= gap.getKey().untilMs())
+        .mapToLong(Map.Entry::getValue)
+        .reduce(Time.MAX_TIME, Math::min);
   }
 
   /** All that was ever saved in this window. */

@@ -29,12 +29,19 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
     /** Most coordinators are down or apart. Every alert may wait. */
     COORDINATORS_DOWN,
     /** Old events are loaded faster than they happened, or nodes warm up. Every alert may wait. */
-    BACKFILL
+    BACKFILL,
+    /**
+     * A site does too little for rules that are new. Only their alerts may wait: see {@link Lags}.
+     */
+    THROTTLE
   }
 
   /** The last instant at which the fault may still show. */
   long recoveredMs() {
-    if (kind == Kind.SITE_MACHINE || kind == Kind.COORDINATOR || kind == Kind.BACKFILL) {
+    if (kind == Kind.SITE_MACHINE
+        || kind == Kind.COORDINATOR
+        || kind == Kind.BACKFILL
+        || kind == Kind.THROTTLE) {
       return untilMs + DEADLINE_MS;
     }
     return untilMs + (untilMs - fromMs < SHORT_OUTAGE_MS ? SHORT_CATCH_UP_MS : LONG_CATCH_UP_MS);

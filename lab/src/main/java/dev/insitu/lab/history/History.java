@@ -43,6 +43,8 @@ public final class History {
   record RuleAnswer(
       String rule, boolean pending, List<String> unreachable, long askedMs, long answeredMs) {}
 
+  record LagAnswer(String rule, boolean lagging, long askedMs) {}
+
   record KeyAnswer(String rule, String key, KeyStatus status, long askedMs, long answeredMs) {}
 
   final List<Term> terms = new ArrayList<>();
@@ -55,6 +57,11 @@ public final class History {
   final List<Sighting> sightings = new ArrayList<>();
   final Map<String, Long> logEnds = new LinkedHashMap<>();
   final List<Fault> faults = new ArrayList<>();
+
+  /** They are kept apart from the other faults, since they excuse only some rules. */
+  final List<Fault> throttles = new ArrayList<>();
+
+  final List<LagAnswer> lagAnswers = new ArrayList<>();
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
   final List<KeyAnswer> keyAnswers = new ArrayList<>();
 
@@ -132,12 +139,17 @@ public final class History {
   }
 
   public synchronized void fault(Fault fault) {
-    faults.add(fault);
+    (fault.kind() == Fault.Kind.THROTTLE ? throttles : faults).add(fault);
   }
 
   public synchronized void ruleStatus(
       String rule, boolean pending, List<String> unreachable, long askedMs, long answeredMs) {
     ruleAnswers.add(new RuleAnswer(rule, pending, unreachable, askedMs, answeredMs));
+  }
+
+  /** Whether a rule that was not pending was shown to lag. */
+  public synchronized void ruleLag(String rule, boolean lagging, long askedMs) {
+    lagAnswers.add(new LagAnswer(rule, lagging, askedMs));
   }
 
   public synchronized void keyStatus(

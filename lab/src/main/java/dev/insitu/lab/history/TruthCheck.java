@@ -135,6 +135,7 @@ final class TruthCheck {
     }
     long allBackMs = firstCalmMs(alert, last.atMs() + Fault.DEADLINE_MS);
     if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)
+        && allBackMs < evidence.givenUpMs(Math.min(alert.endMs(), evidence.term.untilMs()))
         && !expiredWaiting(alert, allBackMs)
         && !evidence.hasFloodGap(alert.key(), alert.endMs())) {
       double full =
@@ -148,8 +149,12 @@ final class TruthCheck {
   /** The first instant, from this one on, at which the log and all the unheard sites were well. */
   private long firstCalmMs(Alert alert, long fromMs) {
     long calmMs =
-        evidence.faults.stream()
-            .filter(it -> it.delaysEverything() || alert.unheard().contains(it.site()))
+        evidence.hindrances.stream()
+            .filter(
+                it ->
+                    it.delaysEverything()
+                        || it.kind() == Fault.Kind.THROTTLE
+                        || alert.unheard().contains(it.site()))
             .filter(it -> it.fromMs() <= fromMs)
             .mapToLong(Fault::recoveredMs)
             .reduce(fromMs, Math::max);

@@ -52,6 +52,7 @@ public final class Ordeal {
   private final RuleEdits ruleEdits;
   private final KeyFloods keyFloods;
   private final World world;
+  private final LaggingRules laggingRules;
   private final StreamChanges streamChanges;
   private final History history;
   private final @Nullable MembershipChanges membershipChanges;
@@ -99,6 +100,15 @@ public final class Ordeal {
         forMembers.nextInt(4) == 0 ? new MembershipChanges(world, forMembers, this.diary) : null;
     this.history = new History(List.of());
     keyFloods.limit(world, history);
+    this.laggingRules =
+        new LaggingRules(
+            new SplittableRandom(41 * seed + 23),
+            world,
+            workload,
+            extended,
+            history,
+            this::nowMs,
+            this.diary);
     if (diary != null) {
       world.script.rules().forEach(rule -> diary.accept(plan + " " + rule.text()));
       world.fabric.tap(
@@ -128,6 +138,7 @@ public final class Ordeal {
     extremeKeys.start(world.timeline, this::nowMs, this::send);
     keyFloods.start(world.timeline, this::nowMs, this::send);
     ruleEdits.start(world, spanMs, this::nowMs, this::send, diary);
+    laggingRules.start(spanMs);
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
@@ -210,7 +221,7 @@ public final class Ordeal {
         machine.coordinator().ruleStatuses(machine.nowMs()).orElse(List.of())) {
       history.ruleStatus(
           status.name(), !status.unreachable().isEmpty(), status.unreachable(), askedMs, askedMs);
-      if (random.nextInt(8) == 0 && status.live() != null) {
+      if (!LaggingRules.owns(status.name()) && random.nextInt(8) == 0 && status.live() != null) {
         Rule rule = status.live().rule();
         String key = workload.keyOf(rule, random.nextInt(4));
         machine

@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
  */
 final class RuleEdits {
   private static final String COSTLY = "edited";
-  private static final long NOTICE_MS = 2_000;
+  static final long NOTICE_MS = 2_000;
   private static final long LONGEST_WINDOW_MS = 20_000;
   private static final int FIRST_SUBJECT = 200_000;
 
@@ -114,7 +114,7 @@ final class RuleEdits {
     }
   }
 
-  private static void send(
+  static void send(
       World world, CoordinatorMachine machine, Command command, Consumer<String> diary) {
     diary.accept("the operator sends " + command);
     world.alertLog.append(machine, CommandCodec.encode(List.of(command)));

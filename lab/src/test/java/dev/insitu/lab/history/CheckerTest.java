@@ -308,7 +308,7 @@ class CheckerTest {
 
     history.ruleStatus("twice", false, List.of(), 52_000, 52_100);
     history.ruleStatus("twice", true, List.of("s2"), 66_000, 66_100);
-    history.keyStatus("twice", "k", clear, 52_000, 52_100);
+    history.keyStatus("twice", "quiet", clear, 52_000, 52_100);
     assertThat(broken()).containsExactly(Kind.STATUS, Kind.STATUS, Kind.STATUS);
   }
 
@@ -344,6 +344,73 @@ class CheckerTest {
     started.saved("calls", List.of(first), 9_010);
     started.saved("calls", List.of(second), 10_010);
     return started;
+  }
+
+  @Test
+  void aThrottleExcusesNoRuleThatTheClusterStartedWith() {
+    fault(Fault.Kind.THROTTLE, "s0", 0, 100_000);
+    publish(alert, 50_000);
+    assertThat(broken()).containsExactly(Kind.LATE);
+  }
+
+  @Test
+  void aThrottleExcusesANewRuleUntilItHasCaughtUp() {
+    throttleNewRule(100_000);
+    publish(alert, 110_000);
+    assertThat(broken()).isEmpty();
+
+    throttleNewRule(50_000);
+    publish(alert, 110_000);
+    assertThat(broken()).containsExactly(Kind.LATE);
+  }
+
+  @Test
+  void aRuleThatIsFarBehindMustSaySoAndCallNoMatchClear() {
+    throttleNewRule(100_000);
+    publish(alert, 90_000);
+    history.ruleLag("twice", false, 12_000);
+    history.ruleLag("twice", true, 30_000);
+    assertThat(broken()).isEmpty();
+
+    history.ruleLag("twice", false, 40_000);
+    history.keyStatus(
+        "twice", "k", new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of()), 20_000, 20_500);
+    assertThat(broken()).containsExactly(Kind.STATUS, Kind.STATUS);
+  }
+
+  @Test
+  void aRulesGapNeedsItsDeletionAndMustReachBackToItsMatches() {
+    throttleNewRule(100_000);
+    publish(new Command.Gap("*", 10_000, 20_000, 31_000, "twice"), 31_000);
+    assertThat(broken()).containsExactly(Kind.GAP);
+    history.ruleDeleted("twice", 20_000);
+    assertThat(broken()).isEmpty();
+
+    throttleNewRule(100_000);
+    history.ruleDeleted("twice", 20_000);
+    publish(new Command.Gap("*", 10_001, 20_000, 31_000, "twice"), 31_000);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+  }
+
+  @Test
+  void aMatchThatExpiresInALagNeedsAGapAtOneOfItsSitesAndNoSooner() {
+    throttleNewRule(2 * HOUR_MS);
+    publish(new Command.Gap("s2", 0, 20_000, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP);
+    publish(new Command.Gap("s1", 0, 20_000, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).isEmpty();
+
+    throttleNewRule(2 * HOUR_MS);
+    publish(new Command.Gap("s1", 0, 20_000, HOUR_MS), HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP);
+  }
+
+  /** Starts again, with a rule that went live at 5,000 and lags at a third site. */
+  private void throttleNewRule(long untilMs) {
+    history = start(false);
+    offset = 0;
+    history.ruleActivated(history.terms.remove(0).rule(), 1, 5_000);
+    fault(Fault.Kind.THROTTLE, "s2", 0, untilMs);
   }
 
   private static SavedEvent event(String site, long seq, long timeMs) {

@@ -1,0 +1,80 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.History.Term;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import java.util.List;
+
+/** Promise 6: when a version of a rule may lag, and which gap records that can explain. */
+final class Lags {
+  /** No time is promised for catching up once a throttle has ended, but a check needs one. */
+  private static final long CATCH_UP_MS = 20_000;
+
+  private Lags() {}
+
+  /**
+   * The throttles that may hold this version back, each prolonged by the time to catch up. The
+   * versions of a rule take turns, so one waits for those before it. None may hold back a version
+   * that the cluster started with.
+   */
+  static List<Fault> of(History history, Term term) {
+    return history.throttles.stream()
+        .filter(
+            throttle ->
+                history.terms.stream()
+                    .filter(other -> other.rule().name().equals(term.rule().name()))
+                    .filter(other -> other.fromMs() <= term.fromMs())
+                    .anyMatch(other -> slows(throttle, other)))
+        .map(it -> new Fault(it.kind(), it.site(), it.fromMs(), caughtUpMs(history, it)))
+        .toList();
+  }
+
+  /** A rule's gap needs a version that lagged, and that was deleted or ended an hour before. */
+  static boolean explainRuleGap(History history, Command.Gap gap, long seenMs) {
+    List<Term> versions =
+        history.terms.stream().filter(term -> term.rule().name().equals(gap.rule())).toList();
+    boolean deleted =
+        versions.stream()
+            .filter(term -> term.untilMs() >= gap.untilMs() && term.untilMs() <= seenMs)
+            .anyMatch(term -> versions.stream().noneMatch(it -> it.fromMs() == term.untilMs()));
+    return (deleted || gap.untilMs() + Time.LATEST_MS <= seenMs)
+        && versions.stream()
+            .anyMatch(term -> term.untilMs() == gap.untilMs() && lagged(history, term, gap));
+  }
+
+  /** A site's gap needs a version that lagged until some of its windows were an hour old. */
+  static boolean explainSiteGap(History history, Command.Gap gap, long seenMs) {
+    return gap.untilMs() + Time.LATEST_MS <= seenMs
+        && history.terms.stream()
+            .filter(term -> term.rule().covers(gap.site()))
+            .filter(term -> term.fromMs() <= gap.untilMs() && gap.fromMs() < term.untilMs())
+            .flatMap(term -> of(history, term).stream())
+            .anyMatch(lag -> lag.showsBetween(gap.fromMs() + Time.LATEST_MS, seenMs));
+  }
+
+  private static boolean lagged(History history, Term term, Command.Gap gap) {
+    return of(history, term).stream()
+        .anyMatch(lag -> lag.showsBetween(gap.raisedAtMs(), gap.raisedAtMs()));
+  }
+
+  /** A version can fall behind only in its first hour. */
+  private static boolean slows(Fault throttle, Term term) {
+    return term.rule().covers(throttle.site())
+        && throttle.fromMs() < term.fromMs() + Time.LATEST_MS;
+  }
+
+  private static long caughtUpMs(History history, Fault throttle) {
+    return calmMs(history, throttle.site(), throttle.untilMs()) + CATCH_UP_MS;
+  }
+
+  /** The first instant, from this one on, at which the site is left in peace to catch up. */
+  private static long calmMs(History history, String site, long fromMs) {
+    long laterMs =
+        history.faults.stream()
+            .filter(it -> it.delaysEverything() || it.delaysItsSite() && it.site().equals(site))
+            .filter(it -> it.fromMs() <= fromMs + CATCH_UP_MS)
+            .mapToLong(Fault::untilMs)
+            .reduce(fromMs, Math::max);
+    return laterMs == fromMs ? fromMs : calmMs(history, site, laterMs);
+  }
+}
