@@ -10,7 +10,9 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,25 @@ class KeyStateTest {
     assertThat(state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0)).isTrue();
     IntStream.range(0, 500).forEach(i -> state.apply(lane, new SiteId(0, "s0"), push));
     assertThat(state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0)).isFalse();
+  }
+
+  @Test
+  void lateEventsAreMergedInOrderOfTimeAndThenOfArrival() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int seq = 0; seq < 500; seq++) {
+      long timeMs = seq / 4 - random.nextInt(random.nextBoolean() ? 1 : 50);
+      state.apply(
+          LANE,
+          new SiteId(0, "s0"),
+          new Statement.Push(0, "k", timeMs, 1, seq, A.apply(VALUES), A, null));
+      if (random.nextInt(20) == 0) {
+        assertThat(state.events())
+            .isSortedAccordingTo(
+                Comparator.comparingLong(PushedEvent::timeMs).thenComparingLong(PushedEvent::seq))
+            .doesNotHaveDuplicates()
+            .hasSize(seq + 1);
+      }
+    }
   }
 
   private void push(Projection columns, @Nullable Projection replaces) {

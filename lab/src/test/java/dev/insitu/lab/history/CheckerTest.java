@@ -56,6 +56,28 @@ class CheckerTest {
   }
 
   @Test
+  void letsOnlyAFloodingKeyBeLate() {
+    publish(alert, 13_000);
+    history.keysFloodAbove(2, 1_000);
+    assertThat(broken()).containsExactly(Kind.LATE);
+    history.keysFloodAbove(1, 500);
+    assertThat(broken()).containsExactly(Kind.LATE);
+    history.keysFloodAbove(1, 1_000);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void wantsAGapForAFloodingKeysMatchThatHasNoAlert() {
+    history.keysFloodAbove(1, 2 * HOUR_MS);
+    publish(new Command.Gap("s0", 10_001, 20_000, HOUR_MS), HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+    publish(new Command.Gap("s0", 0, 20_000, HOUR_MS), HOUR_MS);
+    assertThat(broken()).isEmpty();
+    history.keysFloodAbove(2, 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+  }
+
+  @Test
   void wantsTheAlertFromTheVersionThatHeldAtItsEnd() {
     history.ruleActivated(history.terms.get(0).rule(), 2, 9_500);
     publish(alert, 10_700);

@@ -71,6 +71,7 @@ class FloodingKeyTest {
     stage.relay(40, List::of);
     stage.assertCanariesOnTime();
     assertExact(stage, "hot_number", "+2");
+    assertThat(stage.chargedPushes).isLessThan(stage.saved.size() / 3);
 
     stage.pass(90_000);
     assertThat(stage.evaluating("")).isEmpty();
@@ -96,6 +97,7 @@ class FloodingKeyTest {
     stage.assertCanariesOnTime();
     assertThat(stage.alertedMs("hot_number", "+900") - completedMs[0]).isBetween(0L, 2_000L);
     assertExact(stage, "hot_number", "+900");
+    assertThat(stage.chargedPushes).isLessThan(stage.saved.size() / 2);
   }
 
   @Test

@@ -54,6 +54,9 @@ final class GatewayStage {
   /** The most that any coordinator has held at once. */
   long mostHeldBytes;
 
+  /** How many pushes the gateway has been charged for. */
+  long chargedPushes;
+
   GatewayStage(int sites, Consumer<World> settings) {
     List<String> names = IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
     world =
@@ -193,7 +196,9 @@ final class GatewayStage {
     Batch batch = new Batch(world.script.streams().get(0), null, 0, events);
     Site site = member("s0").site();
     Load load = site.estimate(batch, BatchCodec.encode(batch).length).load();
-    return site.admission().admit("gateway", load) == AdmissionControl.Verdict.ADMITTED;
+    boolean admitted = site.admission().admit("gateway", load) == AdmissionControl.Verdict.ADMITTED;
+    chargedPushes += admitted ? load.pushes() : 0;
+    return admitted;
   }
 
   private void save(List<Event> events, Runnable then) {
