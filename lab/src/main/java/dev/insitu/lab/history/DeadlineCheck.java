@@ -76,7 +76,7 @@ final class DeadlineCheck {
       if (openedMs(window) < owedBeforeMs
           && sliding.isHit()
           && isHitBy(window, owedBeforeMs - 1)
-          && reportUnlessExpired(key, window, seenMs, found)) {
+          && reportUnlessExpired(key, window, seenMs, seenByEnd.containsKey(endMs), found)) {
         fromMs = endMs + rule.quietMs(); // One alert would have served the next hits too.
       }
     }
@@ -121,9 +121,12 @@ final class DeadlineCheck {
         : window.stream().anyMatch(event -> event.site().equals(fault.site()));
   }
 
-  /** Returns false if the hit grew too old in an outage, and a gap record owns up to that. */
+  /**
+   * Returns false if the hit grew too old in an outage, and a gap record owns up to that. It is
+   * then owed no alert, so a later hit's alert that happens to stand for it is not late.
+   */
   private boolean reportUnlessExpired(
-      String key, List<Saved> window, long seenMs, List<Violation> found) {
+      String key, List<Saved> window, long seenMs, boolean hasOwnAlert, List<Violation> found) {
     long endMs = window.get(window.size() - 1).timeMs();
     long completedMs = completedMs(window);
     String name = "%s/%s/%d, complete at %d,".formatted(rule.name(), key, endMs, completedMs);
@@ -132,15 +135,15 @@ final class DeadlineCheck {
             .filter(it -> it.recoveredMs() > Math.max(completedMs, endMs + Time.LATEST_MS))
             .filter(it -> it.fromMs() <= endMs + Time.EVALUATED_MS && delays(it, window))
             .toList();
-    if (seenMs < Time.MAX_TIME) {
+    if (!hasOwnAlert && outages.stream().anyMatch(outage -> hasGap(outage, window, endMs))) {
+      return false;
+    } else if (seenMs < Time.MAX_TIME) {
       String detail =
           "%s was seen %d ms later, %d ms after it was due"
               .formatted(name, seenMs - completedMs, seenMs - dueMs(window, completedMs, seenMs));
       found.add(new Violation(Kind.LATE, detail));
     } else if (outages.isEmpty()) {
       found.add(new Violation(Kind.MISSED, name + " has no alert"));
-    } else if (outages.stream().anyMatch(outage -> hasGap(outage, window, endMs))) {
-      return false;
     } else {
       found.add(new Violation(Kind.GAP, name + " has neither an alert nor a gap record"));
     }

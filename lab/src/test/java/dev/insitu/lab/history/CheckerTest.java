@@ -312,6 +312,18 @@ class CheckerTest {
   }
 
   @Test
+  void takesALaterHitsAlertForNoLateOneIfAGapRecordStandsForTheEarlierHit() {
+    fault(Fault.Kind.SITE_CUT, "s0", 5_000, HOUR_MS + 20_000);
+    long savedMs = HOUR_MS + 200_000;
+    history.saved("calls", List.of(new SavedEvent(0, savedMs, call("s2", 60_000))), savedMs);
+    publish(alert(false, 60_000, 0.972, savedMs + 500), savedMs + 700);
+    assertThat(broken()).containsExactly(Kind.LATE);
+
+    publish(new Command.Gap("s0", 5_000, 20_000, HOUR_MS + 21_000), HOUR_MS + 21_000);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void takesNoGapRecordInPlaceOfARecentAlert() {
     fault(Fault.Kind.SITE_CUT, "s0", 5_000, 20_000);
     publish(new Command.Gap("s0", 5_000, 20_000, 21_000), 21_000);
