@@ -210,6 +210,15 @@ final class LaneEvaluator {
     return units;
   }
 
+  /** Another lane is done with the key for now. By the next beat it may well be busy again. */
+  private void wakeHeld(String name) {
+    OpenKey key = state.openKey(name);
+    if (key != null && key.awaitsOtherLane && key.waiting != null) {
+      key.awaitsOtherLane = false;
+      state.wake(key);
+    }
+  }
+
   private void awaitLookup(OpenKey key) {
     if (!key.awaitsLookup) {
       key.awaitsLookup = true;
@@ -267,8 +276,10 @@ final class LaneEvaluator {
   }
 
   private boolean mayRaise(OpenKey key, LaneRule member) {
-    return lanes.stream().noneMatch(other -> other != this && other.holdsUp(key.state.key, member))
-        && !environment.proposer().isFull(member.rule().name());
+    boolean held =
+        lanes.stream().anyMatch(other -> other != this && other.holdsUp(key.state.key, member));
+    key.awaitsOtherLane |= held;
+    return !held && !environment.proposer().isFull(member.rule().name());
   }
 
   KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
@@ -435,6 +446,9 @@ final class LaneEvaluator {
     } else if (key.openFromMs() == Time.MAX_TIME) {
       rebalancer.shrinkClaims(key.state, state.context());
       state.close(key);
+    }
+    if (key.waiting == null && key.fresh == null && key.background.isEmpty()) {
+      lanes.forEach(other -> other.wakeHeld(key.state.key));
     }
   }
 

@@ -101,6 +101,9 @@ final class OpenKey {
 
   boolean awaitsLookup;
 
+  /** Whether it was held up by an earlier version of one of its rules, in another lane. */
+  boolean awaitsOtherLane;
+
   /** Whether it is in the queue of due keys. */
   boolean due;
 

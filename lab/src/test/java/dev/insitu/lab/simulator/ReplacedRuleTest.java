@@ -76,6 +76,21 @@ class ReplacedRuleTest {
     assertThat(stage.alerts()).extracting(Command.Alert::version).containsExactly(2, 3);
   }
 
+  @Test
+  void lateEventsForTheOldVersionInEveryBeatDoNotHoldUpTheNewOne() {
+    Stage stage = new Stage(Stage.RULES.replace("10 MINUTES", "10 SECONDS"));
+    replace(stage, "ON calls", "ON calls AT SITES (s1, s2)");
+    stage.pass(10_000);
+
+    stage.call("s1", 2, 0.9);
+    for (int beat = 1; beat <= 4; beat++) {
+      stage.call("s0", 2, 0.9, stage.active().nowMs() - 60_000L * beat);
+      stage.pass(500);
+    }
+
+    assertThat(stage.alerts()).extracting(Command.Alert::version).contains(1, 2);
+  }
+
   private static List<String> unreachable(Stage stage) {
     CoordinatorMachine machine = stage.active();
     return machine.coordinator().ruleStatuses(machine.nowMs()).orElseThrow().get(0).unreachable();
