@@ -103,7 +103,6 @@ With the work of 30 million phones on four coordinators of eight cores in each l
 
 At 0748f03, 16,000 new seeds had 37 that were only late, and three that broke another promise. Of the 4,000 with their faults kept apart, one was late.
 
-- 1009010792 and 1009051132 name a healthy site as `unheard`. We have not traced them.
-- In 9022143, two coordinators lack one alert that was committed as the run ended.
-- 1009011295, 1009030835 and 1009070714 (with `--apart`) have alerts that came 73, 17 and 130 s after their matches. We have not looked at how much of that a cut excuses.
+- 1009010792 and 1009051132 named a healthy site as `unheard`. Both [are mended](wrongly-unheard.md).
+- 9022143 was an error of the check, and the very late alerts of 1009011295, 1009030835 and 1009070714 were mostly excused by cuts. [The ordeal's journal](the-ordeal.md#after-the-recovery-from-an-empty-start) has the rest.
 - A revision that waited for a second site was evaluated at every beat, which made one seed near 1009030000 take minutes. That [has been mended since](revisions-that-wait.md).

@@ -166,6 +166,55 @@ One had a single fault: a gateway subscribed again and again while the site's li
 We first took the seeds that never finished for slow ones. Thread dumps showed evaluations going to the background without end. By our reading, two costly rules on one key each took the other's
 second look for news. Since df013ef those seeds that we ran again finish, and so did all 20,000. Two attempts at a small test of this passed on the old code too, and we did not keep them.
 
+## After the recovery from an empty start
+
+Four seeds had alerts that came 17 to 130 s after their matches. Outages excused most of that, and the check now says by how much an alert was overdue.
+
+| seed | overdue at most | cause | afterwards |
+| --- | --- | --- | --- |
+| 1009030835 | 1.0 s | The bulk window stayed at its floor. | on time |
+| 1009011295 | 1.1 s | A rule with `WAIT FOR ALL SITES` had held back two minutes of a busy key's windows. | on time |
+| 1008000500, `--apart` | 14.3 s | The same, with some 1,400 matches of a rule with no key. | 4.1 s |
+| 1009070714, `--apart` | 19.6 s | The same, with a linked pattern. | 3.3 s |
+
+**The window.** A scan that was repeated got two answers, and the second was timed from the *next* request. The site's least round trip then seemed to be 5 ms and not 140, so every later answer
+seemed to have queued. We had mended the first answer's timing before, and missed the second. The next request now gets a new id, and a new path forgets the least round trip.
+
+**The held windows.** Each turn read all events of the backlog, and had little budget left for alerts. We tried two changes on the last three seeds.
+
+| change | overdue at most, in s |
+| --- | --- |
+| none | 1.1, 14.3 and 19.6 |
+| the backlog is evaluated a part at a time | 1.4, 9.3 and 3.3 |
+| a turn that spent most of its budget before its first alert gets a larger one | 0, 2.9 and 19.6 |
+| **both** | **0, 4.1 and 3.3** |
+
+What is left of 1008000500 is about 6 ms of counted work for each alert, most of it to choose the evidence. One key has one thread, so 1,400 alerts don't fit into the 5 s. We did not profile what is left of 1009070714.
+
+**The common late seeds.** They are too rare to study in ordinary runs, so we read 17 from a scratch variant with shorter runs and denser faults.
+
+| cause | seeds | change |
+| --- | --- | --- |
+| Three or more faults or returns within about 1.5 s, each of which took its usual time | 10 | none |
+| Slow lookups after all coordinators had lost power | 2 | The window, as above. Both are now on time. |
+| A site fell silent just as a returning member took over its gateway, and was spared for 800 ms | 2 | None. That wait [prevents a wrong `unheard`](wrongly-unheard.md). |
+| A site answered one scan and lost the next, and was not overdue until its next report | 1, and part of others | The gateway keeps the ids of the unanswered scans. That seed is now 21 ms late, and not 441. |
+| Restatements showed that reports were lost, but the gateway waited for a timeout | 1 | It subscribes again at once. With the mended window, that seed is 0.3 s late at most, and not 1.3. |
+| A new version of a rule was evaluated late just after it took over | 1 | Probably that of 1011000229, below. We did not trace it, and it passes now. |
+
+**Three errors of the checks.** An engineer who had not written the checks judged the first two, and found the third.
+
+- In 7060929 a site sent two late events of a window after its alert, and was then cut off for 49 minutes, until the window had expired. Promise 5 forbids the revision meanwhile, and the log had the `gap`.
+  The check allowed that only for events that the alert had counted. It now also allows those saved before the cut, and still wants the `gap` and a coordinator's failure. It can't see whether an event was really sent.
+- In 9022143 clients were still repeating batches when the run ended, and an alert was on its way from the log's leader. The copies must still end at the same offset, and now get up to 200 ms for that.
+- In 11500089 (`--apart`) a hit had expired in an outage, with its `gap`. A later hit's alert was within its `QUIET`, and so passed for a late alert of the first. A hit's own alert is still held to its time.
+
+**The count.** At caf0301, 2,135 new seeds from 11,000,000 and 1,011,000,000 had no wrong answer. The 712 of them with `--apart`, from 11,500,000 and 1,011,500,000, had no late alert, apart from the error of the check above.
+Four of the other 1,423 were late. That is too few seeds to show a change from the 0.23% before, so **the ordeal still does not pass.**
+
+- 11000246, 11000301 and 1011000179 were late by 13 to 183 ms, after several faults or a flapping site and a new member.
+- 1011000229 was late by 0.7 s, and is mended. A rule's new version waited for its old one, in another lane, and looked again only at the next beat, when the old one was busy anew. The old lane now wakes it.
+
 ## What it could not see
 
 The simulator charges nothing for processor time. On real machines a coordinator that was slow to take in

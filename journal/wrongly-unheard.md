@@ -12,6 +12,16 @@ we read each diary at the commit where it failed, and wrote a small test for eac
 | 3016099 | The site that an alert left out returned only while another site of the window was away. | Just before the window expires, it is revised as of the last report of the site that left again. | `PendingTest` |
 | 3001578 | A site that returned stayed unheard until it had restated all its keys, several times over. | None. Since recovery starts empty, a site is heard once it has named the keys of its last few beats. | |
 
+Two more came later, and both were about a coordinator that had been away.
+
+| seed | cause | change | test |
+| --- | --- | --- | --- |
+| 1009010792 | The active location was cut off for 14 s, and went on believing that a site was unreachable. When the cut healed, its alerts reached the log before any heartbeat told it of its successor. | An active location that has heard no majority for 2.5 s stops. | `LivenessTrackerTest` |
+| 1009051132 | A coordinator resumed after 47 minutes, and answered each of 3,103 queued reports of one site. That filled the site's line, so no probe got through. | A coordinator that is not fit drops the sites' messages. | `StallTest` |
+
+For the first we also weighed holding back any alert that leaves a site out while the watermark is old. That would stop all alerts under overload with one site cut off.
+The 2.5 s follow from the heartbeats of idle locations, which come once a second. After a shorter cut, an alert can still name a site that came back up to 2.5 s before.
+
 ## Where the log looks for contradicting evidence
 
 Only the state machine sees the records of two owners in their order, so the check belongs there. While a site is cut off it
