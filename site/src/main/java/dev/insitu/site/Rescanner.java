@@ -92,7 +92,7 @@ final class Rescanner {
   }
 
   private boolean isInDoubt(RuleFilter rule, String key, SavedEvent saved) {
-    return rule.rule().isRelevant(saved.event())
+    return saved.countsFor(rule.rule())
         && (!cache.isSurelyUnder(rule.state(), rule.allowance(), key, saved.event().time())
             || wasPushedEarlier(rule, cache.find(key), saved));
   }
