@@ -20,7 +20,7 @@ final class CatchUpReport implements Rescanner.Report {
   private final SiteState state;
   private final LaneCache cache;
   private final List<RuleFilter> enforced;
-  private final WorkSlice slice = new WorkSlice();
+  private final WorkSlice slice = new WorkSlice(WorkSlice.UNITS / 3);
   private final List<Note> notes = new ArrayList<>();
 
   /** What is said of a key takes effect only with the report, so it can't be opened twice. */

@@ -48,7 +48,7 @@ final class Feed {
 
   /** Sends what is due, for as long as the link takes it. */
   void pump(long beat) {
-    while ((isBehind() || restater.isDue(beat)) && !congested.getAsBoolean()) {
+    while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
       // A restatement shows the state after the latest report, so it must not pass any.
       if (isBehind()) {
         Message.Reports reports = nextStretch();
@@ -68,7 +68,23 @@ final class Feed {
     send.accept(message);
   }
 
-  boolean isBehind() {
+  /** The small steps of a catch-up are gathered, as each message has its headers. */
+  boolean hasDueReports() {
+    Backlog backlog = state.backlog();
+    if (!greeted || !backlog.reaches(next) || backlog.next() - next >= MOST_MERGED) {
+      return true;
+    }
+    int notes = 0;
+    for (long number = next; number < backlog.next(); number++) {
+      notes += backlog.get(number).notes().size();
+      if (!backlog.get(number).mayWait() || notes >= NOTES_PER_GREETING) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isBehind() {
     return !greeted || next != state.backlog().next();
   }
 

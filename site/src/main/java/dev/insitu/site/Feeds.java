@@ -122,9 +122,9 @@ final class Feeds {
     }
   }
 
-  /** Whether some gateway is subscribed, and has been sent every report. */
+  /** Whether some gateway is subscribed, and has been sent every report that is due. */
   boolean areUpToDate() {
-    return feeds.values().stream().anyMatch(feed -> !feed.isBehind());
+    return feeds.values().stream().anyMatch(feed -> !feed.hasDueReports());
   }
 
   void clear() {

@@ -16,11 +16,19 @@ final class WorkSlice {
   /** The rules' cost is looked up for one event in so many. */
   private static final int SAMPLED = 8;
 
-  private long spent;
+  private final long units; private long spent;
   private int events;
 
+  WorkSlice() {
+    this(UNITS);
+  }
+
+  WorkSlice(long units) {
+    this.units = units;
+  }
+
   boolean isOver() {
-    return spent >= UNITS;
+    return spent >= units;
   }
 
   /** Pays for reading an event and testing it against these rules. */
@@ -36,6 +44,6 @@ final class WorkSlice {
   }
 
   void end() {
-    spent = UNITS;
+    spent = units;
   }
 }

@@ -26,6 +26,9 @@ public final class RulePauser {
   /** A delay that ends sooner than this is not laid on a rule that keeps up. */
   private static final int LASTING_ROUNDS = 3;
 
+  /** Sites stop feeding the rules that lag once their keys wait so long for an idle worker. */
+  private static final long MOST_POSTPONED_MS = 500;
+
   private final AlertProposer proposer;
   private Map<String, Long> workBefore = Map.of();
   private int roundsBehind;
@@ -44,9 +47,11 @@ public final class RulePauser {
       SiteRouter router,
       long nowMs) {
     roundsBehind = overload.behind() && !loading ? roundsBehind + 1 : 0;
+    List<ShardStats> stats = shards.stats();
+    boolean behind = overload.behind() || stats.stream().anyMatch(shard -> shard.postponedMs() > MOST_POSTPONED_MS);
     boolean shortOfMemory = overload.memoryShare() > MOST_MEMORY;
     Optional<String> cause =
-        costliest(shards.stats()).filter(rule -> shortOfMemory || roundsBehind >= LASTING_ROUNDS);
+        costliest(stats).filter(rule -> shortOfMemory || roundsBehind >= LASTING_ROUNDS);
     for (EvaluationContext context : shards.contexts(nowMs)) {
       for (LaneRule rule : context.lane().members()) {
         String name = rule.rule().name();
@@ -56,7 +61,7 @@ public final class RulePauser {
           pause(context, rule, context.covered().stream(), router);
         } else if (lags) {
           Collection<SiteId> sites =
-              overload.behind() || shortOfMemory ? context.covered() : overload.lateSites();
+              behind || shortOfMemory ? context.covered() : overload.lateSites();
           pause(
               context,
               rule,

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.protocol.Time;
 import java.util.LinkedHashSet;
@@ -13,10 +15,16 @@ import java.util.stream.Stream;
  * same once they have an urgent pull, keys that came only in bulk from several sites, and those
  * that came in bulk from one. A flood fills one of the last two, and so delays few keys but its
  * own. A takeover fills the first, which an alert then passes only once.
+ *
+ * <p>The work of rules that lag or are preparing waits in a queue of its own, for an idle worker.
  */
 final class DueKeys {
   private final List<Set<OpenKey>> queues =
       Stream.<Set<OpenKey>>generate(LinkedHashSet::new).limit(4).toList();
+
+  /** With the time at which each was added. A key may be in one of the other queues as well. */
+  private final Map<OpenKey, Long> postponed = new LinkedHashMap<>();
+
   private int size;
   private int turn;
 
@@ -42,7 +50,7 @@ final class DueKeys {
     return key.hasUrgentPull() ? 1 : 0;
   }
 
-  boolean remove(OpenKey key) {
+  private boolean remove(OpenKey key) {
     if (!key.due) {
       return false;
     }
@@ -60,6 +68,34 @@ final class DueKeys {
     OpenKey next = queues.get(turn).iterator().next();
     remove(next);
     return next;
+  }
+
+  void postpone(OpenKey key, long nowMs) {
+    postponed.putIfAbsent(key, nowMs);
+  }
+
+  boolean hasPostponed() {
+    return !postponed.isEmpty();
+  }
+
+  boolean isPostponed(OpenKey key) {
+    return postponed.containsKey(key);
+  }
+
+  /** Some key must be postponed. */
+  OpenKey takePostponed() {
+    OpenKey next = postponed.keySet().iterator().next();
+    forget(next);
+    return next;
+  }
+
+  void forget(OpenKey key) {
+    remove(key);
+    postponed.remove(key);
+  }
+
+  long postponedForMs(long nowMs) {
+    return postponed.isEmpty() ? 0 : nowMs - postponed.values().iterator().next();
   }
 
   /** Since when the first key has waited that did not come in bulk, or {@link Time#MAX_TIME}. */

@@ -169,9 +169,20 @@ final class LaneEvaluator {
     state.openKeys().forEach(key -> key.cancelBackground(rule -> true));
   }
 
-  /** Evaluates the key that has waited longest, and returns the units of work that this took. */
+  /**
+   * Evaluates the key that has waited longest, and returns the units of work that this took. Its
+   * rules that lag or are preparing are postponed.
+   */
   long evaluateNext() {
-    OpenKey key = state.takeDue();
+    return evaluate(state.due().take(), false);
+  }
+
+  /** The same for a postponed key, with all its rules. */
+  long evaluatePostponed() {
+    return evaluate(state.due().takePostponed(), true);
+  }
+
+  private long evaluate(OpenKey key, boolean idle) {
     EvaluationContext context = state.context();
     takeRecheckIfDue(key);
     key.backlog.keepWithin(environment.memory(), key.openFromMs(), context);
@@ -201,7 +212,7 @@ final class LaneEvaluator {
               context,
               environment.output());
       if (key.fetch == null) {
-        units += evaluate(key, ends, fresh, doubted);
+        units += evaluate(key, ends, fresh, doubted, idle);
       } else {
         key.waiting = ends;
       }
@@ -234,8 +245,7 @@ final class LaneEvaluator {
   }
 
   /** The fresh ends are those that new statements bear on. */
-  private long evaluate(OpenKey key, Span ends, @Nullable Span fresh, List<LaneRule> doubted) {
-    long budget =
+  private long evaluate(OpenKey key, Span ends, @Nullable Span fresh, List<LaneRule> doubted, boolean idle) { long budget =
         BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, doubted.size() + state.dueKeys() / 4);
     long units = 0;
     Set<String> undecided = new HashSet<>();
@@ -250,6 +260,11 @@ final class LaneEvaluator {
       Set<String> ahead = member.isPreparing() ? new HashSet<>() : undecided;
       if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
         key.waiting = own.hull(key.waiting);
+        ahead.add(rule);
+      } else if (!idle && (member.isPreparing() || state.context().lags(member))) {
+        key.waiting = own.hull(key.waiting);
+        key.awaitedBeats.put(member.id(), OpenKey.NO_BEAT);
+        state.due().postpone(key, state.context().nowMs());
         ahead.add(rule);
       } else {
         KeyEvaluation.Input input =

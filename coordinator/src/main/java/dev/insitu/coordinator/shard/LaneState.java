@@ -241,13 +241,13 @@ final class LaneState {
     }
   }
 
-  OpenKey takeDue() {
-    return due.take();
+  DueKeys due() {
+    return due;
   }
 
   void close(OpenKey decided) {
     open.remove(decided.state.key);
-    due.remove(decided);
+    due.forget(decided);
     store.close(decided.state, evictBeforeMs());
   }
 

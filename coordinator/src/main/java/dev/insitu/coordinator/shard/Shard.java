@@ -22,7 +22,7 @@ public final class Shard {
   private final int id;
   private final ShardEnvironment environment;
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final AtomicBoolean scheduled = new AtomicBoolean(); private final AtomicBoolean awaitsIdleWorker = new AtomicBoolean();
 
   /** When each batch in the mailbox was delivered. */
   private final Queue<Long> deliveredMs = new ConcurrentLinkedQueue<>();
@@ -169,6 +169,17 @@ public final class Shard {
     }
   }
 
+  /** If the shard has a turn just now, that one will ask for an idle worker again. */
+  private void takeIdleTurn() {
+    awaitsIdleWorker.set(false);
+    if (scheduled.compareAndSet(false, true)) {
+      if (processor != null) {
+        processor.workWhileIdle();
+      }
+      takeTurn();
+    }
+  }
+
   private void takeTurn() {
     for (int left = mailbox.size(); left > 0; left--) {
       mailbox.remove().run();
@@ -177,9 +188,11 @@ public final class Shard {
     interest = processor == null ? Interest.STATEMENTS : processor.interest();
     dueSinceMs = processor == null ? Time.MAX_TIME : processor.urgentSinceMs();
     rescanning = processor != null && processor.isRescanning();
-    scheduled.set(false);
+    boolean postponed = processor != null && processor.hasPostponed(); scheduled.set(false);
     if (more || !mailbox.isEmpty()) {
       schedule();
+    } else if (postponed && awaitsIdleWorker.compareAndSet(false, true)) {
+      environment.workers().executeWhenIdle(this::takeIdleTurn);
     }
   }
 }

@@ -204,6 +204,19 @@ final class ShardProcessor {
     return scan() | revisions.hasDue() | queries.hasDue();
   }
 
+  boolean hasPostponed() {
+    return lanes.values().stream().anyMatch(lane -> lane.due().hasPostponed());
+  }
+
+  /** Takes a turn for the rules that lag or are preparing. */
+  void workWhileIdle() {
+    for (long units = 0; units < TURN_UNITS && hasPostponed(); ) {
+      for (LaneEvaluator lane : evaluators.values()) {
+        units += lane.state.due().hasPostponed() ? lane.evaluatePostponed() : 0;
+      }
+    }
+  }
+
   Shard.Interest interest() {
     boolean waits =
         !queries.isIdle()
@@ -240,7 +253,7 @@ final class ShardProcessor {
   ShardStats stats() {
     long keys = 0;
     long openKeys = 0;
-    long delayMs = 0;
+    long delayMs = 0; long postponedMs = 0;
     long[] heldBytes = new long[environment.sites().seats()];
     Map<Integer, Map<Integer, Long>> pulls = new HashMap<>();
     List<ShardStats.CostlyKey> costlyKeys = new ArrayList<>();
@@ -249,7 +262,7 @@ final class ShardProcessor {
       keys += lane.state.size();
       openKeys += lane.state.openKeys().size();
       delayMs = Math.max(delayMs, lane.state.delayMs());
-      lane.collectWaits(waits);
+      postponedMs = Math.max(postponedMs, lane.state.due().postponedForMs(nowMs)); lane.collectWaits(waits);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
       for (OpenKey key : lane.state.openKeys()) {
@@ -268,7 +281,7 @@ final class ShardProcessor {
       workByRule.keySet().retainAll(environment.alertLog().ruleSet().held().names());
     }
     return new ShardStats(
-        keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs, waits);
+        keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs, postponedMs, waits);
   }
 
   private void earnWork() {
@@ -334,7 +347,7 @@ final class ShardProcessor {
   private boolean scan() {
     // A rule that is paused must not stop a rescan that another rule needs.
     rescanned.removeIf(
-        key -> !key.isInProgress() || nowMs - rescannedMs > Timeouts.ALERT_DEADLINE_MS);
+        key -> !isInProgress(key) || nowMs - rescannedMs > Timeouts.ALERT_DEADLINE_MS);
     if (rescan != null && !coverage.isLoading() && rescanned.size() < RESCAN_WINDOW) {
       rescannedMs = nowMs;
       if (rescan.advance(
@@ -358,6 +371,10 @@ final class ShardProcessor {
       lostSiteScan = null;
     }
     return lostSiteScan != null;
+  }
+
+  private boolean isInProgress(OpenKey key) {
+    return key.isInProgress() || lanes.values().stream().anyMatch(lane -> lane.due().isPostponed(key));
   }
 
   private void expireSome() {

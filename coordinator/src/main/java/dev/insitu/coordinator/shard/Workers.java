@@ -19,6 +19,11 @@ public interface Workers {
   /** Runs a turn of a shard, first come, first served. Each takes some milliseconds at most. */
   void execute(Runnable turn);
 
+  /** Runs a turn on which no deadline depends. It should wait while any other turn does. */
+  default void executeWhenIdle(Runnable turn) {
+    execute(turn);
+  }
+
   /**
    * Runs a task in the background. Tasks of a higher level are several times as costly, and must
    * not hold up those of a lower one. Within a level the rules take turns.

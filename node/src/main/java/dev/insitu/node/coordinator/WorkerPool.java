@@ -1,5 +1,7 @@
 package dev.insitu.node.coordinator;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.Workers;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -31,7 +33,7 @@ final class WorkerPool implements Workers, AutoCloseable {
   private final int allPermits;
   private final Semaphore memory;
   private final Consumer<Throwable> onBug;
-  private final ExecutorService turns;
+  private final ExecutorService turns; private final Queue<Runnable> dueTurns = new ConcurrentLinkedQueue<>(); private final Queue<Runnable> idleTurns = new ConcurrentLinkedQueue<>();
   private final ExecutorService background =
       Executors.newCachedThreadPool(new DefaultThreadFactory("costly", true));
   private final Map<Integer, Level> levels = new ConcurrentHashMap<>();
@@ -98,7 +100,22 @@ final class WorkerPool implements Workers, AutoCloseable {
 
   @Override
   public void execute(Runnable turn) {
-    submit(turns, turn);
+    dueTurns.add(turn);
+    submit(turns, this::takeTurn);
+  }
+
+  @Override
+  public void executeWhenIdle(Runnable turn) {
+    idleTurns.add(turn);
+    submit(turns, this::takeTurn);
+  }
+
+  private void takeTurn() {
+    Runnable next;
+    synchronized (dueTurns) {
+      next = dueTurns.isEmpty() ? idleTurns.remove() : dueTurns.remove();
+    }
+    next.run();
   }
 
   @Override

@@ -65,7 +65,7 @@ class LagMonitorTest {
     monitor.sample(
         new Progress(
             Map.of("s0", closedMs), Map.of("busy", watermarkMs, "deleted", watermarkMs), 0),
-        List.of(new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, waits)),
+        List.of(new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, 0, waits)),
         List.of("busy"),
         nowMs);
   }
