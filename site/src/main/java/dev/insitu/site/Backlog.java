@@ -13,7 +13,8 @@ final class Backlog {
    * @param oldestMs the time of the oldest event that it is the first to account for
    * @param mayWait whether it only takes lagging rules a step on, and so may wait for later reports
    */
-  record Filed(long closedBeat, long oldestMs, boolean answers, boolean mayWait, List<Note> notes) {}
+  record Filed(
+      long closedBeat, long oldestMs, boolean answers, boolean mayWait, List<Note> notes) {}
 
   private final Filed[] ring = new Filed[MOST_REPORTS];
 

@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -140,10 +141,14 @@ final class KeyEvents {
       long ageMs = current.fromMs() - saved.event().time();
       for (int position = 0; position < rules.size(); position++) {
         RuleState state = rules.get(position);
-        if (ageMs < state.withinMs
-            && state.withinMs <= spanMs
-            && saved.precedes(state.rule.untilMs())
-            && weigher.isRelevant(position, state.rule)) {
+        if (ageMs >= state.withinMs
+            || state.withinMs > spanMs
+            || !saved.precedes(state.rule.untilMs())) {
+          continue;
+        }
+        if (state.postpones(saved.event())) {
+          Arrays.fill(sums, state.firstSlot, state.endSlot(), Double.POSITIVE_INFINITY);
+        } else if (weigher.isRelevant(position, state.rule)) {
           for (int slot = state.firstSlot; slot < state.endSlot(); slot++) {
             sums[slot] += weigher.weight(slot);
           }

@@ -94,6 +94,12 @@ final class KeyLoad {
     }
   }
 
+  /** An event has come whose weight under this rule is not known. */
+  void forget(RuleState rule) {
+    makeRoom(rule.endSlot());
+    Arrays.fill(bounds, rule.firstSlot, rule.endSlot(), Float.POSITIVE_INFINITY);
+  }
+
   private void makeRoom(int slots) {
     int length = bounds.length;
     if (slots > length) {

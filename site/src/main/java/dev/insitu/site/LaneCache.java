@@ -178,7 +178,16 @@ final class LaneCache {
     for (int position = 0; position < ruleList.size(); position++) {
       RuleState state = ruleList.get(position);
       LaneRule rule = state.rule;
-      if (saved.precedes(rule.untilMs()) && weigher.isRelevant(position, rule)) {
+      if (!saved.precedes(rule.untilMs())) {
+        continue;
+      }
+      if (state.postpones(event)) {
+        state.markUnweighed(event.time());
+        heaviest = Math.max(heaviest, 0);
+        if (load != null) {
+          load.forget(state);
+        }
+      } else if (weigher.isRelevant(position, rule)) {
         state.indexed++;
         for (int filter = 0; filter < state.mostWeight.length; filter++) {
           heaviest = Math.max(heaviest, weigher.weight(state.firstSlot + filter));
@@ -212,7 +221,8 @@ final class LaneCache {
             : index.weightAround(key, event.time());
     for (RuleState state : doubted) {
       needsFilter |=
-          !admits(lowestCeiling(state, state.allowance(), history, event.time()), weight);
+          !state.isWeighedAround(event.time())
+              || !admits(lowestCeiling(state, state.allowance(), history, event.time()), weight);
     }
     if (needsFilter) {
       markUnchecked(key, saved.seq());
@@ -227,7 +237,9 @@ final class LaneCache {
     KeyHistory history = histories.get(key);
     return history != null && history.load != null
         ? isUnderClaim(state, allowance, history, timeMs)
-        : admits(lowestCeiling(state, allowance, history, timeMs), index.weightAround(key, timeMs));
+        : state.isWeighedAround(timeMs)
+            && admits(
+                lowestCeiling(state, allowance, history, timeMs), index.weightAround(key, timeMs));
   }
 
   private static boolean isUnderClaim(

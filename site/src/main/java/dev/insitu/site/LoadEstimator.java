@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates a batch's {@link Load} from a random sample of its events, before it is saved. */
 final class LoadEstimator {
@@ -24,11 +25,10 @@ final class LoadEstimator {
 
   /**
    * An event that is claimed or pushed is tested about so many times. That is lost in the cost of
-   * an ordinary event, but not in that of one whose test takes more than {@link #COSTLY_UNITS}.
+   * an ordinary event, but not in that of one whose test takes more than {@link
+   * RuleState#COSTLY_UNITS}.
    */
   private static final int TESTS_PER_EVENT = 4;
-
-  private static final int COSTLY_UNITS = 10_000;
 
   /** A longer event counts as several pushes. */
   private static final double BYTES_PER_PUSH = 32;
@@ -81,14 +81,22 @@ final class LoadEstimator {
   private static long addUnits(LaneCache cache, Event event, Map<String, Long> unitsByRule) {
     long units = 0;
     for (RuleState state : cache.rules()) {
-      if (event.time() < state.rule.untilMs()) {
-        long part = state.rule.units(event);
-        part *= part > COSTLY_UNITS ? TESTS_PER_EVENT : 1;
+      long part = unitsOf(state, event);
+      if (part > 0) {
         unitsByRule.merge(state.rule.rule().name(), part, Long::sum);
         units += part;
       }
     }
     return units;
+  }
+
+  /** The filter's work that the event's source is charged for under one rule. */
+  static long unitsOf(RuleState state, Event event) {
+    if (event.time() >= state.rule.untilMs() || state.postpones(event)) {
+      return 0;
+    }
+    long units = state.rule.units(event);
+    return units > RuleState.COSTLY_UNITS ? TESTS_PER_EVENT * units : units;
   }
 
   /**
@@ -103,29 +111,29 @@ final class LoadEstimator {
     return before < cache.floods().room(key);
   }
 
-  /**
-   * Whether the event is too heavy for a claim, or its key is watched. A rule that may lag is not
-   * counted, as it gives way before a source does.
-   */
   private static boolean isLikelyPushed(LaneCache cache, Event event, long nowMs) {
-    Lane lane = cache.lane();
-    if (!lane.hasKey(event)) {
+    if (!cache.lane().hasKey(event)) {
       return false;
     }
-    KeyHistory history = cache.find(lane.keyOf(event));
-    for (RuleState state : cache.rules()) {
-      LaneRule rule = state.rule;
-      if (!rule.mayLag(nowMs)
-          && !state.watermark().lags()
-          && rule.isRelevant(event)
-          && (history == null || !FloodingKeys.isFree(history.terms, rule, event.time()))
-          && (lane.plan() == Plan.CENTRAL
-              || !rule.countsSites() && rule.weight(event) > Level.weight(Lane.STANDARD_CLAIM)
-              || history != null
-                  && history.terms.of(rule.id()).limit().at(event.time()) == Level.NONE)) {
-        return true;
-      }
-    }
-    return false;
+    KeyHistory history = cache.find(cache.lane().keyOf(event));
+    return cache.rules().stream()
+        .anyMatch(rule -> isLikelyPushed(cache.lane(), rule, history, event, nowMs));
+  }
+
+  /**
+   * Whether the event is too heavy for a claim, or its key is watched. A rule that lags or may lag
+   * is not counted, as it gives way before a source does.
+   */
+  static boolean isLikelyPushed(
+      Lane lane, RuleState state, @Nullable KeyHistory history, Event event, long nowMs) {
+    LaneRule rule = state.rule;
+    return !rule.mayLag(nowMs)
+        && !state.watermark().lags()
+        && rule.isRelevant(event)
+        && (history == null || !FloodingKeys.isFree(history.terms, rule, event.time()))
+        && (lane.plan() == Plan.CENTRAL
+            || !rule.countsSites() && rule.weight(event) > Level.weight(Lane.STANDARD_CLAIM)
+            || history != null
+                && history.terms.of(rule.id()).limit().at(event.time()) == Level.NONE);
   }
 }

@@ -166,7 +166,7 @@ final class Pushes {
     double weight = 0;
     for (RuleFilter other : rules) {
       LaneRule rule = other.rule();
-      if (rule.isRelevant(push.saved().event())) {
+      if (!other.state().postpones(push.saved().event()) && rule.isRelevant(push.saved().event())) {
         double own = rule.countsSites() ? 0 : rule.weight(push.saved().event());
         columns = before != null || own >= NOTABLE ? columns.and(rule.columns()) : columns;
         weight = push.columns().covers(rule.columns()) ? Math.max(weight, own) : weight;

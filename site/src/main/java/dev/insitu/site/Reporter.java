@@ -161,6 +161,9 @@ final class Reporter {
     requests.removeIf(paced::take);
     // Slices follow the report of a beat, so that no watermark waits for them.
     boolean closesBeat = state.reportedBeat() < state.closedBeat();
+    if (closesBeat && admission.takeStrain()) {
+      CostlyRuleDetector.find(state, admission.hasOneSource()).ifPresent(this::makeFallBehind);
+    }
     List<PacedAnswers.Slice> slices = closesBeat ? List.of() : paced.next(admission.pushLimit());
 
     for (LaneCache cache : state.lanes()) {
@@ -181,6 +184,13 @@ final class Reporter {
     split(notes, carried);
     requests.removeIf(request -> !isUnbuilt(state.lane(request.lane())));
     urgent = closesBeat && paced.hasWaiting();
+  }
+
+  private void makeFallBehind(RuleState costly) {
+    filters.values().stream()
+        .flatMap(filter -> filter.rules().stream())
+        .filter(rule -> rule.state() == costly)
+        .forEach(RuleFilter::fallBehind);
   }
 
   private static boolean isUnbuilt(@Nullable LaneCache cache) {

@@ -205,13 +205,11 @@ final class RuleFilter {
 
   void pause() {
     throttle.pause(account);
-    if (backlog == null) {
-      fallBehind();
-    }
+    fallBehind();
   }
 
-  private void fallBehind() {
-    backlog = new RuleBacklog(site, this, site.reportedSeq());
+  void fallBehind() {
+    backlog = backlog != null ? backlog : new RuleBacklog(site, this, site.reportedSeq());
   }
 
   boolean mayStartCatchingUp() {

@@ -5,11 +5,15 @@ import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One rule of a lane at this site. */
 final class RuleState {
+  /** A test that takes more than this outweighs all else that is done for an event. */
+  static final int COSTLY_UNITS = 10_000;
+
   /** Replaced when the rule is given an end, or its stream another column. */
   LaneRule rule;
 
@@ -28,6 +32,7 @@ final class RuleState {
   private RuleWatermark watermark = RuleWatermark.CURRENT;
   private long openedMs = Time.MAX_TIME;
   private long allowedMs = Time.MIN_TIME;
+  private long newestUnweighedMs = Time.MIN_TIME;
 
   RuleState(LaneRule rule) {
     this.rule = rule;
@@ -59,6 +64,20 @@ final class RuleState {
   /** Whether new events are checked for the rule as they come. */
   boolean keepsUp() {
     return isOpen() && !watermark.lags();
+  }
+
+  /** Whether even testing the event is left to the rule's backlog. */
+  boolean postpones(Event event) {
+    return !keepsUp() && rule.units(event) > COSTLY_UNITS;
+  }
+
+  void markUnweighed(long timeMs) {
+    newestUnweighedMs = Math.max(newestUnweighedMs, timeMs);
+  }
+
+  /** Whether the index has this rule's weights for all windows that hold this instant. */
+  boolean isWeighedAround(long timeMs) {
+    return newestUnweighedMs <= timeMs - withinMs;
   }
 
   RuleWatermark watermark() {

@@ -295,7 +295,9 @@ final class SiteState {
       Objects.requireNonNull(lanes.get(carried.lane()))
           .carry((Statement.Restate) carried, topology.timeOf(startBeat), closedMs());
     }
-    long oldestMs = Time.MAX_TIME; boolean mayWait = false; for (Note note : report.notes()) {
+    long oldestMs = Time.MAX_TIME;
+    boolean mayWait = false;
+    for (Note note : report.notes()) {
       if (note instanceof Note.Pushed pushed) {
         SavedEvent saved = store.get(pushed.seq());
         if (saved != null) {
@@ -306,7 +308,7 @@ final class SiteState {
         Statement statement = ((Note.Said) note).statement();
         if (statement instanceof Statement.Allowance given) {
           oldestMs = Math.min(oldestMs, oldestCaughtUp(given));
- mayWait = given.watermark().lags() && !report.answers() && reportedBeat == closedBeat;
+          mayWait = given.watermark().lags() && !report.answers() && reportedBeat == closedBeat;
         }
         apply(statement);
       }
@@ -318,7 +320,8 @@ final class SiteState {
       lanes().forEach(cache -> cache.markChecked(closedMs()));
     }
     backlog.add(
-        new Backlog.Filed(reportedBeat, oldestMs, report.answers(), mayWait, List.copyOf(report.notes())));
+        new Backlog.Filed(
+            reportedBeat, oldestMs, report.answers(), mayWait, List.copyOf(report.notes())));
   }
 
   /**

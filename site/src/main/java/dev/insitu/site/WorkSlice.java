@@ -16,7 +16,8 @@ final class WorkSlice {
   /** The rules' cost is looked up for one event in so many. */
   private static final int SAMPLED = 8;
 
-  private final long units; private long spent;
+  private final long units;
+  private long spent;
   private int events;
 
   WorkSlice() {

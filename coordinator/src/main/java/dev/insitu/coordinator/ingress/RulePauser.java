@@ -48,7 +48,9 @@ public final class RulePauser {
       long nowMs) {
     roundsBehind = overload.behind() && !loading ? roundsBehind + 1 : 0;
     List<ShardStats> stats = shards.stats();
-    boolean behind = overload.behind() || stats.stream().anyMatch(shard -> shard.postponedMs() > MOST_POSTPONED_MS);
+    boolean behind =
+        overload.behind()
+            || stats.stream().anyMatch(shard -> shard.postponedMs() > MOST_POSTPONED_MS);
     boolean shortOfMemory = overload.memoryShare() > MOST_MEMORY;
     Optional<String> cause =
         costliest(stats).filter(rule -> shortOfMemory || roundsBehind >= LASTING_ROUNDS);

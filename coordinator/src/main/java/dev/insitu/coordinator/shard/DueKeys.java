@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.protocol.Time;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 

@@ -245,7 +245,9 @@ final class LaneEvaluator {
   }
 
   /** The fresh ends are those that new statements bear on. */
-  private long evaluate(OpenKey key, Span ends, @Nullable Span fresh, List<LaneRule> doubted, boolean idle) { long budget =
+  private long evaluate(
+      OpenKey key, Span ends, @Nullable Span fresh, List<LaneRule> doubted, boolean idle) {
+    long budget =
         BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, doubted.size() + state.dueKeys() / 4);
     long units = 0;
     Set<String> undecided = new HashSet<>();

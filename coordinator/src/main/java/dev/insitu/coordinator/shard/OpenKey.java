@@ -123,7 +123,8 @@ final class OpenKey {
   boolean needsWatermark;
 
   /**
-   * By the id of a rule that lags, the beat that its watermark must reach before any more is known.
+   * By the id of a rule that lags, the beat that its watermark must reach. It is {@link #NO_BEAT}
+   * while the rule waits for an idle worker.
    */
   final Map<Integer, Long> awaitedBeats = new LinkedHashMap<>(0);
 
@@ -248,7 +249,9 @@ final class OpenKey {
     }
     for (Map.Entry<Integer, Long> awaited : awaitedBeats.entrySet()) {
       LaneRule rule = context.lane().member(awaited.getKey());
-      if (rule == null || context.forRule(rule).asOfBeat() >= awaited.getValue()) {
+      if (rule == null
+          || context.forRule(rule).asOfBeat() >= awaited.getValue()
+          || context.keepsUp(rule) && !rule.isPreparing()) {
         return true;
       }
     }

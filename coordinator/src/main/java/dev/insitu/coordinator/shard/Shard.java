@@ -22,7 +22,8 @@ public final class Shard {
   private final int id;
   private final ShardEnvironment environment;
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean scheduled = new AtomicBoolean(); private final AtomicBoolean awaitsIdleWorker = new AtomicBoolean();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final AtomicBoolean awaitsIdleWorker = new AtomicBoolean();
 
   /** When each batch in the mailbox was delivered. */
   private final Queue<Long> deliveredMs = new ConcurrentLinkedQueue<>();
@@ -188,7 +189,8 @@ public final class Shard {
     interest = processor == null ? Interest.STATEMENTS : processor.interest();
     dueSinceMs = processor == null ? Time.MAX_TIME : processor.urgentSinceMs();
     rescanning = processor != null && processor.isRescanning();
-    boolean postponed = processor != null && processor.hasPostponed(); scheduled.set(false);
+    boolean postponed = processor != null && processor.hasPostponed();
+    scheduled.set(false);
     if (more || !mailbox.isEmpty()) {
       schedule();
     } else if (postponed && awaitsIdleWorker.compareAndSet(false, true)) {

@@ -253,7 +253,8 @@ final class ShardProcessor {
   ShardStats stats() {
     long keys = 0;
     long openKeys = 0;
-    long delayMs = 0; long postponedMs = 0;
+    long delayMs = 0;
+    long postponedMs = 0;
     long[] heldBytes = new long[environment.sites().seats()];
     Map<Integer, Map<Integer, Long>> pulls = new HashMap<>();
     List<ShardStats.CostlyKey> costlyKeys = new ArrayList<>();
@@ -262,7 +263,8 @@ final class ShardProcessor {
       keys += lane.state.size();
       openKeys += lane.state.openKeys().size();
       delayMs = Math.max(delayMs, lane.state.delayMs());
-      postponedMs = Math.max(postponedMs, lane.state.due().postponedForMs(nowMs)); lane.collectWaits(waits);
+      postponedMs = Math.max(postponedMs, lane.state.due().postponedForMs(nowMs));
+      lane.collectWaits(waits);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
       for (OpenKey key : lane.state.openKeys()) {
@@ -281,7 +283,15 @@ final class ShardProcessor {
       workByRule.keySet().retainAll(environment.alertLog().ruleSet().held().names());
     }
     return new ShardStats(
-        keys, openKeys, heldBytes, pulls, Map.copyOf(workByRule), costlyKeys, delayMs, postponedMs, waits);
+        keys,
+        openKeys,
+        heldBytes,
+        pulls,
+        Map.copyOf(workByRule),
+        costlyKeys,
+        delayMs,
+        postponedMs,
+        waits);
   }
 
   private void earnWork() {
@@ -374,7 +384,8 @@ final class ShardProcessor {
   }
 
   private boolean isInProgress(OpenKey key) {
-    return key.isInProgress() || lanes.values().stream().anyMatch(lane -> lane.due().isPostponed(key));
+    return key.isInProgress()
+        || lanes.values().stream().anyMatch(lane -> lane.due().isPostponed(key));
   }
 
   private void expireSome() {

@@ -23,7 +23,8 @@ public record ShardStats(
     Map<Integer, Map<Integer, Long>> pulls,
     Map<String, Long> workByRule,
     List<CostlyKey> costlyKeys,
-    long delayMs, long postponedMs,
+    long delayMs,
+    long postponedMs,
     Map<String, Wait> waitByRule) {
   public static final ShardStats NONE =
       new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, 0, Map.of());

@@ -10,8 +10,11 @@ import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.site.Batch;
+import dev.insitu.site.Site;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +89,52 @@ class LaggingRuleTest {
 
     assertThat(stage.world.sites.get("s0").get(0).site().estimate(batch, 0).load().pushes())
         .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldRuleGivesWayOnlyToASitesOneSource(boolean hasOtherSource) {
+    Stage founded = new Stage(Stage.RULES + SLIP);
+    int refused = 0;
+    for (int tick = 0; tick < 30; tick++) {
+      if (hasOtherSource) {
+        founded.offer("other", founded.batch("s0", newPhones(1), 0, founded.active().nowMs()));
+      }
+      boolean saved =
+          founded.offer(
+              "gateway", founded.batch("s0", newPhones(1_500), 0, founded.active().nowMs()));
+      refused += saved || tick < 15 ? 0 : 1;
+      founded.pass(200);
+    }
+
+    assertThat(refused > 0).isEqualTo(hasOtherSource);
+  }
+
+  @Test
+  void aRuleWhoseTestIsCostlyGivesWayAndLosesNoMatch() {
+    String prefixes =
+        IntStream.range(0, 1_500)
+            .mapToObj(i -> "caller LIKE 'x%d%%'".formatted(i))
+            .collect(Collectors.joining(" OR "));
+    install(
+        SLIP.replace(
+            "HAVING COUNT(*) >= 1",
+            "WHERE caller = '+7' OR " + prefixes + " HAVING COUNT(*) >= 30"));
+    Site site = stage.world.sites.get("s0").get(0).site();
+    Batch probe = stage.batch("s0", List.of("+0"), 0, 0);
+    long units = site.estimate(probe, 0).load().filterUnits();
+    List<String> batch = new ArrayList<>(Collections.nCopies((int) (200_000_000 / units), "+0"));
+    batch.add("+7");
+    long least = units;
+    for (int saved = 0; saved < 30; ) {
+      saved += stage.offer("gateway", stage.batch("s0", batch, 0, stage.active().nowMs())) ? 1 : 0;
+      stage.pass(100);
+      least = Math.min(least, site.estimate(probe, 0).load().filterUnits());
+    }
+    stage.pass(60_000);
+
+    assertThat(least).isLessThan(units / 10);
+    assertThat(slipped()).containsExactly("+7");
   }
 
   @ParameterizedTest

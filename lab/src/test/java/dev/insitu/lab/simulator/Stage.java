@@ -11,6 +11,8 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
 import dev.insitu.site.BatchCodec;
+import dev.insitu.site.Site;
+import dev.insitu.site.admission.AdmissionControl;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -80,6 +82,19 @@ final class Stage {
 
   void save(String site, List<String> callers, double premium, long timeMs) {
     world.sites.get(site).get(0).save(BatchCodec.encode(batch(site, callers, premium, timeMs)));
+  }
+
+  /** Saves the batch if its site admits it from this source, and returns whether it did. */
+  boolean offer(String source, Batch batch) {
+    SiteMachine member = world.sites.get(batch.events().get(0).site()).get(0);
+    Site site = member.site();
+    boolean admitted =
+        site.admission().admit(source, site.estimate(batch, 0).load())
+            == AdmissionControl.Verdict.ADMITTED;
+    if (admitted) {
+      member.save(BatchCodec.encode(batch));
+    }
+    return admitted;
   }
 
   Batch batch(String site, List<String> callers, double premium, long timeMs) {

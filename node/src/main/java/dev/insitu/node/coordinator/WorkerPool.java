@@ -1,7 +1,5 @@
 package dev.insitu.node.coordinator;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.Workers;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -9,7 +7,9 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,7 +33,9 @@ final class WorkerPool implements Workers, AutoCloseable {
   private final int allPermits;
   private final Semaphore memory;
   private final Consumer<Throwable> onBug;
-  private final ExecutorService turns; private final Queue<Runnable> dueTurns = new ConcurrentLinkedQueue<>(); private final Queue<Runnable> idleTurns = new ConcurrentLinkedQueue<>();
+  private final ExecutorService turns;
+  private final Queue<Runnable> dueTurns = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> idleTurns = new ConcurrentLinkedQueue<>();
   private final ExecutorService background =
       Executors.newCachedThreadPool(new DefaultThreadFactory("costly", true));
   private final Map<Integer, Level> levels = new ConcurrentHashMap<>();

@@ -1,6 +1,7 @@
 package dev.insitu.site.admission;
 
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ public final class AdmissionControl {
   /** The source that rescans for lower allowances are charged to. */
   private static final int RESCANS = 0;
 
+  /** A source that has sent nothing for so long is taken to be gone. */
+  private static final long SOURCE_IDLE_MS = 10_000;
+
   public enum Verdict {
     ADMITTED,
     FILTER_IS_BUSY,
@@ -48,6 +52,13 @@ public final class AdmissionControl {
   private final double firstRulePace;
   private double mostRulePace = FEWEST_SITE_PUSHES;
   private boolean hasRoomForRules = true;
+  private boolean strained;
+  private int lastSource;
+
+  /** When another source than the last was last charged. */
+  private long mixedMs = Time.MIN_TIME;
+
+  private long lastChargeMs = Time.MIN_TIME;
   private long polledMs;
   private long inBeatMs;
 
@@ -100,6 +111,22 @@ public final class AdmissionControl {
     filter.add(charge.source(), charge.load().filterUnits());
     pushes.add(charge.source(), charge.load().pushes());
     heavy.add(charge.source(), charge.load().pushes());
+    strained |= !filter.admits(charge.source(), 0) || !pushes.admits(charge.source(), 0);
+    mixedMs = charge.source() != lastSource ? lastChargeMs : mixedMs;
+    lastSource = charge.source();
+    lastChargeMs = polledMs;
+  }
+
+  /** Whether, since the last call, some source has had to wait for its earlier load to drain. */
+  public boolean takeStrain() {
+    boolean was = strained;
+    strained = false;
+    return was;
+  }
+
+  /** Whether all recent batches have come from the same source. */
+  public boolean hasOneSource() {
+    return polledMs - mixedMs > SOURCE_IDLE_MS;
   }
 
   public void receive(Message.Backpressure pressure) {
