@@ -178,7 +178,7 @@ public final class Site {
   }
 
   /** The rules whose held events this site has yet to go through, so that their alerts wait. */
-  public List<String> unopenedRules() {
+  public List<String> laggingRules() {
     return (state == null ? List.<LaneCache>of() : state.lanes())
         .stream()
             .flatMap(cache -> cache.rules().stream())

@@ -95,33 +95,33 @@ class LaggingRuleTest {
   @ValueSource(booleans = {false, true})
   void anOldRuleGivesWayOnlyToASitesOneSource(boolean hasOtherSource) {
     Stage founded = new Stage(Stage.RULES + SLIP);
-    int refused = 0;
-    for (int tick = 0; tick < 30; tick++) {
+    for (int tick = 0; tick < 10; tick++) {
       if (hasOtherSource) {
         founded.offer("other", founded.batch("s0", newPhones(1), 0, founded.active().nowMs()));
       }
-      boolean saved =
-          founded.offer(
-              "gateway", founded.batch("s0", newPhones(1_500), 0, founded.active().nowMs()));
-      refused += saved || tick < 15 ? 0 : 1;
+      founded.offer("gateway", founded.batch("s0", newPhones(1_500), 0, founded.active().nowMs()));
+
       founded.pass(200);
     }
 
-    assertThat(refused > 0).isEqualTo(hasOtherSource);
+    Site site = founded.world.sites.get("s0").get(0).site();
+    assertThat(site.laggingRules()).isEqualTo(hasOtherSource ? List.of() : List.of("slip"));
+    assertThat(site.estimate(founded.batch("s0", newPhones(100), 0, 0), 0).load().pushes())
+        .isEqualTo(hasOtherSource ? 100 : 0);
   }
 
   @Test
   void aRuleWhoseTestIsCostlyGivesWayAndLosesNoMatch() {
     String prefixes =
-        IntStream.range(0, 1_500)
-            .mapToObj(i -> "caller LIKE 'x%d%%'".formatted(i))
+        IntStream.range(1, 100)
+            .mapToObj(i -> "LOWER(LEFT(caller, %d)) = 'x'".formatted(i))
             .collect(Collectors.joining(" OR "));
     install(
         SLIP.replace(
             "HAVING COUNT(*) >= 1",
             "WHERE caller = '+7' OR " + prefixes + " HAVING COUNT(*) >= 30"));
     Site site = stage.world.sites.get("s0").get(0).site();
-    Batch probe = stage.batch("s0", List.of("+0"), 0, 0);
+    Batch probe = stage.batch("s0", List.of("+0"), 0, stage.active().nowMs());
     long units = site.estimate(probe, 0).load().filterUnits();
     List<String> batch = new ArrayList<>(Collections.nCopies((int) (200_000_000 / units), "+0"));
     batch.add("+7");

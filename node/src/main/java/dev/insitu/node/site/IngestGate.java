@@ -77,7 +77,7 @@ final class IngestGate {
     nearlyFull = heldBytes > budgetBytes;
     full = heldBytes > budgetBytes * (1 + RESERVE);
     site.admission().setRoomForRules(heldBytes < budgetBytes * FOR_RULES);
-    List<String> waiting = site.admission().hasRoomForRules() ? List.of() : site.unopenedRules();
+    List<String> waiting = site.admission().hasRoomForRules() ? List.of() : site.laggingRules();
     if (!waitingRules.containsAll(waiting)) {
       LOG.warn(
           "There is no memory to start the rules {}. Their alerts wait until there is", waiting);
