@@ -29,11 +29,11 @@ class RuleStatusTest {
   @Test
   void aPutShowsItsProgressAndEndsWithTheCost() throws IOException {
     Run put =
-        put(PREPARING, "'status':'live','version':2,'live_from':5000,'statements_per_second':12.5");
+        put(PREPARING, "'status':'live','version':2,'live_from':5000,'events_per_second':12.5");
 
     assertThat(put.exitCode()).isZero();
     assertThat(put.err()).contains("version 2 of r is preparing: 40%");
-    assertThat(put.out()).contains("version 2 of r applies from", "costs 12.5 statements a second");
+    assertThat(put.out()).contains("version 2 of r applies from", "costs 12.5 events a second");
   }
 
   @Test

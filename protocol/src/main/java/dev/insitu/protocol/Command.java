@@ -123,9 +123,9 @@ public sealed interface Command {
    *
    * @param percent how much of its preparation is done
    * @param lagMs how far its verdicts are behind, or 0 if they are on time
-   * @param statementsPerSecond its measured cost, summed over the sites, or {@link #UNMEASURED}
+   * @param eventsPerSecond its measured cost, summed over the sites, or {@link #UNMEASURED}
    */
-  record RuleProgress(String name, int version, int percent, long lagMs, double statementsPerSecond)
+  record RuleProgress(String name, int version, int percent, long lagMs, double eventsPerSecond)
       implements Command {
     public static final double UNMEASURED = -1;
   }

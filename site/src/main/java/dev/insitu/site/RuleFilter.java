@@ -168,7 +168,7 @@ final class RuleFilter {
     boolean known =
         state.isOpen()
             && now.level().equals(state.allowance())
-            && now.watermark().equals(state.watermark());
+            && now.watermark().beat() == state.watermark().beat();
     return known ? Optional.empty() : Optional.of(now);
   }
 

@@ -85,7 +85,7 @@ final class RulePreparation {
 
   /** What was measured while the version in force was prepared. */
   static Optional<String> cost(JsonNode rule) {
-    return Optional.ofNullable(rule.get("statements_per_second"))
-        .map(rate -> "%,.1f statements a second".formatted(rate.asDouble()));
+    return Optional.ofNullable(rule.get("events_per_second"))
+        .map(rate -> "%,.1f events a second".formatted(rate.asDouble()));
   }
 }

@@ -7,7 +7,9 @@ import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * How far an owner of shards has come, for monitoring. An instant that is not known is {@link
@@ -15,12 +17,16 @@ import java.util.Map;
  *
  * @param closedMsBySite the last instant of which each site's reports have been read
  * @param watermarkMsByRule the least watermark that any of its shards has for each rule
+ * @param lagging the rules for which some site has a backlog
  * @param delayMs for how long a batch or an urgent key has been waiting for its shard
  */
 public record Progress(
-    Map<String, Long> closedMsBySite, Map<String, Long> watermarkMsByRule, long delayMs) {
+    Map<String, Long> closedMsBySite,
+    Map<String, Long> watermarkMsByRule,
+    Set<String> lagging,
+    long delayMs) {
   /** Of a coordinator that owns no shards. */
-  public static final Progress NONE = new Progress(Map.of(), Map.of(), 0);
+  public static final Progress NONE = new Progress(Map.of(), Map.of(), Set.of(), 0);
 
   public static Progress of(
       Topology topology, SiteStreams streams, ShardDispatcher dispatcher, long nowMs) {
@@ -30,16 +36,20 @@ public record Progress(
     Map<String, Long> closed = new HashMap<>();
     streams.all().forEach(it -> closed.put(it.site.name(), timeOf(it.closedBeat, topology)));
     Map<String, Long> watermarks = new HashMap<>();
+    Set<String> lagging = new HashSet<>();
     for (EvaluationContext lane : dispatcher.contexts(nowMs)) {
       boolean recovering = (lane.recovering() & dispatcher.owned()) != Shards.NONE;
       for (LaneRule rule : lane.lane().members()) {
         if (!rule.isPreparing()) {
           long beat = recovering ? EvaluationContext.NOT_YET : lane.forRule(rule).asOfBeat();
           watermarks.merge(rule.rule().name(), timeOf(beat, topology), Math::min);
+          if (lane.lags(rule)) {
+            lagging.add(rule.rule().name());
+          }
         }
       }
     }
-    return new Progress(closed, watermarks, dispatcher.delayMs(nowMs));
+    return new Progress(closed, watermarks, lagging, dispatcher.delayMs(nowMs));
   }
 
   private static long timeOf(long beat, Topology topology) {

@@ -53,11 +53,11 @@ public final class RuleSupervisor {
    *
    * @param percent how much of its preparation is done. At 100 it is activated.
    * @param behindSinceMs since when its verdicts have been held up, or {@link Time#MAX_TIME}
-   * @param statementsPerSecond its cost at all sites together. It is read while it is preparing.
+   * @param eventsPerSecond its cost at all sites together. It is read while it is preparing.
    * @param refusal why it must not become live, if so
    */
   private record Assessment(
-      int percent, long behindSinceMs, double statementsPerSecond, @Nullable String refusal) {}
+      int percent, long behindSinceMs, double eventsPerSecond, @Nullable String refusal) {}
 
   private record VersionId(String name, int version) {}
 
@@ -259,13 +259,12 @@ public final class RuleSupervisor {
                 Math.max(now.behindSinceMs(), member.fromMs()),
                 retiredBehindSinceMs.getOrDefault(logged.name(), Time.MAX_TIME));
     return member.isPreparing()
-        ? new RuleProgress(
-            logged.name(), logged.version(), now.percent(), 0, now.statementsPerSecond())
+        ? new RuleProgress(logged.name(), logged.version(), now.percent(), 0, now.eventsPerSecond())
         : new RuleProgress(
             logged.name(),
             logged.version(),
             logged.percent(),
             lagMs >= Timeouts.ALERT_DEADLINE_MS ? lagMs : 0,
-            logged.statementsPerSecond());
+            logged.eventsPerSecond());
   }
 }

@@ -13,6 +13,8 @@ public record Wait(Cause cause, long ms) {
     WATERMARK,
     /** Some heard site has yet to open the rule, or to restate the reports that were missed. */
     NO_WATERMARK,
+    /** Some heard site has a backlog for the rule. */
+    BACKLOG,
     /** A shard or a key has yet to get its turn on a worker. */
     TURN,
     /** A key is evaluated in the background, or has more events than can be sent at once. */

@@ -70,8 +70,8 @@ final class RuleRoutes {
       json.writeNullField("live_from");
     } else {
       json.writeNumberField("live_from", Math.max(0, live.fromMs()));
-      if (live.progress().statementsPerSecond() != Command.RuleProgress.UNMEASURED) {
-        json.writeNumberField("statements_per_second", live.progress().statementsPerSecond());
+      if (live.progress().eventsPerSecond() != Command.RuleProgress.UNMEASURED) {
+        json.writeNumberField("events_per_second", live.progress().eventsPerSecond());
       }
     }
     if (rule.lagMs() > 0) {

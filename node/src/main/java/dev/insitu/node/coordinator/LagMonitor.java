@@ -79,9 +79,12 @@ final class LagMonitor {
         continue;
       }
       boolean known = lastMs.equals(progress.watermarkMsByRule().get(rule));
+      Wait.Cause cause =
+          progress.lagging().contains(rule)
+              ? Wait.Cause.BACKLOG
+              : known ? Wait.Cause.WATERMARK : Wait.Cause.NO_WATERMARK;
       Wait wait =
-          new Wait(known ? Wait.Cause.WATERMARK : Wait.Cause.NO_WATERMARK, nowMs - lastMs)
-              .longer(new Wait(Wait.Cause.TURN, progress.delayMs()));
+          new Wait(cause, nowMs - lastMs).longer(new Wait(Wait.Cause.TURN, progress.delayMs()));
       for (ShardStats shard : stats) {
         wait = wait.longer(shard.waitByRule().getOrDefault(rule, Wait.NONE));
       }
@@ -130,6 +133,7 @@ final class LagMonitor {
     return switch (cause) {
       case WATERMARK -> "a site's reports are late";
       case NO_WATERMARK -> "a site has yet to open a new rule, or to repeat missed reports";
+      case BACKLOG -> "it costs too much, and the sites are catching up on it";
       case TURN -> "keys wait for processor time (see 'insitu costs')";
       case COSTLY_KEY -> "a key is costly (see 'insitu costs')";
       case ANSWERS -> "a key waits for answers from sites";

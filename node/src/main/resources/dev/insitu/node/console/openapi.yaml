@@ -399,7 +399,7 @@ components:
               version: {type: integer, description: "The version in force, or else the one that is preparing or refused."}
               text: {type: string}
               live_from: {type: [integer, "null"], description: "The first window end that the version in force answers for, if there is one."}
-              statements_per_second: {type: number, description: "What that version cost at all sites while it was prepared."}
+              events_per_second: {type: number, description: "What that version cost at all sites while it was prepared."}
               lag_ms: {type: integer, description: "How far its verdicts are behind. Left out while they are on time."}
               preparing:
                 type: object

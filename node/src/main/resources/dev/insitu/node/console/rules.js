@@ -42,7 +42,7 @@ function followPreparation(rule) {
   if (rule?.refused?.version === version) {
     say(`was refused: ${rule.reason}`);
   } else if (rule?.version === version && rule.live_from !== null) {
-    const cost = "statements_per_second" in rule ? `, and costs ${rule.statements_per_second.toFixed(1)} statements a second` : "";
+    const cost = "events_per_second" in rule ? `, and costs ${rule.events_per_second.toFixed(1)} events a second` : "";
     say(`applies from ${rule.live_from > 0 ? clock(rule.live_from) : "the start"}${cost}`);
   } else if (++awaited.unlisted < MOST_UNLISTED) {
     return;

@@ -152,7 +152,7 @@ class CoordinatorRoutesTest {
     assertThat(rules.findValuesAsText("status"))
         .containsExactly("live", "pending", "refused", "lagging");
     assertThat(rules.findValuesAsText("live_from")).containsExactly("0", "null", "5000", "5000");
-    assertThat(rules.at("/0/statements_per_second").asDouble()).isEqualTo(12.5);
+    assertThat(rules.at("/0/events_per_second").asDouble()).isEqualTo(12.5);
     assertThat(rules.at("/1/preparing/percent").asInt()).isEqualTo(40);
     assertThat(rules.at("/2/version").asInt()).isOne();
     assertThat(rules.at("/2/refused/version").asInt()).isEqualTo(2);

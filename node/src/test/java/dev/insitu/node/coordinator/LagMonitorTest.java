@@ -10,6 +10,7 @@ import dev.insitu.protocol.Topology;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LagMonitorTest {
@@ -64,7 +65,10 @@ class LagMonitorTest {
   private void sample(long closedMs, long watermarkMs, Map<String, Wait> waits, long nowMs) {
     monitor.sample(
         new Progress(
-            Map.of("s0", closedMs), Map.of("busy", watermarkMs, "deleted", watermarkMs), 0),
+            Map.of("s0", closedMs),
+            Map.of("busy", watermarkMs, "deleted", watermarkMs),
+            Set.of(),
+            0),
         List.of(new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, 0, waits)),
         List.of("busy"),
         nowMs);

@@ -125,7 +125,7 @@ public final class CommandCodec {
         out.writeVarLong(progress.version());
         out.writeVarLong(progress.percent());
         out.writeSignedLong(progress.lagMs());
-        out.writeDouble(progress.statementsPerSecond());
+        out.writeDouble(progress.eventsPerSecond());
       } else if (command instanceof Command.DeleteRule delete) {
         out.writeByte(DELETE_RULE);
         name(delete.name());
