@@ -93,6 +93,9 @@ public record RuleStatus(
 
   /** How far the version in force is behind, or 0. */
   public long lagMs() {
-    return live == null ? 0 : live.progress().lagMs();
+    // From an activation on, only the next version's progress is kept.
+    return live == null
+        ? 0
+        : Math.max(live.progress().lagMs(), next == null ? 0 : next.progress().lagMs());
   }
 }

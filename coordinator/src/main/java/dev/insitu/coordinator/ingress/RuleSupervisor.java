@@ -36,6 +36,11 @@ public final class RuleSupervisor {
 
   private static final long PROGRESS_EVERY_MS = 2_000;
 
+  /**
+   * A lag is shown until it has been gone for so long, since a change of leader hides it briefly.
+   */
+  private static final long LAG_GONE_MS = 5_000;
+
   /** A deleted rule that lags for so long after its end leaves a gap instead. */
   private static final long DELETED_RULE_PATIENCE_MS = 10_000;
 
@@ -66,6 +71,7 @@ public final class RuleSupervisor {
     long behindSinceMs = Time.MAX_TIME;
     long costlySinceMs = Time.MAX_TIME;
     long hopelessSinceMs = Time.MAX_TIME;
+    long onTimeSinceMs = Time.MAX_TIME;
     long loggedMs = Time.MIN_TIME;
     AlertProposer.@Nullable Ticket ticket;
   }
@@ -151,7 +157,7 @@ public final class RuleSupervisor {
               .mapToLong(LaneRule::fromMs)
               .reduce(member.fromMs(), Math::min);
       long behindMs = context.allowances().laggingBeat(member, Set.of()) * context.beatMs();
-      long fromMs = Math.max(Math.max(0, firstMs), behindMs - Time.KEPT_MS);
+      long fromMs = Math.max(firstMs, behindMs - Time.KEPT_MS);
       watch.ticket =
           proposer.propose(
               new Command.Gap(
@@ -175,6 +181,16 @@ public final class RuleSupervisor {
     Assessment now = assess(context, member, behindSinceMs, watch);
     watch.behindSinceMs = now.behindSinceMs();
     RuleProgress progress = shown(now, member, logged, nowMs);
+    watch.onTimeSinceMs =
+        progress.lagMs() > 0 || member.isPreparing()
+            ? Time.MAX_TIME
+            : Math.min(watch.onTimeSinceMs, nowMs);
+    if (progress.lagMs() == 0
+        && logged.lagMs() > 0
+        && nowMs - watch.onTimeSinceMs < LAG_GONE_MS
+        && !member.isPreparing()) {
+      return;
+    }
 
     if (member.isPreparing() && now.refusal() != null) {
       watch.ticket =
@@ -251,6 +267,12 @@ public final class RuleSupervisor {
     return nowMs - member.fromMs() >= LONGEST_PREPARATION_MS;
   }
 
+  /** A version that is preparing takes this over when it becomes live. */
+  private long lagInForceMs(String name) {
+    NamedRule rule = alertLog.ruleSet().named().get(name);
+    return rule == null || rule.current() == null ? 0 : alertLog.progressOf(rule.current()).lagMs();
+  }
+
   /** Of a live version only the lag changes, so nothing is logged while it is on time. */
   private RuleProgress shown(Assessment now, LaneRule member, RuleProgress logged, long nowMs) {
     long lagMs =
@@ -259,7 +281,12 @@ public final class RuleSupervisor {
                 Math.max(now.behindSinceMs(), member.fromMs()),
                 retiredBehindSinceMs.getOrDefault(logged.name(), Time.MAX_TIME));
     return member.isPreparing()
-        ? new RuleProgress(logged.name(), logged.version(), now.percent(), 0, now.eventsPerSecond())
+        ? new RuleProgress(
+            logged.name(),
+            logged.version(),
+            now.percent(),
+            lagInForceMs(logged.name()),
+            now.eventsPerSecond())
         : new RuleProgress(
             logged.name(),
             logged.version(),

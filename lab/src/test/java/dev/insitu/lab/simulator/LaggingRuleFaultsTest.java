@@ -74,6 +74,22 @@ class LaggingRuleFaultsTest {
 
     assertThat(keysOf("slip")).hasSizeLessThan(200);
     assertThat(status("slip").lagMs()).isGreaterThan(20_000);
+
+    // The next leader has no pulls until they are repeated.
+    stage.world.sites.get("s0").get(0).log.leader().kill();
+    assertLagsFor(15_000);
+  }
+
+  @Test
+  void aRuleGoesOnLaggingWhenItsNextVersionBecomesLive() {
+    install(SLIP);
+    throttle(2);
+    stage.save("s0", phones(500), 0, nowMs());
+    stage.pass(10_000);
+
+    submit(new Command.PutRule(SLIP.replace("HAVING", "WHERE caller = 'nobody' HAVING"), nowMs()));
+    assertLagsFor(10_000);
+    assertThat(status("slip").live().number()).isEqualTo(2);
   }
 
   /** The match is 58 minutes old, and at a site that keeps up. A negative delay means never. */
@@ -145,6 +161,35 @@ class LaggingRuleFaultsTest {
     }
     assertThat(status("slip").lagMs()).isBetween(1L, Time.LATEST_MS / 2);
     assertThat(stage.gaps()).isEmpty();
+  }
+
+  /** The copy is from before the rule, or from its lag. Either way its lane is opened anew. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsBacklogOutlivesARestoreOfTheLog(boolean copyHasRule) {
+    int before = stage.world.alertLog.length();
+    install(SLIP);
+    throttle(5);
+    stage.save("s0", phones(300), 0, nowMs());
+    stage.pass(10_000);
+    int during = stage.world.alertLog.length();
+    install(SLIP.replace(">= 1", ">= 50"));
+
+    stage.restoreLog(copyHasRule ? during : before);
+    stage.pass(5_000);
+    stage.call("s0", 2, 0.9);
+    stage.pass(2_000);
+    assertThat(keysOf("busy")).containsExactly("+1");
+    stage.pass(150_000);
+    assertThat(keysOf("slip")).containsExactlyInAnyOrderElementsOf(phones(300));
+    assertThat(status("slip").lagMs()).isZero();
+  }
+
+  private void assertLagsFor(long spanMs) {
+    for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
+      stage.pass(100);
+      assertThat(status("slip").lagMs()).as("after %d ms", passedMs).isPositive();
+    }
   }
 
   private void throttle(double pace) {
