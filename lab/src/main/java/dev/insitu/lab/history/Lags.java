@@ -39,15 +39,19 @@ final class Lags {
             .anyMatch(term -> versions.stream().noneMatch(it -> it.fromMs() == term.untilMs()));
     return (deleted || gap.untilMs() + Time.LATEST_MS <= seenMs)
         && versions.stream()
-            .anyMatch(term -> term.untilMs() == gap.untilMs() && lagged(history, term, gap));
+            .filter(term -> term.fromMs() < gap.untilMs() && gap.untilMs() <= term.untilMs())
+            .anyMatch(term -> lagged(history, term, gap));
   }
 
-  /** A site's gap needs a version that lagged until some of its windows were an hour old. */
+  /**
+   * A site's gap must be for windows that were an hour old, and a rule must have lagged since they
+   * were. A takeover can't tell which of the late events since the lag began were of use to that
+   * rule.
+   */
   static boolean explainSiteGap(History history, Command.Gap gap, long seenMs) {
     return gap.untilMs() + Time.LATEST_MS <= seenMs
         && history.terms.stream()
             .filter(term -> term.rule().covers(gap.site()))
-            .filter(term -> term.fromMs() <= gap.untilMs() && gap.fromMs() < term.untilMs())
             .flatMap(term -> of(history, term).stream())
             .anyMatch(lag -> lag.showsBetween(gap.fromMs() + Time.LATEST_MS, seenMs));
   }
