@@ -36,6 +36,10 @@ final class KeyCoverage {
     return loading;
   }
 
+  int lookupsUnderWay() {
+    return underWay.size();
+  }
+
   boolean isComplete(String key) {
     return !loading || wasLookedUp(key);
   }

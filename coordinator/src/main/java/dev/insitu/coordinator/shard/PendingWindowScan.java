@@ -32,13 +32,15 @@ final class PendingWindowScan {
 
   private final Page page;
   private final Collection<LaneEvaluator> lanes;
+  private final KnownEventScan knownScan;
   private final List<PendingWindow> found = new ArrayList<>();
 
   private @Nullable PriorityQueue<Place> places;
   private @Nullable List<OpenKey> fetching;
 
-  PendingWindowScan(Page page, Collection<LaneEvaluator> lanes) {
+  PendingWindowScan(Page page, Collection<LaneEvaluator> lanes, KnownEventScan knownScan) {
     this.page = page;
+    this.knownScan = knownScan;
     this.lanes = lanes;
   }
 
@@ -47,7 +49,8 @@ final class PendingWindowScan {
    * takes a watermark, and the lookups and fetches that were under way then.
    */
   boolean isReady() {
-    if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())) {
+    if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())
+        || page.key().isEmpty() && fetching == null && !knownScan.isDone()) {
       return false;
     }
     if (fetching == null) {
@@ -63,6 +66,7 @@ final class PendingWindowScan {
         key ->
             (key.fetch == null || key.backlog.fetchesInBulk())
                     && !(key.awaitsLookup && (key.urgent || key.mayBePending))
+                    && !(key.mayBePending && key.fresh != null)
                 || key.openFromMs() == Time.MAX_TIME);
     return fetching.isEmpty();
   }

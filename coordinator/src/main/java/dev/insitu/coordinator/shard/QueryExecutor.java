@@ -37,6 +37,7 @@ final class QueryExecutor {
 
   private final Collection<LaneState> lanes;
   private final Collection<LaneEvaluator> evaluators;
+  private final KnownEventScan knownScan;
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Set<KeyQuestion> keys = new LinkedHashSet<>();
@@ -46,10 +47,12 @@ final class QueryExecutor {
   QueryExecutor(
       Collection<LaneState> lanes,
       Collection<LaneEvaluator> evaluators,
+      KnownEventScan knownScan,
       ShardEnvironment environment,
       Executor shard) {
     this.lanes = lanes;
     this.evaluators = evaluators;
+    this.knownScan = knownScan;
     this.environment = environment;
     this.shard = shard;
   }
@@ -65,7 +68,8 @@ final class QueryExecutor {
   }
 
   void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
-    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators), answer));
+    knownScan.reopenNow(page.key());
+    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators, knownScan), answer));
   }
 
   boolean isIdle() {

@@ -61,6 +61,7 @@ final class ShardProcessor {
   private final Map<String, Long> workByRule = new HashMap<>();
 
   private final RecoveredEvents recovered;
+  private final KnownEventScan knownScan;
   private final Revisions revisions;
   private final QueryExecutor queries;
 
@@ -96,7 +97,9 @@ final class ShardProcessor {
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recovered = new RecoveredEvents(environment);
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
-    this.queries = new QueryExecutor(lanes.values(), evaluators.values(), environment, mailbox);
+    this.knownScan = new KnownEventScan(id, lanes, environment.alertLog().knownEvents(), coverage);
+    this.queries =
+        new QueryExecutor(lanes.values(), evaluators.values(), knownScan, environment, mailbox);
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
       LaneState lane = lanes.get(open.lane());
@@ -201,7 +204,7 @@ final class ShardProcessor {
     for (int step = 0; step < STEPS_PER_TURN && queries.hasDue(); step++) {
       queries.advanceNext();
     }
-    return scan() | revisions.hasDue() | queries.hasDue();
+    return scan() | knownScan.advance() | revisions.hasDue() | queries.hasDue();
   }
 
   boolean hasPostponed() {
@@ -342,14 +345,8 @@ final class ShardProcessor {
         lost
             ? new KeyScan(KeyStateStore.Selection.WITH_EVENTS)
             : unheard.isEmpty() ? null : lostSiteScan;
-    for (Command.Known known :
-        lost ? environment.alertLog().knownEvents().all() : List.<Command.Known>of()) {
-      LaneState lane = Shards.of(known.key()) == id ? lanes.get(known.lane()) : null;
-      if (lane != null && unheard.contains(known.event().site())) {
-        // A storm leaves thousands of these. No alert is due for them, so they are not urgent.
-        Span ends = lane.endsHolding(known.event().time());
-        lane.reopen(known.key(), ends, OpenKey.NO_BEAT).mayBePending = true;
-      }
+    if (lost) {
+      knownScan.restart(unheard);
     }
   }
 

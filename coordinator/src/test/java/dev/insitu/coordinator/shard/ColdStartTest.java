@@ -28,6 +28,7 @@ import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -152,10 +153,7 @@ class ColdStartTest implements Workers {
             List.of(
                 new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0),
                 new Command.Known(0, key, call, LANE.allColumns()))));
-    ShardBatch cut = whileSecondLoads(false, List.of());
-    ShardBatch.Sites sites =
-        new ShardBatch.Sites(cut.sites().positions(), List.of(SECOND), Shards.ALL);
-    acquire(new ShardBatch(List.of(), IntList.of(), sites, cut.contexts(), true));
+    acquire(whileSecondIsLost(IntList.of()));
     CompletableFuture<?> listing = shard.pending("", PendingWindow.Cursor.START, 10);
     takeTurns();
     assertThat(lookedUp).containsExactly(Slots.of(key));
@@ -166,6 +164,37 @@ class ColdStartTest implements Workers {
     takeTurns();
     assertThat(urgentlyLookedUp).containsExactly(Slots.of(key));
     assertThat(ofKey).isNotDone();
+  }
+
+  @Test
+  void aStormOfLoggedEventsIsOpenedOnlyAsFastAsItIsLookedUp() {
+    List<String> rules = List.of(RULE.rule().text());
+    List<Command> commands = new ArrayList<>();
+    commands.add(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0));
+    for (int i = 0; i < 40_000; i++) {
+      Event call = new Event(1_000, SECOND.name(), List.of(new Value.Text("+" + i)));
+      commands.add(new Command.Known(0, "+" + i, call, LANE.allColumns()));
+    }
+    log.apply(0, CommandCodec.encode(commands));
+    acquire(whileSecondIsLost(IntList.of()));
+    CompletableFuture<?> listing = shard.pending("", PendingWindow.Cursor.START, 10);
+    takeTurns();
+    assertThat(lookedUp).hasSizeBetween(100, 200);
+    for (int round = 0; round < 10; round++) {
+      assertThat(listing.isDone()).isEqualTo(lookedUp.isEmpty());
+      IntList answered = new IntArrayList(lookedUp);
+      lookedUp.clear();
+      shard.deliver(whileSecondIsLost(answered), NOW_MS);
+      takeTurns();
+    }
+    assertThat(listing).isDone();
+  }
+
+  private ShardBatch whileSecondIsLost(IntList answered) {
+    ShardBatch cut = whileSecondLoads(false, List.of());
+    ShardBatch.Sites sites =
+        new ShardBatch.Sites(cut.sites().positions(), List.of(SECOND), Shards.ALL);
+    return new ShardBatch(List.of(), answered, sites, cut.contexts(), true);
   }
 
   private ShardBatch whileSecondLoads(boolean heard, List<Statement.OfKey> fromFirst) {
