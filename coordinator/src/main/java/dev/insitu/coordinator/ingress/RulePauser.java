@@ -29,6 +29,9 @@ public final class RulePauser {
   /** Sites stop feeding the rules that lag once their keys wait so long for an idle worker. */
   private static final long MOST_POSTPONED_MS = 500;
 
+  /** With this share of the keys open, memory may be freed only by a move of the watermark. */
+  private static final double MANY_OPEN = 1.0 / 16;
+
   private final AlertProposer proposer;
   private Map<String, Long> workBefore = Map.of();
   private int roundsBehind;
@@ -54,12 +57,19 @@ public final class RulePauser {
     boolean shortOfMemory = overload.memoryShare() > MOST_MEMORY;
     Optional<String> cause =
         costliest(stats).filter(rule -> shortOfMemory || roundsBehind >= LASTING_ROUNDS);
+    boolean awaitsWatermark =
+        shortOfMemory
+            && !behind
+            && stats.stream().mapToLong(ShardStats::openKeys).sum()
+                > MANY_OPEN * stats.stream().mapToLong(ShardStats::keys).sum();
     for (EvaluationContext context : shards.contexts(nowMs)) {
       for (LaneRule rule : context.lane().members()) {
         String name = rule.rule().name();
         boolean lags = context.lags(rule);
         boolean isCause = proposer.isFull(name) || cause.filter(name::equals).isPresent();
-        if (isCause && (lags || rule.mayLag(nowMs) && rule.untilMs() > nowMs)) {
+        if (lags && awaitsWatermark && !proposer.isFull(name)) {
+          pause(context, rule, sitesAhead(context, rule), router);
+        } else if (isCause && (lags || rule.mayLag(nowMs) && rule.untilMs() > nowMs)) {
           pause(context, rule, context.covered().stream(), router);
         } else if (lags) {
           Collection<SiteId> sites =
@@ -72,6 +82,13 @@ public final class RulePauser {
         }
       }
     }
+  }
+
+  /** All but the hindmost. To pause that too would keep the keys that wait for it open for good. */
+  private static Stream<SiteId> sitesAhead(EvaluationContext context, LaneRule rule) {
+    long leastBeat = context.allowances().laggingBeat(rule, context.unheard());
+    return context.covered().stream()
+        .filter(site -> context.allowances().watermarkOf(rule, site).beat() > leastBeat);
   }
 
   private static void pause(

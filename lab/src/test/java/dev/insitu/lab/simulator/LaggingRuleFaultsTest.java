@@ -185,6 +185,24 @@ class LaggingRuleFaultsTest {
     assertThat(status("slip").lagMs()).isZero();
   }
 
+  @Test
+  void itCatchesUpThoughTheKeysThatWaitForItFillTheMemory() {
+    stage.world.budgetBytes = 60_000;
+    stage.restartCoordinators();
+    stage.pass(5_000);
+    install(SLIP.replace("10 MINUTES", "10 SECONDS"));
+    throttle(1);
+    stage.save("s0", phones(100), 0, nowMs());
+    stage.pass(1_000);
+    stage.save("s1", IntStream.range(0, 3_000).mapToObj(i -> "+" + i).toList(), 0, nowMs());
+    stage.pass(20_000);
+
+    throttle(3_000);
+    stage.pass(900_000);
+    assertThat(keysOf("slip")).hasSize(3_100);
+    assertThat(status("slip").lagMs()).isZero();
+  }
+
   private void assertLagsFor(long spanMs) {
     for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
       stage.pass(100);
