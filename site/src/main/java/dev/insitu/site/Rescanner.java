@@ -1,7 +1,5 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -93,8 +91,7 @@ final class Rescanner {
 
   private boolean isInDoubt(RuleFilter rule, String key, SavedEvent saved) {
     return saved.countsFor(rule.rule())
-        && (!cache.isSurelyUnder(rule.state(), rule.allowance(), key, saved.event().time())
-            || wasPushedEarlier(rule, cache.find(key), saved));
+        && !cache.isSurelyUnder(rule.state(), rule.allowance(), key, saved.event().time());
   }
 
   private void check(String key, SavedEvent first) {
@@ -110,25 +107,20 @@ final class Rescanner {
       defer(filter, first);
       return;
     }
-    boolean mention = false;
+
     for (Rescan rescan : due) {
       long fromMs = first.event().time();
       for (SavedEvent saved : filter.events().from(fromMs - rescan.rule.rule().withinMs() + 1)) {
         if (rescan.needs(saved)) {
           rescan.markChecked(saved.seq());
           fromMs = Math.min(fromMs, saved.event().time());
-          mention |= wasPushedEarlier(rescan.rule, filter.history(), saved);
         }
       }
       filter.recheckFrom(rescan.rule, fromMs);
       filter.events().measure(rescan.rule.state(), state.closedMs());
     }
     filter.events().from(Time.MAX_TIME).forEach(saved -> slice.charge(saved.event(), dueRules));
-    if (mention) {
-      filter.say(
-          new Statement.Claim(
-              cache.lane().id(), key, Statement.ALL_RULES, Time.MIN_TIME, Level.NONE));
-    }
+
     report.close(filter);
   }
 
@@ -137,28 +129,13 @@ final class Rescanner {
         && dueRules.stream().anyMatch(rule -> GiantKey.is(cache, rule, key, first.event().time()));
   }
 
-  /** The lift also has an event looked at that was pushed before the rule joined. */
   private void defer(KeyFilter filter, SavedEvent saved) {
     for (Rescan rescan : due) {
       RuleFilter rule = rescan.rule;
-      if (saved.countsFor(rule.rule())
-          && (!filter.history().isKnownTo(rule.rule(), saved.seq())
-              || wasPushedEarlier(rule, filter.history(), saved))) {
+      if (saved.countsFor(rule.rule()) && !filter.history().isKnownTo(rule.rule(), saved.seq())) {
         filter.defer(rule, saved.event().time());
       }
     }
-  }
-
-  /**
-   * Events that were pushed before a rule joined count for it, but were never evaluated under it.
-   * An empty claim has them looked at.
-   */
-  private static boolean wasPushedEarlier(
-      RuleFilter rule, @Nullable KeyHistory history, SavedEvent saved) {
-    return history != null
-        && rule.lags()
-        && saved.savedAtMs() <= rule.state().openedMs()
-        && history.isKnownTo(rule.rule(), saved.seq());
   }
 
   private void stop(List<Rescan> some, long seq) {

@@ -18,7 +18,7 @@ final class RuleThrottle {
   private static final double LIVE_SHARE = 2.0 / 3;
 
   private static final double BURST_SECONDS = 2;
-  private static final double GROWTH_PER_SECOND = 1.5;
+  private static final double GROWTH_PER_SECOND = 1.3;
 
   /** The pace never falls under this share of the highest. */
   private static final double LEAST_SHARE = 1.0 / 100;

@@ -26,6 +26,7 @@ final class LaneState {
   private final Map<String, OpenKey> open = new LinkedHashMap<>();
 
   private final DueKeys due = new DueKeys();
+  private final LeftoverEvictor leftovers;
 
   private EvaluationContext context;
 
@@ -43,6 +44,7 @@ final class LaneState {
     this.store = store;
     this.recovered = recovered;
     this.coverage = coverage;
+    this.leftovers = new LeftoverEvictor(this, store);
   }
 
   int id() {
@@ -58,7 +60,15 @@ final class LaneState {
   }
 
   void update(EvaluationContext later) {
+    Lane before = lane();
     context = later;
+    if (before != later.lane()) {
+      leftovers.onChanged(before);
+    }
+  }
+
+  LeftoverEvictor leftovers() {
+    return leftovers;
   }
 
   KeyCoverage coverage() {

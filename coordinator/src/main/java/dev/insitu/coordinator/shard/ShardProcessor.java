@@ -6,6 +6,7 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
@@ -161,17 +162,25 @@ final class ShardProcessor {
     rescanFromMs = Math.min(rescanFromMs, fromMs);
     rescanSinceBeat = Math.min(rescanSinceBeat, sinceBeat);
     progress.onOpened(sinceBeat);
+    List<LaneRule> joining =
+        lanes.values().stream()
+            .flatMap(lane -> lane.lane().members().stream())
+            .filter(rule -> rule.joinsRunningLane() && rule.fromMs() >= rescanFromMs)
+            .toList();
     // Where being at a site is what counts, a few ordinary claims may be a hit of a rule that
     // joins.
     boolean anyKey =
-        lanes.values().stream()
-            .flatMap(lane -> lane.lane().members().stream())
+        joining.stream()
             .anyMatch(
-                rule ->
-                    rule.joinsRunningLane()
-                        && rule.fromMs() >= rescanFromMs
-                        && rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM));
-    rescan = new KeyScan(anyKey ? KeyStateStore.Selection.ALL : KeyStateStore.Selection.NOTABLE);
+                rule -> rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM));
+    // Events that were pushed before it joined count for it, but were never evaluated under it.
+    rescan =
+        new KeyScan(
+            anyKey
+                ? KeyStateStore.Selection.ALL
+                : joining.isEmpty()
+                    ? KeyStateStore.Selection.NOTABLE
+                    : KeyStateStore.Selection.EXPIRABLE);
   }
 
   boolean isRescanning() {
@@ -237,6 +246,7 @@ final class ShardProcessor {
 
   void tick() {
     expireSome();
+    lanes.values().forEach(lane -> lane.leftovers().evictSome());
     evaluators.values().forEach(LaneEvaluator::tick);
     earnWork();
   }

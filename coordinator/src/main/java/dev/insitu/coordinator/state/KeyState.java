@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
 public final class KeyState {
@@ -29,6 +30,9 @@ public final class KeyState {
 
   /** About so many of a site's events stay when most are evicted, and at most one in so many. */
   private static final int KEPT_ON_EVICTION = 32;
+
+  /** Evicting fewer harmless events than this saves less than fetching them might cost. */
+  private static final int LEAST_HARMLESS = 2;
 
   /** What one site has said of the key. */
   public static final class Party {
@@ -262,6 +266,32 @@ public final class KeyState {
     }
     events.trimToSize();
     return bySite.keySet();
+  }
+
+  /**
+   * Evicts the events before an instant, with the terms of the rules that had ended by then, unless
+   * they are few or bring the key near a hit of a rule that goes on.
+   */
+  public void evictIfHarmless(Lane lane, long timeMs) {
+    Span span = Span.from(timeMs - lane.withinMs());
+    if (PushedEvent.indexOf(events(), timeMs) < LEAST_HARMLESS
+        || lane.members().stream()
+            .anyMatch(rule -> rule.untilMs() > timeMs && partOfHit(rule, span) >= WHOLE / 2)) {
+      return;
+    }
+    evictBefore(timeMs);
+    for (Party party : parties) {
+      if (party.knownFromMs >= timeMs) {
+        // A fetch brings the terms back too, before any window that reaches so far is evaluated.
+        List<Terms.OfRule> own = new ArrayList<>(party.terms.own());
+        own.removeIf(terms -> startsAllWindowsBefore(lane.member(terms.rule()), timeMs));
+        party.terms = new Terms(party.terms.shared(), List.copyOf(own));
+      }
+    }
+  }
+
+  private static boolean startsAllWindowsBefore(@Nullable LaneRule rule, long timeMs) {
+    return rule == null || !rule.reads(timeMs + rule.withinMs() - 1) && rule.untilMs() <= timeMs;
   }
 
   /** Drops what no window that is still evaluated can hold. */

@@ -179,6 +179,27 @@ class LaggingRuleTest {
   }
 
   @Test
+  void itsEventsLeaveTheCoordinatorsAfterAWindowAndComeBackForALateOne() {
+    stage.world.sites.get("s0").forEach(member -> member.setMostRulePace(3_000));
+    install(SLIP.replace(">= 1", ">= 5"));
+    List<String> some = newPhones(100);
+    long timeMs = stage.active().nowMs();
+    for (int call = 0; call < 20; call++) {
+      stage.save("s0", some, 0, timeMs + call);
+    }
+    stage.pass(10_000);
+    long held = heldBytes();
+    submit(new Command.DeleteRule("slip", stage.active().nowMs()));
+    stage.pass(660_000);
+    assertThat(heldBytes()).isLessThan(held / 3);
+
+    int alerts = slipped().size();
+    stage.save("s1", List.of("+0"), 0, timeMs + 20);
+    stage.pass(2_000);
+    assertThat(slipped()).hasSize(alerts + 1);
+  }
+
+  @Test
   void replacingItLosesNoMatch() {
     install(SLIP);
     callFor(20, 100);
@@ -228,11 +249,7 @@ class LaggingRuleTest {
     }
 
     assertThat(state("slip")).isEqualTo(State.LAGGING);
-    assertThat(
-            stage.active().coordinator().stats().stream()
-                .mapToLong(ShardStats::totalHeldBytes)
-                .sum())
-        .isLessThan(90_000);
+    assertThat(heldBytes()).isLessThan(90_000);
   }
 
   /** Each second, so many new phones make one harmless call, and a canary makes a match. */
@@ -246,6 +263,12 @@ class LaggingRuleTest {
       assertThat(stage.alerts().stream().filter(alert -> alert.rule().equals("busy")))
           .hasSizeGreaterThanOrEqualTo(canaries - 1);
     }
+  }
+
+  private long heldBytes() {
+    return stage.active().coordinator().stats().stream()
+        .mapToLong(ShardStats::totalHeldBytes)
+        .sum();
   }
 
   private List<String> newPhones(int count) {
