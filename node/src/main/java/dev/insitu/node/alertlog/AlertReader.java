@@ -26,6 +26,9 @@ import java.util.function.Supplier;
 public final class AlertReader implements AutoCloseable {
   private static final int QUICK_BYTES = 16 << 10;
 
+  /** A read that is sure to find more records than this is not even tried with little effort. */
+  private static final int QUICK_RECORDS = 16;
+
   private final RecordLog records;
   private final Supplier<CompletableFuture<?>> barrier;
   private final Set<Read> waiting = ConcurrentHashMap.newKeySet();
@@ -119,6 +122,13 @@ public final class AlertReader implements AutoCloseable {
 
     private void search(boolean inBulk) {
       long end = records.nextOffset();
+      if (!inBulk
+          && filter.rule() == null
+          && filter.key() == null
+          && Math.min(limit, end - offset) > QUICK_RECORDS) {
+        bulk.execute(() -> step(true));
+        return;
+      }
       AlertPage page =
           inBulk
               ? records.read(filter, offset, limit)

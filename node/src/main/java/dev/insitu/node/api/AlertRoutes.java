@@ -34,6 +34,12 @@ final class AlertRoutes {
 
   private final CoordinatorApi coordinator;
   private final RecordJson recordJson;
+  private final SharedReads<Position, Chunk> chunks = new SharedReads<>(Chunk::hasRecords);
+
+  private record Position(AlertFilter filter, long offset) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  private record Chunk(byte[] text, long next, boolean hasRecords) {}
 
   AlertRoutes(CoordinatorApi coordinator) {
     this.coordinator = coordinator;
@@ -107,12 +113,22 @@ final class AlertRoutes {
 
     @Override
     public CompletableFuture<byte[]> get() {
-      return coordinator
-          .records(filter, offset, CHUNK_RECORDS, HEARTBEAT_MS)
-          .thenApply(this::chunk);
+      long from = offset;
+      return chunks
+          .get(
+              new Position(filter, from),
+              () ->
+                  coordinator
+                      .records(filter, from, CHUNK_RECORDS, HEARTBEAT_MS)
+                      .thenApply(page -> chunk(page, from)))
+          .thenApply(
+              chunk -> {
+                offset = chunk.next();
+                return chunk.text();
+              });
     }
 
-    private byte[] chunk(AlertPage page) {
+    private Chunk chunk(AlertPage page, long from) {
       StringBuilder text = new StringBuilder();
       int count = 0;
       for (; count < page.items().size() && text.length() < CHUNK_BYTES; count++) {
@@ -124,10 +140,9 @@ final class AlertRoutes {
       }
       if (count == 0) {
         // An id without data is no event, but a reader who reconnects resumes after it.
-        text.append(page.next() > offset ? "id: " + (page.next() - 1) : ": idle").append("\n\n");
+        text.append(page.next() > from ? "id: " + (page.next() - 1) : ": idle").append("\n\n");
       }
-      offset = page.nextAfter(count);
-      return text.toString().getBytes(UTF_8);
+      return new Chunk(text.toString().getBytes(UTF_8), page.nextAfter(count), count > 0);
     }
   }
 }
