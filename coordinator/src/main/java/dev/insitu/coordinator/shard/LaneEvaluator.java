@@ -3,17 +3,14 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
-import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.WorkBudget;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,23 +32,18 @@ final class LaneEvaluator {
 
   private static final long UNITS_PER_RULE = 200;
 
-  /** A deleted rule still answers for its windows. A gap stands for a verdict that takes longer. */
-  private static final long DELETED_RULE_PATIENCE_MS = 10_000;
-
   final LaneState state;
 
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Map<String, Long> workByRule;
-  private final ClaimRebalancer rebalancer;
+  private final SiteRequests requests;
+  private final DeletedRuleGaps deletedRules;
   private final ProposedAlerts proposals;
   private final DecidedFloods floods = new DecidedFloods();
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
-
-  /** By the id of the rule, the pulls that pushed events have called for. */
-  private final Map<Integer, Long> pulls = new HashMap<>();
 
   LaneEvaluator(
       LaneState state,
@@ -63,14 +55,14 @@ final class LaneEvaluator {
     this.environment = environment;
     this.shard = shard;
     this.workByRule = workByRule;
-    this.rebalancer = new ClaimRebalancer(environment.output());
+    this.requests = new SiteRequests(state, environment.output());
+    this.deletedRules = new DeletedRuleGaps(state, environment);
     this.proposals = new ProposedAlerts(state, environment);
     this.lanes = lanes;
   }
 
   Map<Integer, Long> pulls() {
-    pulls.keySet().removeIf(id -> state.lane().member(id) == null);
-    return Map.copyOf(pulls);
+    return requests.pulls();
   }
 
   void collectWaits(Map<String, Wait> byRule) {
@@ -123,42 +115,13 @@ final class LaneEvaluator {
   void wakeWaiting() {
     EvaluationContext context = state.context();
     for (OpenKey key : state.openKeys()) {
-      if (key.abandonBackground(costly -> isAbandoned(costly) && isCoveredByGaps(key, costly))) {
+      if (key.abandonBackground(costly -> deletedRules.mayGiveUp(key, costly))) {
         state.wake(key);
       }
       if (key.waiting != null && !key.awaitsLookup && key.mayGoOn(context)) {
         state.wake(key);
       }
     }
-  }
-
-  private boolean isAbandoned(OpenKey.Background costly) {
-    return state.context().nowMs() - costly.sinceMs > DELETED_RULE_PATIENCE_MS
-        && costly.member.untilMs() < Time.MAX_TIME
-        && environment.alertLog().rules().stream()
-            .noneMatch(known -> known.rule().name().equals(costly.ruleName()));
-  }
-
-  /**
-   * Whether the log has a gap for these windows at each site that may take part. If not, it
-   * proposes one. The bounds are rough, so that the rule's other keys mostly need no further gap.
-   */
-  private boolean isCoveredByGaps(OpenKey key, OpenKey.Background costly) {
-    if (costly.gapTicket != null && !costly.gapTicket.isDone()) {
-      return false;
-    }
-    long fromMs = owedFromMs(key.state, costly.ends.hull(costly.deferred)) & -Time.COARSE_GRAIN_MS;
-    long untilMs = costly.member.untilMs();
-    boolean covered = true;
-    for (KeyState.Party party : key.state.parties()) {
-      String site = party.site.name();
-      if (party.contributes() && !environment.alertLog().hasGap(site, fromMs, untilMs)) {
-        Command.Gap gap = new Command.Gap(site, fromMs, untilMs, state.context().nowMs());
-        costly.gapTicket = environment.proposer().propose(gap);
-        covered = false;
-      }
-    }
-    return covered;
   }
 
   void tick() {
@@ -390,38 +353,14 @@ final class LaneEvaluator {
     }
     if (key.pending != null && decision.pending() != null) {
       for (SiteId site : context.unheard()) {
-        environment.output().accept(new ShardOutput.Owed(site, owedFromMs(key.state, key.pending)));
+        environment
+            .output()
+            .accept(new ShardOutput.Owed(site, state.owedFromMs(key.state, key.pending)));
       }
       state.recordPending(key.state, key.pending);
     }
     key.backlog.note(input, decision, environment, context);
-
-    PullPlan plan = decision.pull();
-    plan = plan != null && key.backlog.isPaused() ? plan.sparingUnlimited() : plan;
-    if (plan != null && key.backlog.beginFetching(plan, context)) {
-      state.wake(key);
-    }
-    PullRound pull = key.pulls.get(rule.id());
-    if (plan != null && (pull == null || !pull.serves(plan, context))) {
-      pull = new PullRound(key.state, rule, plan, pull, context, environment.output());
-      key.pulls.put(rule.id(), pull);
-      // Claims alone call for pulls that allowances would have spared, and not spread.
-      pulls.merge(
-          rule.id(),
-          input.key().events().size() > 1 && !plan.sparesUnlimited() ? 1L : 0,
-          Long::sum);
-    } else if (plan == null && !decision.cutShort()) {
-      // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
-      key.pulls.remove(rule.id());
-    }
-    if (pull != null) {
-      pull.settlesAll =
-          !decision.needsBeat() && decision.pending() == null && key.proposed.isEmpty();
-    }
-    if (key.proposed.stream().noneMatch(alert -> alert.rule().equals(rule.rule().name()))
-        && (plan == null || !plan.urgent())) {
-      rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
-    }
+    requests.follow(key, input, decision);
   }
 
   /**
@@ -434,18 +373,6 @@ final class LaneEvaluator {
         .mapToLong(PushedEvent::savedBeat)
         .filter(beat -> beat > asOfBeat)
         .reduce(OpenKey.NO_BEAT, Math::min);
-  }
-
-  /**
-   * Ends that begin at the horizon were opened from the beginning of time, and not by an event
-   * there.
-   */
-  private long owedFromMs(KeyState key, Span pending) {
-    if (pending.firstMs() > state.context().horizonMs()) {
-      return pending.firstMs();
-    }
-    int first = PushedEvent.indexOf(key.events(), pending.firstMs());
-    return first < key.events().size() ? key.events().get(first).timeMs() : state.context().nowMs();
   }
 
   private boolean takeRecheckIfDue(OpenKey key) {
@@ -461,7 +388,7 @@ final class LaneEvaluator {
     if (takeRecheckIfDue(key)) {
       state.wake(key);
     } else if (key.openFromMs() == Time.MAX_TIME) {
-      rebalancer.shrinkClaims(key.state, state.context());
+      requests.onDecided(key);
       state.close(key);
     }
     if (key.waiting == null && key.fresh == null && key.background.isEmpty()) {
@@ -483,14 +410,7 @@ final class LaneEvaluator {
         environment.output().accept(new ShardOutput.Owed(party.site, key.waiting.firstMs()));
       }
     }
-    Span ends = Span.hull(key.fresh, Span.hull(key.waiting, key.pending));
-    key.fresh = null;
-    key.waiting = null;
-    key.pending = null;
-    key.needsBeat = false;
-    key.needsWatermark = false;
-    key.awaitedBeats.clear();
-    key.forgetAnsweredProposals();
+    Span ends = key.takeUndecided();
 
     ends = ends == null ? null : ends.within(context.horizonMs(), Time.MAX_TIME - 1);
     return ends == null || ends.isEmpty() ? null : ends;

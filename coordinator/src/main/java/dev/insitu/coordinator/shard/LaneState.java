@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Lane;
@@ -198,6 +199,18 @@ final class LaneState {
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     reopen(key, ends);
     return key;
+  }
+
+  /**
+   * Ends that begin at the horizon were opened from the beginning of time, and not by an event
+   * there.
+   */
+  long owedFromMs(KeyState key, Span pending) {
+    if (pending.firstMs() > context.horizonMs()) {
+      return pending.firstMs();
+    }
+    int first = PushedEvent.indexOf(key.events(), pending.firstMs());
+    return first < key.events().size() ? key.events().get(first).timeMs() : context.nowMs();
   }
 
   Span endsHolding(long timeMs) {

@@ -139,8 +139,21 @@ final class OpenKey {
     this.backlog = new KeyBacklog(state);
   }
 
+  /** Hands over the ends that an evaluation is to decide, and forgets what they waited for. */
+  @Nullable Span takeUndecided() {
+    Span ends = Span.hull(fresh, Span.hull(waiting, pending));
+    fresh = null;
+    waiting = null;
+    pending = null;
+    needsBeat = false;
+    needsWatermark = false;
+    awaitedBeats.clear();
+    forgetAnsweredProposals();
+    return ends;
+  }
+
   /** An evaluation in the background may count on an alert that was lost, so it is done again. */
-  void forgetAnsweredProposals() {
+  private void forgetAnsweredProposals() {
     for (Iterator<Proposed> each = proposed.iterator(); each.hasNext(); ) {
       Proposed alert = each.next();
       if (alert.ticket().isDone()) {

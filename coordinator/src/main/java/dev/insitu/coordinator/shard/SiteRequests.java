@@ -1,0 +1,67 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.protocol.LaneRule;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends the sites what the decisions of one lane in one shard call for. */
+final class SiteRequests {
+  private final LaneState state;
+  private final Consumer<ShardOutput> output;
+  private final ClaimRebalancer rebalancer;
+
+  /** By the id of the rule, the pulls that pushed events have called for. */
+  private final Map<Integer, Long> pulls = new HashMap<>();
+
+  SiteRequests(LaneState state, Consumer<ShardOutput> output) {
+    this.state = state;
+    this.output = output;
+    this.rebalancer = new ClaimRebalancer(output);
+  }
+
+  Map<Integer, Long> pulls() {
+    pulls.keySet().removeIf(id -> state.lane().member(id) == null);
+    return Map.copyOf(pulls);
+  }
+
+  /** Begins, keeps or ends the rule's round of pulls for the key. */
+  void follow(OpenKey key, KeyEvaluation.Input input, Decision decision) {
+    EvaluationContext context = state.context();
+    LaneRule rule = input.key().rule();
+    PullPlan plan = decision.pull();
+    plan = plan != null && key.backlog.isPaused() ? plan.sparingUnlimited() : plan;
+    if (plan != null && key.backlog.beginFetching(plan, context)) {
+      state.wake(key);
+    }
+    PullRound pull = key.pulls.get(rule.id());
+    if (plan != null && (pull == null || !pull.serves(plan, context))) {
+      pull = new PullRound(key.state, rule, plan, pull, context, output);
+      key.pulls.put(rule.id(), pull);
+      // Claims alone call for pulls that allowances would have spared, and not spread.
+      pulls.merge(
+          rule.id(),
+          input.key().events().size() > 1 && !plan.sparesUnlimited() ? 1L : 0,
+          Long::sum);
+    } else if (plan == null && !decision.cutShort()) {
+      // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
+      key.pulls.remove(rule.id());
+    }
+    if (pull != null) {
+      pull.settlesAll =
+          !decision.needsBeat() && decision.pending() == null && key.proposed.isEmpty();
+    }
+    if (key.proposed.stream().noneMatch(alert -> alert.rule().equals(rule.rule().name()))
+        && (plan == null || !plan.urgent())) {
+      rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
+    }
+  }
+
+  void onDecided(OpenKey key) {
+    rebalancer.shrinkClaims(key.state, state.context());
+  }
+}
