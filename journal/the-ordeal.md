@@ -215,6 +215,32 @@ Four of the other 1,423 were late. That is too few seeds to show a change from t
 - 11000246, 11000301 and 1011000179 were late by 13 to 183 ms, after several faults or a flapping site and a new member.
 - 1011000229 was late by 0.7 s, and is mended. A rule's new version waited for its old one, in another lane, and looked again only at the next beat, when the old one was busy anew. The old lane now wakes it.
 
+## With rules that lag
+
+In one run of three, and in two long runs of three, some sites are throttled to between a hundredth and a few times their rate of batches, and an operator adds,
+replaces and deletes rules that need many events (`LaggingRules`). A version is excused from the 2 s only if a throttle at one of its sites began in its first hour, and only until
+20 s after that throttle (`Lags`). The rules that a cluster starts with are never excused. A gap needs a cause, an alert that waits for 10 s must show as lag, and no match may be called clear.
+
+About a third of the first seeds failed. These were the causes, and `LaggingRuleFaultsTest` has a case for each. The last four came from reading the code.
+
+| what went wrong | what we changed |
+| --- | --- |
+| A site that returned stayed unheard for up to 55 s, for all rules, while it prepared one. | It waits 2 s at most. After that the one rule lags at all sites. |
+| A change of filter made an old rule count as new, so that it could lag. | Its age is its version's, and it catches up at a pace that other rules can't lower. |
+| A deleted rule was given up as soon as a site returned with a backlog. | It must have been seen to lag for 10 s. |
+| A lag went unshown for a moment after an activation or a change of leader. | The next version takes it over, and it is cleared after 5 s. |
+| Pulls that waited, and a replaced version's backlog, did not show as lag. | A watermark passes no waiting pull, and all versions count. |
+| A match that expired behind another site's watermark got no gap after a takeover, and a short absence got a false one. | All of a lagging rule's sites are settled no further than it. |
+| Keys that waited for the hindmost site filled the memory, for which that site was paused for good. | It is not paused while many keys are open. |
+| A rule that had moved to another lane waited for a lagging rule of its old one. | Only its own earlier version holds it up. |
+
+We then ran about 600 short seeds and 88 long ones with such rules, from 12,000,000 and from 1,012,000,000, on several builds. None had a false or double alert.
+Two were late, by 39 and 566 ms, where two faults came within a second. In 1012001944, windows of a key that is too large expired without a gap while a site was away. It fails without throttles too.
+`tools/planted-bugs` has six bugs of lagging rules, and the first 60 seeds catch each.
+
+Three failures were the new checks' own. A rule's gap may end where its filter changed, and a flooding key's wait is no lag of its rule. And after a takeover during a lag,
+a site's gap may reach back before the lagging rule began: the new owner knows only how old the unsettled events are. To be exact there, the log would have to say why a site is unsettled.
+
 ## What it could not see
 
 The simulator charges nothing for processor time. On real machines a coordinator that was slow to take in
