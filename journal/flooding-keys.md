@@ -42,6 +42,7 @@ at most 84 MB, and 0.3 MB a minute after the flood. No ordinary alert was late. 
 
 The ordeal lowers the limits in three seeds of sixteen (`KeyFloods`). In about 450 such seeds every match had its alert or a gap. We first held flooding keys
 to the 2 s there as well. That was wrong, since a lift costs a round of pulls that a push does not, so they now get a second more where pulls are not paced.
+The checker grants that only once a single site has saved more than a burst of the key, since no key can flood before.
 
 A flood of 120,000 matches of different keys is no worse for it. On that machine 4 and 5 of about 140 ordinary alerts were late, the slowest taking 2.9 s, against 3 of 122 and 2.6 s before the change.
 

@@ -37,7 +37,7 @@ final class DeadlineCheck {
           for (Seen seen : records) {
             List<Saved> window = evidence.window(key, seen.alert().endMs());
             long completedMs =
-                seen.alert().revision() || evidence.allowedDelayMs(key) > 0
+                seen.alert().revision() || evidence.allowedDelayMs(key, seen.atMs()) > 0
                     ? Time.MAX_TIME
                     : completedMs(window);
             if (completedMs < Time.MAX_TIME && excuse(window, completedMs, seen.atMs()).isEmpty()) {
@@ -72,7 +72,9 @@ final class DeadlineCheck {
       long owedBeforeMs =
           owedBeforeMs(
               window,
-              seenMs < Time.MAX_TIME ? seenMs - evidence.allowedDelayMs(key) : evidence.endMs);
+              seenMs < Time.MAX_TIME
+                  ? seenMs - evidence.allowedDelayMs(key, seenMs)
+                  : evidence.endMs);
       if (openedMs(window) < owedBeforeMs
           && sliding.isHit()
           && isHitBy(window, owedBeforeMs - 1)
@@ -123,7 +125,8 @@ final class DeadlineCheck {
 
   /**
    * Returns false if the hit grew too old in an outage, and a gap record owns up to that. It is
-   * then owed no alert, so a later hit's alert that happens to stand for it is not late.
+   * then owed no alert, so a later hit's alert that happens to stand for it is not late, unless it
+   * was overdue before the outage began.
    */
   private boolean reportUnlessExpired(
       String key, List<Saved> window, long seenMs, boolean hasOwnAlert, List<Violation> found) {
@@ -135,7 +138,15 @@ final class DeadlineCheck {
             .filter(it -> it.recoveredMs() > Math.max(completedMs, endMs + Time.LATEST_MS))
             .filter(it -> it.fromMs() <= endMs + Time.EVALUATED_MS && delays(it, window))
             .toList();
-    if (!hasOwnAlert && outages.stream().anyMatch(outage -> hasGap(outage, window, endMs))) {
+    if (!hasOwnAlert
+        && outages.stream()
+            .filter(
+                it ->
+                    seenMs == Time.MAX_TIME
+                        || completedMs
+                            >= owedBeforeMs(
+                                window, it.fromMs() - evidence.allowedDelayMs(key, it.fromMs())))
+            .anyMatch(outage -> hasGap(outage, window, endMs))) {
       return false;
     } else if (seenMs < Time.MAX_TIME) {
       String detail =

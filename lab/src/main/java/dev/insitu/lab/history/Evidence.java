@@ -8,6 +8,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.site.SavedEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,8 +53,8 @@ final class Evidence {
 
   private final History history;
 
-  /** Of all events, since a key that floods for one rule does so for its whole lane. */
-  private final Map<String, Integer> countByKey = new HashMap<>();
+  /** From when each key may be a flood. All its events count, since it floods its whole lane. */
+  private final Map<String, Long> floodedMs = new HashMap<>();
 
   Evidence(History history, Term term, List<Sighting> log, long endMs) {
     this.term = term;
@@ -64,12 +65,14 @@ final class Evidence {
     this.hindrances = Stream.concat(faults.stream(), lags.stream()).toList();
     this.endMs = endMs;
     this.history = history;
-    history.saved.forEach(
-        (source, events) -> {
-          if (source.stream().equals(rule.stream().name())) {
-            events.forEach(this::file);
-          }
-        });
+    List<List<Saved>> bySite =
+        history.saved.entrySet().stream()
+            .filter(source -> source.getKey().stream().equals(rule.stream().name()))
+            .map(Map.Entry::getValue)
+            .toList();
+    bySite.forEach(events -> events.forEach(this::file));
+    bySite.forEach(events -> noteFloods(events.stream(), history.floodEvents));
+    noteFloods(bySite.stream().flatMap(List::stream), history.overflowEvents);
     eventsByKey.values().forEach(events -> events.sort(Comparator.comparingLong(Saved::timeMs)));
     for (Sighting sighting : log) {
       if (sighting.record() instanceof Command.Gap gap) {
@@ -117,15 +120,15 @@ final class Evidence {
         countUpTo(events, windowEndMs - rule.withinMs()), countUpTo(events, windowEndMs));
   }
 
-  /** How much later than others the key's alerts may come. */
-  long allowedDelayMs(String key) {
-    return countByKey.getOrDefault(key, 0) > history.floodEvents ? history.floodDelayMs : 0;
+  /** How much later than others an alert of the key may be, if it is seen at this instant. */
+  long allowedDelayMs(String key, long seenMs) {
+    return floodedMs.getOrDefault(key, Time.MAX_TIME) <= seenMs ? history.floodDelayMs : 0;
   }
 
   /** Whether a gap record stands for this window of a flooding key. */
   boolean hasFloodGap(String key, long windowEndMs) {
     return history.allowsFloodGaps()
-        && allowedDelayMs(key) > 0
+        && floodedMs.containsKey(key)
         && gaps.stream()
             .anyMatch(gap -> gap.fromMs() <= windowEndMs && windowEndMs <= gap.untilMs());
   }
@@ -134,11 +137,27 @@ final class Evidence {
     return window.stream().filter(chosen).map(it -> it.saved().event()).toList();
   }
 
+  /** Notes when each key first had more than so many of these events. */
+  private void noteFloods(Stream<Saved> events, int most) {
+    if (most == Integer.MAX_VALUE) {
+      return;
+    }
+    Map<String, Integer> counts = new HashMap<>();
+    events
+        .map(Saved::saved)
+        .filter(saved -> rule.hasKey(saved.event()))
+        .sorted(Comparator.comparingLong(SavedEvent::savedAtMs))
+        .forEachOrdered(
+            saved -> {
+              String key = rule.keyOf(saved.event());
+              if (counts.merge(key, 1, Integer::sum) > most) {
+                floodedMs.merge(key, saved.savedAtMs(), Math::min);
+              }
+            });
+  }
+
   private void file(Saved saved) {
     Event event = saved.saved().event();
-    if (history.floodEvents < Integer.MAX_VALUE && rule.hasKey(event)) {
-      countByKey.merge(rule.keyOf(event), 1, Integer::sum);
-    }
     if (reference.isRelevant(event)) {
       eventsByKey.computeIfAbsent(rule.keyOf(event), unused -> new ArrayList<>(2)).add(saved);
     }

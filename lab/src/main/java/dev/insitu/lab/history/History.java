@@ -65,8 +65,11 @@ public final class History {
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
   final List<KeyAnswer> keyAnswers = new ArrayList<>();
 
-  /** A key with more events than this may be delayed. Unless it is lowered, no key may. */
+  /** A key with more events at one site may be delayed. Unless it is lowered, no key may. */
   int floodEvents = Integer.MAX_VALUE;
+
+  /** So may one with more events at all sites together. */
+  int overflowEvents = Integer.MAX_VALUE;
 
   long floodDelayMs;
 
@@ -126,12 +129,17 @@ public final class History {
   }
 
   /**
-   * The alerts of a key with more events may come so much later than others. If that is over an
-   * hour, a gap record may stand in for them.
+   * Once one site has saved more events of a key, its alerts may come so much later than others. If
+   * that is over an hour, a gap record may stand in for them.
    */
   public synchronized void keysFloodAbove(int events, long delayMs) {
     floodEvents = events;
     floodDelayMs = delayMs;
+  }
+
+  /** The same holds for a key with more events in all, as a coordinator has no room for them. */
+  public synchronized void keysOverflowAbove(int events) {
+    overflowEvents = events;
   }
 
   boolean allowsFloodGaps() {

@@ -53,7 +53,7 @@ final class LagStatusCheck {
     denials.stream()
         .filter(
             it ->
-                completedMs + NOTICE_MS + evidence.allowedDelayMs(seen.alert().key())
+                completedMs + NOTICE_MS + evidence.allowedDelayMs(seen.alert().key(), seen.atMs())
                     <= it.askedMs())
         .filter(it -> it.askedMs() + Fault.DEADLINE_MS <= seen.atMs())
         .findFirst()

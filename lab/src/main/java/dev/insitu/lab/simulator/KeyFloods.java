@@ -68,6 +68,10 @@ final class KeyFloods {
       world.floodLimits = new FloodLimits(burst, random.nextInt(16, 128));
       world.eventsOfOneKey = random.nextBoolean() ? random.nextInt(2 * burst + 2, 400) : 0;
       history.keysFloodAbove(burst, 2 * Time.KEPT_MS);
+      if (world.eventsOfOneKey > 0) {
+        // A coordinator takes a key for large from half of its limit on.
+        history.keysOverflowAbove(world.eventsOfOneKey / 2 - 1);
+      }
     }
   }
 

@@ -58,22 +58,27 @@ class CheckerTest {
   @Test
   void letsOnlyAFloodingKeyBeLate() {
     publish(alert, 13_000);
+    history.keysFloodAbove(1, 1_000);
+    assertThat(broken()).as("one event at each site").containsExactly(Kind.LATE);
+    saveOldCall("s0", 14_000);
+    assertThat(broken()).as("a flood after the alert").containsExactly(Kind.LATE);
+    saveOldCall("s1", 10_000);
+    assertThat(broken()).isEmpty();
     history.keysFloodAbove(2, 1_000);
     assertThat(broken()).containsExactly(Kind.LATE);
     history.keysFloodAbove(1, 500);
     assertThat(broken()).containsExactly(Kind.LATE);
-    history.keysFloodAbove(1, 1_000);
-    assertThat(broken()).isEmpty();
   }
 
   @Test
   void wantsAGapForAFloodingKeysMatchThatHasNoAlert() {
     history.keysFloodAbove(1, 2 * HOUR_MS);
+    history.keysOverflowAbove(1);
     publish(new Command.Gap("s0", 10_001, 20_000, HOUR_MS), HOUR_MS);
     assertThat(broken()).containsExactly(Kind.MISSED);
     publish(new Command.Gap("s0", 0, 20_000, HOUR_MS), HOUR_MS);
     assertThat(broken()).isEmpty();
-    history.keysFloodAbove(2, 2 * HOUR_MS);
+    history.keysOverflowAbove(2);
     assertThat(broken()).containsExactly(Kind.MISSED);
   }
 
@@ -324,6 +329,15 @@ class CheckerTest {
   }
 
   @Test
+  void takesNoLaterOutageAsAnExcuseForAHitThatWasAlreadyOverdue() {
+    history.saved("calls", List.of(event("s2", 0, 60_000)), 60_010);
+    publish(alert(false, 60_000, 0.972, 60_500), 60_700);
+    fault(Fault.Kind.SITE_CUT, "s0", 100_000, 2 * HOUR_MS);
+    publish(new Command.Gap("s0", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.LATE);
+  }
+
+  @Test
   void takesNoGapRecordInPlaceOfARecentAlert() {
     fault(Fault.Kind.SITE_CUT, "s0", 5_000, 20_000);
     publish(new Command.Gap("s0", 5_000, 20_000, 21_000), 21_000);
@@ -445,6 +459,12 @@ class CheckerTest {
     offset = 0;
     history.ruleActivated(history.terms.remove(0).rule(), 1, 5_000);
     fault(Fault.Kind.THROTTLE, "s2", 0, untilMs);
+  }
+
+  /** The site's second event of the key, which is in no window with the others. */
+  private void saveOldCall(String site, long savedMs) {
+    long timeMs = -savedMs * 100;
+    history.saved("calls", List.of(new SavedEvent(1, savedMs, call(site, timeMs))), savedMs);
   }
 
   private static SavedEvent event(String site, long seq, long timeMs) {
