@@ -10,7 +10,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The stall that was no change of lane](changing-lanes.md).
 
 **Bytes on the wire**
-- [Teams and the beat](teams-and-takeover.md), [what a standby needed](standbys.md), and [recovery from an empty start](recovery-from-empty.md), which replaced the standbys.
+- [Teams and the beat](teams-and-takeover.md), [what a standby needed](standbys.md), and [recovery from an empty start](recovery-from-empty.md), which replaced the standbys. [Profiling its takeovers](takeovers-profiled.md) on real machines.
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
 - [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
 - [Beats as datagrams](datagram-beats.md).

@@ -75,6 +75,7 @@ All six coordinators ended with the same 7,322 alerts, each id once. The delays 
 
 The location's loss cost a site about 1.4 MB above the storm's rate in the next two minutes, with the hot number's share. The last row is unexplained. The coordinators' cores were full, and one logged that keys waited for processor time.
 The hot number and the lost sites were both absent from the runs by hand, whose repeated kills took at most 3.1 s. We would profile those two first: each new owner fetches the hot key anew, and each lost site has its events logged and its windows kept pending.
+[We since have](takeovers-profiled.md). It was the lost sites and the compiler, and not the hot number.
 
 ## What reviews found
 
