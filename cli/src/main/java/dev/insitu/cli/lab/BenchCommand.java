@@ -9,7 +9,9 @@ import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.Script;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -72,6 +74,12 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--outage", paramLabel = "SECONDS", description = "How long a fault lasts.")
   long outageSeconds = 5;
 
+  @Option(names = "--put", paramLabel = "FILE", description = "Puts these rules while measuring.")
+  @Nullable Path newRules;
+
+  @Option(names = "--put-every", paramLabel = "MS", description = "The time between two puts.")
+  long putEveryMs = 500;
+
   @Option(names = "--json", description = "Prints the figures as JSON.")
   boolean json;
 
@@ -90,7 +98,13 @@ public final class BenchCommand implements Callable<Integer> {
         harms == null ? FaultPlan.NONE : new FaultPlan(harms, aim, trials, outageSeconds * 1000);
     Bench.Spec spec =
         new Bench.Spec(
-            traffic(cluster), historySeconds * 1000, warmUpSeconds * 1000, seconds * 1000, faults);
+            traffic(cluster),
+            historySeconds * 1000,
+            warmUpSeconds * 1000,
+            seconds * 1000,
+            faults,
+            newRules == null ? List.of() : Script.parse(Files.readString(newRules)).rules(),
+            putEveryMs);
     BenchReport report = Bench.run(cluster, spec, System.err::println);
     System.out.println(json ? report.toJson() : report.toText());
     return report.violations().isEmpty() ? 0 : Failures.FAILED;

@@ -50,12 +50,23 @@ public final class RulebooksCommand implements Callable<Integer> {
       description = "Only writes the rulebooks there, as 0.sql, 1.sql and so on.")
   @Nullable Path folder;
 
+  @Option(names = "--print", paramLabel = "N", description = "Only prints one file of N rules.")
+  @Nullable Integer printed;
+
   @Mixin TrafficOptions options;
 
   @Mixin SimulationRuns simulations;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (printed != null) {
+      command
+          .commandLine()
+          .getOut()
+          .print(CarrierRules.file(CarrierRules.of(options.seed, printed)));
+      command.commandLine().getOut().flush();
+      return 0;
+    }
     RulebookCheck check =
         new RulebookCheck(
             options.adjust(options.usual(scenario, sites, phones, minutes * 60_000L)), count);

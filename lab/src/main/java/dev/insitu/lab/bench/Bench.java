@@ -13,6 +13,7 @@ import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.rules.Rule;
 import dev.insitu.site.SavedEvent;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,9 +40,21 @@ public final class Bench {
    * @param historyMs how much is loaded at once, as the recent past
    * @param warmUpMs how much is played before measuring
    * @param measuredMs how much is measured, unless the faults ask for a number of trials
+   * @param newRules put while measuring. The measured time begins to count once all are live.
    */
   public record Spec(
-      TrafficSpec traffic, long historyMs, long warmUpMs, long measuredMs, FaultPlan faults) {}
+      TrafficSpec traffic,
+      long historyMs,
+      long warmUpMs,
+      long measuredMs,
+      FaultPlan faults,
+      List<Rule> newRules,
+      long putEveryMs) {
+    public Spec(
+        TrafficSpec traffic, long historyMs, long warmUpMs, long measuredMs, FaultPlan faults) {
+      this(traffic, historyMs, warmUpMs, measuredMs, faults, List.of(), 0);
+    }
+  }
 
   private final LocalCluster cluster;
   private final Spec spec;
@@ -85,23 +98,33 @@ public final class Bench {
     Meter meter = new Meter(cluster, client);
     cluster.resetTraffic();
     measure(true);
+    SiteGauges gauges = new SiteGauges(client);
+    crew.start(gauges);
+    RulePutter putter = new RulePutter(client, history);
+    putter.putAll(spec.newRules(), spec.putEveryMs());
     int faults = 0;
-    if (spec.faults().harms().isEmpty()) {
-      crew.sleep(spec.measuredMs());
-    } else {
+    if (!spec.faults().harms().isEmpty()) {
       faults =
           new Saboteur(cluster, client, history, meter, spec.faults(), spec.traffic().seed())
               .run(Clock.nowMs() + spec.measuredMs(), progress);
+    } else if (spec.newRules().isEmpty()) {
+      crew.sleep(spec.measuredMs());
+    } else {
+      putter.watchUntil(Clock.nowMs() + spec.measuredMs());
     }
     Traffic traffic = cluster.traffic();
     measure(false);
     meter.readAll();
+    BenchReport.SiteMembers members =
+        gauges.report(
+            (double) meter.most(reading -> reading.atSite() ? reading.cpuMs() : 0)
+                / traffic.elapsedMs());
     load.stop();
 
     crew.sleep(DRAIN_MS);
     progress.accept("reading the events back, and checking");
     readBack(crew);
-    return report(traffic, meter, faults, check(crew, readers));
+    return report(traffic, meter, members, putter.report(), faults, check(crew, readers));
   }
 
   private void requireFresh() throws IOException, InterruptedException {
@@ -178,7 +201,12 @@ public final class Bench {
   }
 
   private synchronized BenchReport report(
-      Traffic traffic, Meter meter, int faults, Checker.Verdict verdict) {
+      Traffic traffic,
+      Meter meter,
+      BenchReport.SiteMembers members,
+      BenchReport.NewRules newRules,
+      int faults,
+      Checker.Verdict verdict) {
     List<String> sites = client.sites();
     long siteLinkBytes =
         traffic.flows().stream()
@@ -210,6 +238,8 @@ public final class Bench {
         siteCpuMs / elapsedMs,
         (cpuMs - siteCpuMs) / elapsedMs,
         meter.most(reading -> reading.atSite() ? 0 : reading.cpuMs()) / elapsedMs,
+        members,
+        newRules,
         faults,
         savedEvents,
         verdict.alerts(),

@@ -26,6 +26,8 @@ public record BenchReport(
     double siteCores,
     double coordinatorCores,
     double busiestCoordinatorCores,
+    SiteMembers siteMembers,
+    NewRules newRules,
     int faults,
     long checkedEvents,
     int checkedAlerts,
@@ -36,6 +38,31 @@ public record BenchReport(
   /** Bytes are counted outside the nodes, TLS and TCP/IP headers included. */
   public record PerThousand(
       double bytes, double siteLinkBytes, double coordinatorBytes, double records, double frames) {}
+
+  /** The highest figures of any member of a site, and the batches that all of them gave 429. */
+  public record SiteMembers(
+      double cores, long heapBytes, long heldBytes, long longestTaskMs, long refusedBatches) {
+    @Override
+    public String toString() {
+      return "at most %.2f cores, %,d MB of heap (%,d in the cache), and %,d ms for one task; %,d batches refused"
+          .formatted(cores, heapBytes >> 20, heldBytes >> 20, longestTaskMs, refusedBatches);
+    }
+  }
+
+  /**
+   * The rules that were put during the run.
+   *
+   * @param longestLagMs the most time that one rule spent lagging
+   */
+  public record NewRules(Latency preparationMs, int refused, int lagged, long longestLagMs) {
+    @Override
+    public String toString() {
+      return preparationMs.samples() + refused == 0
+          ? "none"
+          : "live after %s; %d refused; %d lagged, for at most %,d ms"
+              .formatted(preparationMs, refused, lagged, longestLagMs);
+    }
+  }
 
   public record Latency(long samples, long p50, long p99, long max) {
     public static Latency of(Histogram waitsMs) {
@@ -79,6 +106,8 @@ public record BenchReport(
         alerts            %s
         processor         %,.0f events a core-second (sites %.2f cores, coordinators %.2f)
                           the busiest coordinator %.3f cores
+        a site's member   %s
+        new rules         %s
         checked           %,d events and %,d alerts against the reference: %s"""
             .formatted(
                 events,
@@ -100,6 +129,8 @@ public record BenchReport(
                 siteCores,
                 coordinatorCores,
                 busiestCoordinatorCores,
+                siteMembers,
+                newRules,
                 checkedEvents,
                 checkedAlerts,
                 violations.isEmpty()

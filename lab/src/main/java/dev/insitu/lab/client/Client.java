@@ -100,6 +100,11 @@ public final class Client {
       return insist(path, READ_LIMIT_MS, request -> request);
     }
 
+    public JsonNode put(String path, String text) throws IOException, InterruptedException {
+      return insist(
+          path, READ_LIMIT_MS, request -> request.PUT(HttpRequest.BodyPublishers.ofString(text)));
+    }
+
     /** Tries the members in turn, and is twice as patient after each round. */
     JsonNode insist(String path, long firstLimitMs, UnaryOperator<HttpRequest.Builder> complete)
         throws IOException, InterruptedException {

@@ -44,11 +44,30 @@ public record Metrics(List<String> lines) {
     return sum("insitu_link_received_datagram_bytes_total");
   }
 
+  public long heapBytes() {
+    return sum("insitu_heap_used_bytes");
+  }
+
+  public long siteHeldBytes() {
+    return sum("insitu_site_held_bytes");
+  }
+
+  public long refusedBatches() {
+    return sum("insitu_site_refused_batches_total");
+  }
+
+  public long longestTaskMs() {
+    return Math.round(1000 * exactSum("insitu_longest_task_seconds"));
+  }
+
   private long sum(String series) {
-    return (long)
-        lines.stream()
-            .filter(line -> line.startsWith(series))
-            .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-            .sum();
+    return (long) exactSum(series);
+  }
+
+  private double exactSum(String series) {
+    return lines.stream()
+        .filter(line -> line.startsWith(series))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
   }
 }

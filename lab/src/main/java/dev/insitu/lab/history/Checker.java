@@ -77,8 +77,9 @@ public final class Checker {
       }
     }
     List<Delay> delays = new ArrayList<>();
+    KeyedEvents events = new KeyedEvents(history);
     for (Term term : history.terms) {
-      Evidence evidence = new Evidence(history, term, log, endMs);
+      Evidence evidence = new Evidence(history, events, term, log, endMs);
       new TruthCheck(evidence, violations).run();
       DeadlineCheck deadlines = new DeadlineCheck(evidence, violations);
       deadlines.run();

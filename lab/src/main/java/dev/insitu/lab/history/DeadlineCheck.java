@@ -25,8 +25,8 @@ final class DeadlineCheck {
 
   void run() {
     violations.addAll(
-        List.copyOf(evidence.eventsByKey.entrySet()).parallelStream()
-            .flatMap(keyed -> checkKey(keyed.getKey(), keyed.getValue()).stream())
+        List.copyOf(evidence.eventsByKey.keySet()).parallelStream()
+            .flatMap(key -> checkKey(key, evidence.relevantEvents(key)).stream())
             .toList());
   }
 
@@ -68,7 +68,7 @@ final class DeadlineCheck {
       if (evidence.hasFloodGap(key, endMs)) {
         continue;
       }
-      List<Saved> window = evidence.window(key, endMs);
+      List<Saved> window = evidence.window(events, endMs);
       long owedBeforeMs =
           owedBeforeMs(
               window,

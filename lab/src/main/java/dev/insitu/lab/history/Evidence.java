@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,8 +37,8 @@ final class Evidence {
 
   final long endMs;
 
-  /** Relevant events, in time order. */
-  final Map<String, List<Saved>> eventsByKey = new HashMap<>();
+  /** All events in time order, relevant or not. */
+  final Map<String, List<Saved>> eventsByKey;
 
   /** In the log's order. */
   final Map<String, List<Seen>> recordsByKey = new LinkedHashMap<>();
@@ -56,7 +57,10 @@ final class Evidence {
   /** From when each key may be a flood. All its events count, since it floods its whole lane. */
   private final Map<String, Long> floodedMs = new HashMap<>();
 
-  Evidence(History history, Term term, List<Sighting> log, long endMs) {
+  /** Only of the keys that are asked about, as all would take long to copy for each rule. */
+  private final Map<String, List<Saved>> relevantByKey = new ConcurrentHashMap<>();
+
+  Evidence(History history, KeyedEvents keyed, Term term, List<Sighting> log, long endMs) {
     this.term = term;
     this.rule = term.rule();
     this.reference = new Reference(rule);
@@ -70,10 +74,9 @@ final class Evidence {
             .filter(source -> source.getKey().stream().equals(rule.stream().name()))
             .map(Map.Entry::getValue)
             .toList();
-    bySite.forEach(events -> events.forEach(this::file));
     bySite.forEach(events -> noteFloods(events.stream(), history.floodEvents));
     noteFloods(bySite.stream().flatMap(List::stream), history.overflowEvents);
-    eventsByKey.values().forEach(events -> events.sort(Comparator.comparingLong(Saved::timeMs)));
+    this.eventsByKey = keyed.of(rule);
     for (Sighting sighting : log) {
       if (sighting.record() instanceof Command.Gap gap) {
         if (gap.rule().isEmpty()) {
@@ -84,6 +87,7 @@ final class Evidence {
       } else if (sighting.record() instanceof Command.Alert alert
           && alert.rule().equals(rule.name())) {
         Seen seen = new Seen(alert, sighting.seenAtMs());
+
         allVersionsByKey.computeIfAbsent(alert.key(), unused -> new ArrayList<>()).add(seen);
         if (governs(term, alert)) {
           recordsByKey.computeIfAbsent(alert.key(), unused -> new ArrayList<>()).add(seen);
@@ -113,9 +117,19 @@ final class Evidence {
         .reduce(Time.MAX_TIME, Math::min);
   }
 
+  /** In time order. */
+  List<Saved> relevantEvents(String key) {
+    return eventsByKey.getOrDefault(key, List.of()).stream()
+        .filter(saved -> reference.isRelevant(saved.saved().event()))
+        .toList();
+  }
+
   /** All that was ever saved in this window. */
   List<Saved> window(String key, long windowEndMs) {
-    List<Saved> events = eventsByKey.getOrDefault(key, List.of());
+    return window(relevantByKey.computeIfAbsent(key, this::relevantEvents), windowEndMs);
+  }
+
+  List<Saved> window(List<Saved> events, long windowEndMs) {
     return events.subList(
         countUpTo(events, windowEndMs - rule.withinMs()), countUpTo(events, windowEndMs));
   }
@@ -154,13 +168,6 @@ final class Evidence {
                 floodedMs.merge(key, saved.savedAtMs(), Math::min);
               }
             });
-  }
-
-  private void file(Saved saved) {
-    Event event = saved.saved().event();
-    if (reference.isRelevant(event)) {
-      eventsByKey.computeIfAbsent(rule.keyOf(event), unused -> new ArrayList<>(2)).add(saved);
-    }
   }
 
   private static int countUpTo(List<Saved> events, long timeMs) {

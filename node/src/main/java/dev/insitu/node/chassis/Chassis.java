@@ -99,6 +99,10 @@ public final class Chassis implements AutoCloseable {
             links,
             () -> health.status().withNote(role.note()));
     metrics.describe(health, certificate);
+    metrics.gauge(
+        "insitu_longest_task_seconds",
+        "The longest that the core thread spent on one task in the last five to ten seconds",
+        watchdog::longestTaskSeconds);
     metrics.coreCounter(
         "insitu_log_failed_appends_total",
         "Entries of this node's own that its log did not take",

@@ -23,12 +23,18 @@ final class EventLoopWatchdog implements AutoCloseable {
   /** One task has taken five minutes: the node ends, so that its supervisor starts it anew. */
   static final int HUNG_TICKS = 6000;
 
+  /** The longest task is remembered for five to ten seconds. */
+  private static final int PERIOD_TICKS = 100;
+
   private final CoreThread core;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("watchdog", true));
 
   private final AtomicInteger ticksInTask = new AtomicInteger();
+  private final AtomicInteger longestTicks = new AtomicInteger();
+  private volatile int earlierLongestTicks;
+  private int ticksInPeriod;
   private long tasksDone;
 
   EventLoopWatchdog(CoreThread core) {
@@ -45,12 +51,22 @@ final class EventLoopWatchdog implements AutoCloseable {
         : Optional.of("this node has been stuck in one task for seconds");
   }
 
+  /** How long the longest of the recent tasks took, rounded down to whole ticks. */
+  double longestTaskSeconds() {
+    return Math.max(longestTicks.get(), earlierLongestTicks) * TICK_MS / 1e3;
+  }
+
   void tick() {
     if (tasksDone != core.tasksDone()) {
       tasksDone = core.tasksDone();
       ticksInTask.set(0);
     }
     int ticks = ticksInTask.incrementAndGet();
+    longestTicks.accumulateAndGet(ticks - 1, Math::max);
+    if (++ticksInPeriod == PERIOD_TICKS) {
+      ticksInPeriod = 0;
+      earlierLongestTicks = longestTicks.getAndSet(0);
+    }
     if (ticks == STUCK_TICKS) {
       LOG.warn("The core is stuck at {}, and this node does not serve meanwhile", core.place());
     } else if (ticks == HUNG_TICKS) {

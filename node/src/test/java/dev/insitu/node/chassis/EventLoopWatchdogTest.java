@@ -44,6 +44,22 @@ class EventLoopWatchdogTest {
   }
 
   @Test
+  void theLongestTaskIsRememberedForAWhile() {
+    hang();
+    tick(11);
+    release.complete(null);
+    finishATask();
+    watchdog.tick();
+
+    assertThat(watchdog.longestTaskSeconds()).isEqualTo(0.5);
+    for (int i = 0; i < 200; i++) {
+      finishATask();
+      watchdog.tick();
+    }
+    assertThat(watchdog.longestTaskSeconds()).isZero();
+  }
+
+  @Test
   void aHungCoreEndsTheNode() {
     hang();
     tick(EventLoopWatchdog.HUNG_TICKS);
