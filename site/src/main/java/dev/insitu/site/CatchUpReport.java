@@ -1,10 +1,12 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ final class CatchUpReport implements Rescanner.Report {
   /** What is said of a key takes effect only with the report, so it can't be opened twice. */
   private final Set<String> opened = new HashSet<>();
 
+  /** The rules that may say something. The others only benefit from the keys that are read. */
+  private final Set<RuleFilter> started = new LinkedHashSet<>();
+
   CatchUpReport(SiteState state, LaneCache cache, List<RuleFilter> enforced) {
     this.state = state;
     this.cache = cache;
@@ -34,11 +39,16 @@ final class CatchUpReport implements Rescanner.Report {
 
   /** Pulls come first, since coordinators hold their keys open. */
   List<Note> write(List<RuleFilter> lagging) {
-    lagging.forEach(this::answerPulls);
+    lagging.stream().filter(RuleFilter::mayStartCatchingUp).forEach(started::add);
+    started.forEach(this::answerPulls);
     Rescanner.advance(
         state, cache, lagging.stream().map(rule -> rule.backlog().rescan).toList(), this, slice);
-    for (RuleFilter rule : lagging) {
-      notes.add(new Note.Said(rule.endCatchUpReport()));
+    for (RuleFilter rule : started) {
+      Statement.Allowance said = rule.endCatchUpReport();
+      // Even a report with no news is needed, since the next one follows it.
+      if (notes.isEmpty() || !said.watermark().equals(rule.state().watermark())) {
+        notes.add(new Note.Said(said));
+      }
     }
     return notes;
   }
@@ -71,6 +81,11 @@ final class CatchUpReport implements Rescanner.Report {
   @Override
   public void close(KeyFilter filter) {
     filter.finish(notes);
+  }
+
+  @Override
+  public boolean mayLead(RuleFilter rule) {
+    return started.contains(rule);
   }
 
   @Override

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class CentralBaselineEstimator {
   private final List<Rule> rules;
   private final List<Evaluator> evaluators;
+  private final List<BitSet> columns = new ArrayList<>();
   private final LinkEncoder encoder = new LinkEncoder(Topology.DEFAULT_BEAT_MS);
   private final List<Statement.Push> pushes = new ArrayList<>();
   private long reports;
@@ -32,6 +33,11 @@ public final class CentralBaselineEstimator {
   public CentralBaselineEstimator(List<Rule> rules) {
     this.rules = rules;
     this.evaluators = rules.stream().map(Evaluator::of).toList();
+    for (int i = 0; i < rules.size(); i++) {
+      BitSet read = evaluators.get(i).columns();
+      read.or(rules.get(i).key().columns());
+      columns.add(read);
+    }
   }
 
   public void add(Event event, long beat) {
@@ -67,12 +73,18 @@ public final class CentralBaselineEstimator {
   /** Null if the event is relevant to no rule. */
   private @Nullable BitSet columnsNeeded(Event event) {
     BitSet needed = null;
+    BitSet lacking = new BitSet();
     for (int i = 0; i < rules.size(); i++) {
-      if (evaluators.get(i).isRelevant(event)) {
-        needed = needed == null ? new BitSet() : needed;
-        needed.or(evaluators.get(i).columns());
-        needed.or(rules.get(i).key().columns());
+      // Among many rules, few can add a column, and only those are tested.
+      lacking.or(columns.get(i));
+      if (needed != null) {
+        lacking.andNot(needed);
       }
+      if ((needed == null || !lacking.isEmpty()) && evaluators.get(i).isRelevant(event)) {
+        needed = needed == null ? new BitSet() : needed;
+        needed.or(columns.get(i));
+      }
+      lacking.clear();
     }
     return needed;
   }

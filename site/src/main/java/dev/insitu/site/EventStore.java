@@ -5,6 +5,7 @@ import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.RowLayout;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,6 +36,13 @@ final class EventStore {
   private final Tape tape;
   private final StreamVersions versions = new StreamVersions();
   private final ArrayList<Stored> batches = new ArrayList<>();
+
+  /**
+   * Each batch's first number. A search of the batches themselves would miss the cache at each
+   * step.
+   */
+  private final LongArrayList firstSeqs = new LongArrayList();
+
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
   private long nextSeq;
   private long seqOffset;
@@ -140,6 +148,7 @@ final class EventStore {
             header.count() >= MANY_ROWS ? layout : null,
             position);
     batches.add(stored);
+    firstSeqs.add(nextSeq);
     if (header.identity() != null) {
       byKey.put(new IdempotencyKey(header.identity()), stored);
     }
@@ -265,6 +274,7 @@ final class EventStore {
       heldBytes -= stored.heldBytes();
       expiredThroughMs = stored.savedAtMs();
     }
+    firstSeqs.removeElements(0, expired.size());
     expired.clear();
     tape.discardBefore(batches.isEmpty() ? tape.end() : batches.get(0).position());
   }
@@ -283,7 +293,17 @@ final class EventStore {
   }
 
   private int batchOf(long seq) {
-    return Math.max(0, countWhile(stored -> stored.firstSeq() <= seq) - 1);
+    long[] firsts = firstSeqs.elements();
+    int low = 0;
+    for (int high = firstSeqs.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (firsts[middle] <= seq) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 
   /** The length of the prefix of batches that pass a test which only a prefix passes. */

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Cost;
 import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a site does for a key whose events would take too long to weigh again, as all other keys
@@ -22,19 +23,24 @@ final class GiantKey {
   private static final long FEW_EVENTS = MOST_UNITS / Cost.MOST_UNITS_AN_EVENT;
 
   /** So many are beyond it under any rule. */
-  private static final int TOO_MANY_EVENTS = (int) (MOST_UNITS / WorkSlice.READ_UNITS) + 1;
+  static final int TOO_MANY_EVENTS = (int) (MOST_UNITS / WorkSlice.READ_UNITS) + 1;
 
   private GiantKey() {}
 
   /** Whether the key is giant to this rule, in the windows that end from this instant on. */
   static boolean is(LaneCache cache, RuleState rule, String key, long firstEndMs) {
     LongList seqs = cache.index().newest(key, firstEndMs - rule.rule.withinMs(), TOO_MANY_EVENTS);
-    if (seqs.size() <= FEW_EVENTS) {
-      return false;
-    }
-    SavedEvent sample = cache.read(seqs.getLong(seqs.size() / 2));
-    return sample != null
-        && seqs.size() * (WorkSlice.READ_UNITS + rule.rule.units(sample.event())) > MOST_UNITS;
+    SavedEvent sample = sample(cache, seqs);
+    return sample != null && isTooMuch(seqs.size(), rule, sample);
+  }
+
+  /** An event to tell the cost of these by, unless they are too few to matter. */
+  static @Nullable SavedEvent sample(LaneCache cache, LongList seqs) {
+    return seqs.size() <= FEW_EVENTS ? null : cache.read(seqs.getLong(seqs.size() / 2));
+  }
+
+  static boolean isTooMuch(int events, RuleState rule, SavedEvent sample) {
+    return events * (WorkSlice.READ_UNITS + rule.rule.units(sample.event())) > MOST_UNITS;
   }
 
   /**

@@ -1,8 +1,11 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Time;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +26,33 @@ final class KeyEvents {
 
   private static final int FILTERS_PER_EVENT = 128;
 
+  /** Only for a key with no more events than this is work done that no rule has asked for yet. */
+  private static final int MOST_SUMMED_AHEAD = 1_024;
+
   private final LaneCache cache;
   private final String key;
   private final long nowMs;
   private final @Nullable KeyHistory history;
   private List<SavedEvent> events = List.of();
   private long readFromMs = Time.MAX_TIME;
+
+  /** All that had to be read for those, in time order. */
+  private List<SavedEvent> decoded = List.of();
+
+  private long decodedFromSeq = Long.MAX_VALUE;
   private @Nullable KeyLoad load;
 
   /** The rules with windows up to this long have had their weights summed into the load. */
   private long summedSpanMs;
 
+  private long measuredSpanMs;
+
   private final boolean readOften;
+
+  // What the index shows of the key from some instant on. All rules ask, and most need no more.
+  private long countedFromMs = Time.MAX_TIME;
+  private int counted;
+  private @Nullable SavedEvent sample;
 
   KeyEvents(LaneCache cache, String key, long nowMs) {
     this.cache = cache;
@@ -50,17 +68,46 @@ final class KeyEvents {
     return readOften;
   }
 
+  boolean hasLoad() {
+    return load != null;
+  }
+
   /** How many have been read. */
   int size() {
     return events.size();
   }
 
+  /** Whether the key is a {@link GiantKey} to this rule, in the windows from this instant on. */
+  boolean isGiant(RuleState state, long firstEndMs) {
+    count(firstEndMs - cache.lane().withinMs());
+    return sample != null
+        && GiantKey.isTooMuch(counted, state, sample)
+        && GiantKey.is(cache, state, key, firstEndMs);
+  }
+
+  /** Counts the events from this instant on, unless it has counted from earlier. */
+  void count(long fromMs) {
+    if (fromMs < countedFromMs) {
+      LongList seqs = cache.index().newest(key, fromMs, GiantKey.TOO_MANY_EVENTS);
+      countedFromMs = fromMs;
+      counted = seqs.size();
+      sample = GiantKey.sample(cache, seqs);
+    }
+  }
+
   /** In time order, all events from this instant on, and perhaps earlier ones. */
   List<SavedEvent> from(long fromMs) {
     if (fromMs < readFromMs) {
-      List<SavedEvent> earlier = cache.read(key, fromMs, readFromMs);
-      earlier.addAll(events);
-      events = earlier;
+      long fromSeq = cache.firstSeqFrom(fromMs);
+      if (fromSeq < decodedFromSeq) {
+        List<SavedEvent> earlier = cache.read(key, fromSeq, decodedFromSeq);
+        earlier.addAll(decoded);
+        earlier.sort(Comparator.comparingLong(saved -> saved.event().time()));
+        decoded = earlier;
+        decodedFromSeq = fromSeq;
+      }
+      int first = UnsentEvents.indexOf(decoded, fromMs);
+      events = first == 0 ? decoded : new ArrayList<>(decoded.subList(first, decoded.size()));
       readFromMs = fromMs;
     }
     return events;
@@ -81,16 +128,44 @@ final class KeyEvents {
     double before = current.bound(state, firstEndMs);
     // Summing again soon would help no other rule, and this one may be near its ceiling for good.
     if (before > ceiling
+        && state.rule.untilMs() == Time.MAX_TIME
         && state.withinMs > summedSpanMs
         && (before == Double.POSITIVE_INFINITY || nowMs - current.summedMs > state.withinMs / 2)) {
-      sum(current, state.rule.withinMs());
+      sum(current, state, before == Double.POSITIVE_INFINITY);
     }
     if (current.bound(state, firstEndMs) > ceiling) {
       measure(state, firstEndMs);
+      measureNear(current, state, firstEndMs);
     } else {
       keep(current);
     }
     return current.bound(state, firstEndMs);
+  }
+
+  /**
+   * Reading costs far more than measuring. So the rules that would soon have these events read
+   * again are measured now. Their bounds then rise in step, and one reading serves them all.
+   */
+  private void measureNear(KeyLoad current, RuleState asking, long firstEndMs) {
+    if (asking.withinMs <= measuredSpanMs || events.size() > MOST_SUMMED_AHEAD) {
+      return;
+    }
+    measuredSpanMs = asking.withinMs;
+    for (RuleState state : cache.rules()) {
+      if (state != asking
+          && state.withinMs <= asking.withinMs
+          && isPast(0.75, state, current)
+          && !isGiant(state, firstEndMs)) {
+        measure(state, firstEndMs);
+      }
+    }
+  }
+
+  /** Whether a reading for another rule has already shown that this one fits. */
+  boolean isUnder(RuleState state, long timeMs, int ceiling) {
+    return load != null
+        && ceiling > Level.NONE
+        && load.bound(state, timeMs) <= Level.weight(ceiling);
   }
 
   /** Works out one rule's part of the load exactly. */
@@ -106,7 +181,7 @@ final class KeyEvents {
   }
 
   private void keep(KeyLoad current) {
-    if (events.size() >= FEWEST_FOR_LOAD + cache.slots() / FILTERS_PER_EVENT) {
+    if (deservesLoad()) {
       current.markRead(events.size());
       cache.keepLoad(key, current, nowMs);
     }
@@ -125,40 +200,69 @@ final class KeyEvents {
   }
 
   /**
-   * Bounds all rules at once by the plain sums of their weights, which is enough for most, and
-   * keeps them from having the events read again each at another time.
+   * Bounds a rule by the plain sum of its weights, which is enough for most. The rules that have no
+   * bound, or are past half of their ceilings, are summed with it. That keeps them from having the
+   * events read again each at another time.
    */
-  private void sum(KeyLoad current, long spanMs) {
-    summedSpanMs = spanMs;
+  private void sum(KeyLoad current, RuleState asking, boolean isFirst) {
+    if (isFirst) {
+      count(current.fromMs() - cache.lane().withinMs());
+    }
+    summedSpanMs =
+        isFirst && counted <= MOST_SUMMED_AHEAD ? cache.lane().withinMs() : asking.withinMs;
     current.summedMs = nowMs;
-    List<RuleState> rules = cache.rules();
-    EventWeigher weigher = cache.weigher();
-    double[] sums = new double[cache.slots()];
-    List<SavedEvent> all = from(current.fromMs() - spanMs + 1);
-    for (SavedEvent saved :
-        all.subList(UnsentEvents.indexOf(all, current.fromMs() - spanMs + 1), all.size())) {
-      weigher.take(saved.event());
-      long ageMs = current.fromMs() - saved.event().time();
-      for (int position = 0; position < rules.size(); position++) {
-        RuleState state = rules.get(position);
-        if (ageMs >= state.withinMs
-            || state.withinMs > spanMs
-            || !saved.precedes(state.rule.untilMs())) {
-          continue;
-        }
-        if (state.postpones(saved.event())) {
-          Arrays.fill(sums, state.firstSlot, state.endSlot(), Double.POSITIVE_INFINITY);
-        } else if (weigher.isRelevant(position, state.rule)) {
-          for (int slot = state.firstSlot; slot < state.endSlot(); slot++) {
-            sums[slot] += weigher.weight(slot);
-          }
-        }
+    List<EventWeigher.Span> spans = new ArrayList<>();
+    long fromMs = Time.MAX_TIME;
+    for (RuleState state : cache.rules()) {
+      if (state == asking || state.withinMs <= summedSpanMs && isPast(0.5, state, current)) {
+        long firstMs = Math.max(current.fromMs(), state.rule.fromMs()) - state.withinMs + 1;
+        spans.add(new EventWeigher.Span(state, firstMs));
+        fromMs = Math.min(fromMs, firstMs);
       }
     }
-    for (RuleState state : rules) {
-      if (state.withinMs <= spanMs && (state.isOpen() || cache.index().serves(state.rule))) {
-        current.lower(state, sums);
-      }
+    double[] sums = cache.weigher().sum(from(fromMs), spans);
+    spans.forEach(span -> current.lower(span.rule(), sums));
+  }
+
+  /** Whether a rule in force has no bound, or one that is past this share of its ceiling. */
+  private boolean isPast(double share, RuleState state, KeyLoad current) {
+    if (!state.keepsUp() || state.rule.untilMs() < Time.MAX_TIME) {
+      return false;
     }
+    double bound = current.bound(state, current.fromMs());
+    int ceiling = LaneCache.lowestCeiling(state, state.allowance(), history, nowMs);
+    // A count of sites stays where it is, however many events come.
+    return bound == Double.POSITIVE_INFINITY
+        || ceiling > Level.NONE
+            && bound > share * Level.weight(ceiling)
+            && state.mostOfAnyFilter > Level.weight(ceiling);
+  }
+
+  /**
+   * Sums the weights in these spans, by slot. The key's load takes the sums that reach far enough
+   * back, and gets those of the other rules if it has none, so that no beat has to wait for them.
+   */
+  double[] sum(List<EventWeigher.Span> spans) {
+    long fromMs = spans.stream().mapToLong(EventWeigher.Span::fromMs).min().orElse(Time.MAX_TIME);
+    double[] sums = cache.weigher().sum(from(fromMs), spans);
+    if (deservesLoad()) {
+      boolean isNew = load == null;
+      KeyLoad current = loadFrom(nowMs);
+      for (EventWeigher.Span span : spans) {
+        RuleState state = span.rule();
+        if (span.fromMs() <= Math.max(current.fromMs(), state.rule.fromMs()) - state.withinMs + 1) {
+          current.lower(state, sums);
+        }
+      }
+      if (isNew) {
+        sum(current, spans.get(0).rule(), true);
+      }
+      keep(current);
+    }
+    return sums;
+  }
+
+  private boolean deservesLoad() {
+    return events.size() >= FEWEST_FOR_LOAD + cache.slots() / FILTERS_PER_EVENT;
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local filter, for one key and one report. It works out what the site must say so that the
@@ -50,6 +51,7 @@ final class KeyFilter {
   private boolean light = true;
 
   private Terms terms;
+  private KeyIndex.@Nullable Weight around;
 
   KeyFilter(LaneCache cache, List<RuleFilter> rules, String key, long nowMs) {
     this.cache = cache;
@@ -115,7 +117,8 @@ final class KeyFilter {
     LongList unchecked = cache.unchecked().get(history.key);
     List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
     for (RuleFilter rule : rules) {
-      long fromMs = recheckFromMs.getOrDefault(rule, Time.MAX_TIME);
+      long fromMs =
+          recheckFromMs.isEmpty() ? Time.MAX_TIME : recheckFromMs.getOrDefault(rule, Time.MAX_TIME);
       if (!fresh.isEmpty() && rule.keepUp()) {
         fromMs = Math.min(fromMs, admit(rule, fresh));
       }
@@ -124,7 +127,7 @@ final class KeyFilter {
       }
       if (fromMs < Time.MAX_TIME
           && !recheckFromMs.containsKey(rule)
-          && GiantKey.is(cache, rule.state(), history.key, fromMs)) {
+          && events.isGiant(rule.state(), fromMs)) {
         fresh.stream()
             .filter(
                 saved ->
@@ -169,7 +172,8 @@ final class KeyFilter {
     boolean hurried = history.load != null && history.load.wasJustRead();
     for (SavedEvent saved : fresh) {
       long timeMs = saved.event().time();
-      if (timeMs >= fromMs && !watched && !rule.pushesAll() && limit.at(timeMs) > Level.NONE
+      boolean mayStay = !watched && !rule.pushesAll() && limit.at(timeMs) > Level.NONE;
+      if (mayStay && (timeMs >= fromMs || isSurelyUnder(rule, timeMs))
           || !saved.countsFor(rule.rule())
           || pushes.isKnownTo(rule.rule(), saved.seq())) {
         continue;
@@ -178,7 +182,7 @@ final class KeyFilter {
           || limit.at(timeMs) == Level.NONE
           || watched && rule.rule().isHeavy(saved.event())) {
         push(rule, saved);
-      } else if (!cache.isSurelyUnder(rule.state(), rule.allowance(), history.key, timeMs)) {
+      } else if (mayStay || !isSurelyUnder(rule, timeMs)) {
         if (hurried && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
           push(rule, saved);
         } else {
@@ -187,6 +191,25 @@ final class KeyFilter {
       }
     }
     return fromMs;
+  }
+
+  /** As the cache would tell, but without a search of the index for each rule. */
+  private boolean isSurelyUnder(RuleFilter rule, long timeMs) {
+    if (history.load != null) {
+      return LaneCache.isUnderClaim(rule.state(), rule.allowance(), history, timeMs);
+    }
+    // After a claim, the rule must still bear its part of that.
+    if (claimants.isEmpty()
+        && events.isUnder(
+            rule.state(),
+            timeMs,
+            LaneCache.lowestCeiling(rule.state(), rule.allowance(), history, timeMs))) {
+      return true;
+    }
+    if (around == null || around.timeMs() != timeMs) {
+      around = cache.index().weightAround(history.key, timeMs);
+    }
+    return LaneCache.isUnder(rule.state(), rule.allowance(), history, around);
   }
 
   /** Visits every unsent event from this instant on, and claims or pushes until it fits. */
@@ -219,21 +242,21 @@ final class KeyFilter {
   }
 
   /**
-   * A key that stays just under a claim would be read again every few events, and among many rules
-   * most keys are just under some claim. That is worth a claim, unless coordinators have had to cut
-   * this one.
+   * A key that stays just under its ceiling would be read again every few events, and among many
+   * rules most keys are just under some claim. That is worth a claim, unless coordinators have had
+   * to cut this one.
    */
   private void claimEarly(RuleFilter rule, long timeMs, double weight) {
+    if (!events.isReadOften() || lane.plan() != Plan.ADAPTIVE || rules.size() <= MANY_RULES) {
+      return;
+    }
     Terms.OfRule own = terms.of(rule.id());
     int claimed = own.claimed().at(timeMs);
+    int ceiling = ceilingAt(rule, timeMs);
     int level = rule.roomFor(weight);
-    if (events.isReadOften()
-        && lane.plan() == Plan.ADAPTIVE
-        && rules.size() > MANY_RULES
-        && !rule.rule().countsSites()
-        && weight > 0.75 * Level.weight(claimed)
-        && claimed > Level.NONE
-        && level > claimed
+    if (!rule.rule().countsSites()
+        && weight > 0.75 * Level.weight(ceiling)
+        && level > ceiling
         && level < Level.WHOLE
         && own.limit().equals(Steps.UNLIMITED)
         && own.claimed().highest(Time.MIN_TIME, Time.MAX_TIME) == claimed) {

@@ -87,31 +87,35 @@ final class KeyIndex {
   }
 
   /**
-   * No less than the key's events from this instant on weigh together; infinite if some may have a
-   * number before {@code weighedFromSeq}.
+   * No less than a key's events weigh in any window that holds an instant.
+   *
+   * @param firstSeq none of those events has a lower number
    */
-  double weightFrom(String key, long fromMs, long weighedFromSeq) {
-    link();
-    long hash = hash(key);
-    double weight = 0;
-    for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
-      weight +=
-          tables.get(i).firstSeq < weighedFromSeq
-              ? Double.POSITIVE_INFINITY
-              : tables.get(i).weightOf(hash);
+  record Weight(long timeMs, double total, long firstSeq) {
+    static Weight unknown(long timeMs) {
+      return new Weight(timeMs, Double.POSITIVE_INFINITY, 0);
     }
-    return weight;
   }
 
-  /** The numbers of the key's events in a span of time, among others: so many of the highest. */
-  LongList candidates(String key, long fromMs, long untilMs, int most) {
+  Weight weightAround(String key, long timeMs, long withinMs) {
+    link();
+    long hash = hash(key);
+    double total = 0;
+    long firstSeq = Long.MAX_VALUE;
+    for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= timeMs - withinMs; i--) {
+      total += tables.get(i).weightOf(hash);
+      firstSeq = tables.get(i).firstSeq;
+    }
+    return new Weight(timeMs, total, firstSeq);
+  }
+
+  /** The numbers of the key's events from an instant on, among others: so many of the highest. */
+  LongList newest(String key, long fromMs, int most) {
     link();
     long hash = hash(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
-      if (tables.get(i).oldestMs < untilMs) {
-        tables.get(i).collect(hash, 0, most, found);
-      }
+      tables.get(i).collect(hash, 0, most, found);
     }
     return found;
   }
@@ -146,11 +150,12 @@ final class KeyIndex {
 
   /** No event from this instant on has a lower number than the one returned. */
   long firstSeqFrom(long fromMs) {
-    return tables.stream()
-        .filter(table -> table.newestMs >= fromMs)
-        .mapToLong(table -> table.firstSeq)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+    for (KeyTable table : tables) {
+      if (table.newestMs >= fromMs) {
+        return table.firstSeq;
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Forgets the events before this number. Must follow any discarding of the tape. */

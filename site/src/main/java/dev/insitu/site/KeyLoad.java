@@ -90,7 +90,7 @@ final class KeyLoad {
   void lower(RuleState rule, double[] sums) {
     makeRoom(sums.length);
     for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
-      bounds[slot] = Math.min(bounds[slot], Math.nextUp((float) (sums[slot] * (1 + 1e-9))));
+      bounds[slot] = Math.min(bounds[slot], Math.nextUp((float) sums[slot]));
     }
   }
 
@@ -116,7 +116,7 @@ final class KeyLoad {
     known.values().removeIf((long sinceMs) -> sinceMs < oldestMs);
   }
 
-  /** Must be called when an event is pushed, or the subjects are numbered anew. */
+  /** Must be called when an event is pushed. */
   void forgetRecurring() {
     recurring = null;
   }
@@ -131,8 +131,7 @@ final class KeyLoad {
   }
 
   private boolean isCounted(RuleState state, int slot, Event event, EventWeigher weigher) {
-    Object2LongMap<Object> values =
-        recurring == null ? null : recurring.get(weigher.subjectOf(slot));
+    Object2LongMap<Object> values = recurring == null ? null : recurring.get(weigher.nameOf(slot));
     LaneRule rule = state.rule;
     long sinceMs =
         values == null
@@ -154,7 +153,10 @@ final class KeyLoad {
     }
     double bound = 0;
     for (int filter = 0; filter < state.mostWeight.length; filter++) {
-      bound = Math.max(bound, Math.min(bounds[state.firstSlot + filter], state.mostWeight[filter]));
+      double own = bounds[state.firstSlot + filter];
+      // Math.min and Math.max are several times slower on doubles, as they mind NaN and -0.0.
+      own = own < state.mostWeight[filter] ? own : state.mostWeight[filter];
+      bound = own > bound ? own : bound;
     }
     return bound;
   }

@@ -1,6 +1,5 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -24,7 +23,6 @@ final class KeyTable {
   final long openedMs;
   final int capacity;
   long lastSeq;
-  long oldestMs = Time.MAX_TIME;
 
   /** Covers the earlier tables too, so that a search backward knows when to stop. */
   long newestMs;
@@ -54,7 +52,7 @@ final class KeyTable {
   /** Makes an event part of this stretch. It can be found once it has been linked. */
   void cover(long seq, long timeMs) {
     lastSeq = seq;
-    oldestMs = Math.min(oldestMs, timeMs);
+
     newestMs = Math.max(newestMs, timeMs);
   }
 

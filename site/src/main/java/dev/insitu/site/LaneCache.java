@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +39,7 @@ final class LaneCache {
   private final FloodingKeys floods;
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
   private List<RuleState> ruleList = List.of();
-  private EventWeigher weigher = new EventWeigher(List.of(), 0);
+  private EventWeigher weigher = new EventWeigher(List.of(), 0, null);
   private final List<RuleState> doubted = new ArrayList<>();
   private Lane lane;
   private boolean filtered;
@@ -54,6 +53,8 @@ final class LaneCache {
     this.histories = new KeyHistories(store);
     this.floods = new FloodingKeys(limits, lane.plan());
     update(lane);
+    // After a replay, this is the only way for the rules to have any bound from the index.
+    ruleList.forEach(state -> state.weighedFromSeq = index.resumeSeq());
   }
 
   Lane lane() {
@@ -81,12 +82,10 @@ final class LaneCache {
       ruleList.forEach(this::assignSlots);
       histories.all().forEach(history -> history.load = null);
     }
-    weigher = new EventWeigher(ruleList, slots);
-    histories.all().stream()
-        .map(history -> history.load)
-        .filter(Objects::nonNull)
-        .forEach(KeyLoad::forgetRecurring);
+    weigher = new EventWeigher(ruleList, slots, weigher);
     index.update(later);
+    ruleList.forEach(
+        state -> state.weighedFromSeq = Math.max(state.weighedFromSeq, index.firstSeq()));
   }
 
   private void assignSlots(RuleState state) {
@@ -189,14 +188,18 @@ final class LaneCache {
         }
       } else if (weigher.isRelevant(position, rule)) {
         state.indexed++;
-        for (int filter = 0; filter < state.mostWeight.length; filter++) {
-          heaviest = Math.max(heaviest, weigher.weight(state.firstSlot + filter));
+        heaviest = heaviest < 0 ? 0 : heaviest;
+        for (int slot = state.firstSlot;
+            slot < state.endSlot() && saved.seq() >= state.weighedFromSeq;
+            slot++) {
+          double weight = weigher.weight(slot);
+          heaviest = weight > heaviest ? weight : heaviest;
         }
         if (load != null) {
           load.add(state, event, weigher);
         }
-        if (isNew && state.keepsUp()) {
-          needsFilter |= history != null && rule.isNearHit(history.terms) && rule.isHeavy(event);
+        if (isNew && !needsFilter && state.keepsUp()) {
+          needsFilter = history != null && rule.isNearHit(history.terms) && rule.isHeavy(event);
           if (!isUnderClaim(state, state.allowance(), history, event.time())) {
             doubted.add(state);
           }
@@ -215,14 +218,12 @@ final class LaneCache {
       }
     }
     // A key that has a load is too busy for its bucket to show more.
-    double weight =
-        doubted.isEmpty() || load != null
-            ? Double.POSITIVE_INFINITY
-            : index.weightAround(key, event.time());
-    for (RuleState state : doubted) {
-      needsFilter |=
-          !state.isWeighedAround(event.time())
-              || !admits(lowestCeiling(state, state.allowance(), history, event.time()), weight);
+    needsFilter |= load != null && !doubted.isEmpty();
+    if (!needsFilter && !doubted.isEmpty()) {
+      KeyIndex.Weight around = index.weightAround(key, event.time());
+      for (int i = 0; i < doubted.size() && !needsFilter; i++) {
+        needsFilter = !isUnder(doubted.get(i), doubted.get(i).allowance(), history, around);
+      }
     }
     if (needsFilter) {
       markUnchecked(key, saved.seq());
@@ -237,12 +238,16 @@ final class LaneCache {
     KeyHistory history = histories.get(key);
     return history != null && history.load != null
         ? isUnderClaim(state, allowance, history, timeMs)
-        : state.isWeighedAround(timeMs)
-            && admits(
-                lowestCeiling(state, allowance, history, timeMs), index.weightAround(key, timeMs));
+        : isUnder(
+            state,
+            allowance,
+            history,
+            state.weighedFromSeq == Long.MAX_VALUE
+                ? KeyIndex.Weight.unknown(timeMs)
+                : index.weightAround(key, timeMs));
   }
 
-  private static boolean isUnderClaim(
+  static boolean isUnderClaim(
       RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
     if (history == null || history.load == null) {
       return false;
@@ -251,31 +256,39 @@ final class LaneCache {
     return ceiling > Level.NONE && history.load.bound(state, timeMs) <= Level.weight(ceiling);
   }
 
-  private static boolean admits(int ceiling, double weight) {
-    return ceiling > Level.NONE && weight <= Level.weight(ceiling);
+  static boolean isUnder(
+      RuleState state, Steps allowance, @Nullable KeyHistory history, KeyIndex.Weight around) {
+    int ceiling = lowestCeiling(state, allowance, history, around.timeMs());
+    return ceiling == Level.UNLIMITED
+        || ceiling > Level.NONE
+            && around.firstSeq() >= state.weighedFromSeq
+            && state.isWeighedAround(around.timeMs())
+            && around.total() <= Level.weight(ceiling);
   }
 
-  private static int lowestCeiling(
+  static int lowestCeiling(
       RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
     return history == null
         ? allowance.lowestFrom(timeMs)
         : history.terms.of(state.id()).lowestCeiling(allowance, timeMs);
   }
 
-  /** The key's events in a span, in time order, in a list of the caller's own. */
-  List<SavedEvent> read(String key, long fromMs, long untilMs) {
+  /** No event from this instant on has a lower number. None is dated far ahead of its saving. */
+  long firstSeqFrom(long fromMs) {
+    return Math.max(
+        index.firstSeqFrom(fromMs), store.firstSavedAfter(fromMs - 2 * Time.EARLIEST_MS));
+  }
+
+  /** The key's events in a range of numbers, in that order, in a list of the caller's own. */
+  List<SavedEvent> read(String key, long fromSeq, long untilSeq) {
     List<SavedEvent> events = new ArrayList<>();
-    LongList candidates = index.candidates(key, fromMs, untilMs);
+    LongList candidates = index.numbered(key, fromSeq, untilSeq);
     for (int i = candidates.size() - 1; i >= 0; i--) {
       SavedEvent saved = store.get(candidates.getLong(i));
-      if (saved != null
-          && saved.event().time() >= fromMs
-          && saved.event().time() < untilMs
-          && key.equals(lane.keyOf(saved.event()))) {
+      if (saved != null && key.equals(lane.keyOf(saved.event()))) {
         events.add(saved);
       }
     }
-    events.sort(Comparator.comparingLong(saved -> saved.event().time()));
     return events;
   }
 
@@ -313,19 +326,18 @@ final class LaneCache {
     for (Iterator<String> keys = unchecked.keySet().iterator(); budget > 0 && keys.hasNext(); ) {
       String key = keys.next();
       KeyHistory history = histories.get(key);
-      if (history != null
-          && (history.load == null ? history.terms.claimsOn() : !history.load.wasJustRead())) {
+      if (history == null || history.load == null || !history.load.wasJustRead()) {
         KeyEvents events = new KeyEvents(this, key, nowMs);
         for (RuleState state : ruleList) {
           int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
           if (state.keepsUp()
               && ceiling > Level.NONE
               && !isUnderClaim(state, state.allowance(), history, nowMs)
-              && !GiantKey.is(this, state, key, nowMs)) {
+              && !events.isGiant(state, nowMs)) {
             events.bound(state, nowMs, Level.weight(ceiling));
           }
         }
-        budget -= events.size() * (1L + slots / 256);
+        budget -= (1 + events.size()) * (1L + slots / 256);
       }
     }
     unchecked.clear();
@@ -338,7 +350,11 @@ final class LaneCache {
       history.terms = history.terms.after(ofKey);
       histories.mention(history, nowMs, ofKey.raisesFromMs());
     } else if (statement instanceof Statement.Allowance given) {
-      Objects.requireNonNull(rules.get(given.rule())).apply(given, nowMs);
+      RuleState state = Objects.requireNonNull(rules.get(given.rule()));
+      state.apply(given, nowMs);
+      if (state.keepsUp()) {
+        state.weighedFromSeq = Math.min(state.weighedFromSeq, index.resumeSeq());
+      }
     }
   }
 

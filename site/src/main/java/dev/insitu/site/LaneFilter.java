@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,7 @@ final class LaneFilter {
   private List<RuleState> known = List.of();
   private List<RuleFilter> enforced = List.of();
   private long accounted;
-  private boolean hindmostsTurn;
+  private boolean oldestsTurn;
 
   LaneFilter(SiteState state, LaneCache cache, AdmissionControl admission, RuleThrottle throttle) {
     this.throttle = throttle;
@@ -128,21 +129,22 @@ final class LaneFilter {
 
   /**
    * The next report for the rules that lag, if any of them may go on. Every closed event must have
-   * been reported. The rules take turns with those that are further on, so that a rule which is a
-   * beat behind does not wait for one that is a window behind.
+   * been reported. The rule that has lagged longest takes turns with the one that has least left,
+   * so that a rule which is a beat behind does not wait for one that is a window behind.
    */
   List<Note> catchUp() {
     List<RuleFilter> ready = new ArrayList<>(enforced);
-    ready.removeIf(rule -> !rule.mayStartCatchingUp());
-    if (ready.isEmpty()) {
+    ready.removeIf(rule -> !rule.lags() || rule.isPaused());
+    if (ready.stream().noneMatch(RuleFilter::mayStartCatchingUp)) {
       return List.of();
     }
-    hindmostsTurn = !hindmostsTurn;
-    if (!hindmostsTurn) {
-      long foremost =
-          ready.stream().mapToLong(rule -> rule.backlog().rescan.nextSeq()).max().orElseThrow();
-      ready.removeIf(rule -> rule.backlog().rescan.nextSeq() < foremost);
-    }
+    oldestsTurn = !oldestsTurn;
+    ready.sort(
+        Comparator.comparingLong(
+            rule ->
+                oldestsTurn
+                    ? rule.backlog().sinceMs
+                    : rule.backlog().rescan.left(state.closedSeq())));
     return new CatchUpReport(state, cache, enforced).write(ready);
   }
 
@@ -160,6 +162,11 @@ final class LaneFilter {
 
           @Override
           public void close(KeyFilter filter) {}
+
+          @Override
+          public boolean mayLead(RuleFilter rule) {
+            return true;
+          }
 
           @Override
           public boolean hasRoomFor(RuleFilter rule) {

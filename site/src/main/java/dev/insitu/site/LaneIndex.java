@@ -33,9 +33,6 @@ final class LaneIndex {
   /** The ids of the rules that read events from before {@link #firstSeq}, which may be missing. */
   private final Set<Integer> unserved = new HashSet<>();
 
-  /** The weights of earlier events are not known for every rule. */
-  private long weighedFromSeq;
-
   /** The stretch before {@link #firstSeq}, while it is being indexed. */
   private @Nullable KeyIndex earlier;
 
@@ -49,7 +46,6 @@ final class LaneIndex {
     this.index = new KeyIndex(tape, tableSpanMs());
     this.firstSeq = Math.min(closedSeq, firstNeededSeq(lane.members().stream()));
     this.resumeSeq = firstSeq;
-    this.weighedFromSeq = firstSeq;
   }
 
   void update(Lane later) {
@@ -64,7 +60,6 @@ final class LaneIndex {
   }
 
   private void join(LaneRule rule) {
-    weighedFromSeq = resumeSeq;
     if (isSparse) {
       isSparse = false;
       firstSeq = resumeSeq;
@@ -83,6 +78,11 @@ final class LaneIndex {
   /** Whether it is built, and reaches back far enough for this rule. */
   boolean serves(LaneRule rule) {
     return built && !unserved.contains(rule.id());
+  }
+
+  /** Earlier events may be indexed anew, without their weights. */
+  long firstSeq() {
+    return firstSeq;
   }
 
   /** The number of the first event that is not indexed. */
@@ -148,19 +148,17 @@ final class LaneIndex {
     return true;
   }
 
-  /** No less than the key's events weigh, to any rule, in any window that holds this instant. */
-  double weightAround(String key, long timeMs) {
-    return index.weightFrom(key, timeMs - lane.withinMs(), weighedFromSeq);
+  /** It holds for every rule that the events were weighed for. */
+  KeyIndex.Weight weightAround(String key, long timeMs) {
+    return index.weightAround(key, timeMs, lane.withinMs());
   }
 
-  /** The numbers of all the key's events in a span of time, among others, the highest first. */
-  LongList candidates(String key, long fromMs, long untilMs) {
-    return index.candidates(key, fromMs, untilMs, Integer.MAX_VALUE);
-  }
-
-  /** The first so many of those from an instant on. It takes no longer for a key that has more. */
+  /**
+   * The numbers of so many of the key's events from an instant on, among others, the highest first.
+   * It takes no longer for a key that has more.
+   */
   LongList newest(String key, long fromMs, int most) {
-    return index.candidates(key, fromMs, Time.MAX_TIME, most);
+    return index.newest(key, fromMs, most);
   }
 
   /** The numbers of all the key's events in a range, among others, the highest first. */

@@ -8,7 +8,10 @@ import java.util.BitSet;
  * before it lowers its allowance. A {@link Rescanner} moves it on.
  */
 final class Rescan {
-  /** The bits of {@link #checked} are shifted down once the cursor has passed so many. */
+  /**
+   * The bits of {@link #checked} are shifted down once the cursor has passed so many, and half of
+   * them.
+   */
   private static final int SHIFT = 1 << 16;
 
   final RuleFilter rule;
@@ -24,6 +27,9 @@ final class Rescan {
   private BitSet checked = new BitSet();
 
   private long baseSeq;
+
+  /** How many events after the cursor are checked. */
+  private long checkedAhead;
 
   /** With {@link Long#MAX_VALUE} as its end, it goes on until it has reached the closed events. */
   Rescan(RuleFilter rule, long fromMs, long fromSeq, long untilSeq) {
@@ -51,14 +57,43 @@ final class Rescan {
         && !checked.get((int) (saved.seq() - baseSeq));
   }
 
+  /** The event must be one that it {@link #needs}. */
   void markChecked(long seq) {
     checked.set((int) (seq - baseSeq));
+    checkedAhead++;
+  }
+
+  /** Marks these events from a position on. None of them may be older than {@link #fromMs}. */
+  void markChecked(long[] seqs, int first) {
+    for (int i = first; i < seqs.length; i++) {
+      if (seqs[i] >= nextSeq && seqs[i] < untilSeq && !checked.get((int) (seqs[i] - baseSeq))) {
+        markChecked(seqs[i]);
+      }
+    }
+  }
+
+  /** Moves the cursor past the events that have been checked ahead of it. */
+  void skipChecked() {
+    advanceTo(baseSeq + checked.nextClearBit((int) (nextSeq - baseSeq)));
+  }
+
+  /** The first event after the cursor that is checked, or else the end. */
+  long nextCheckedSeq() {
+    int bit = checked.nextSetBit((int) (nextSeq - baseSeq));
+    return bit < 0 ? untilSeq : baseSeq + bit;
+  }
+
+  /** How many events it has yet to check. */
+  long left(long closedSeq) {
+    return Math.min(untilSeq, closedSeq) - nextSeq - checkedAhead;
   }
 
   void advanceTo(long seq) {
     if (seq > nextSeq) {
+      int end = (int) Math.min(seq - baseSeq, checked.length());
+      checkedAhead -= checked.get((int) Math.min(nextSeq - baseSeq, end), end).cardinality();
       nextSeq = seq;
-      if (nextSeq - baseSeq >= SHIFT) {
+      if (nextSeq - baseSeq >= Math.max(SHIFT, checked.length() / 2)) {
         checked = ahead();
         baseSeq = nextSeq;
       }
@@ -67,7 +102,7 @@ final class Rescan {
 
   /** How many events are checked. */
   long covered() {
-    return nextSeq - startSeq + ahead().cardinality();
+    return nextSeq - startSeq + checkedAhead;
   }
 
   int percent(long closedSeq) {

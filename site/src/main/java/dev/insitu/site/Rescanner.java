@@ -1,6 +1,11 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,9 +13,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves some {@link Rescan}s of one lane on by one report's share. Rules that have come equally far
- * share the reading of events and keys. Most keys have no history, so it finds them among the
- * events.
+ * Moves some {@link Rescan}s of one lane on by one report's share. Most keys have no history, so it
+ * finds them among the events.
+ *
+ * <p>One rescan at a time <em>leads</em>: its unchecked events decide which keys are read. A key
+ * that is read is checked for all the others too, wherever their cursors are. So rules that join
+ * one after another share one round of the keys, and each later goes only through those that it has
+ * missed.
  */
 final class Rescanner {
   /** The report that is being written. */
@@ -21,16 +30,27 @@ final class Rescanner {
     /** The key's filter has been told all that it must check. */
     void close(KeyFilter filter);
 
+    boolean mayLead(RuleFilter rule);
+
+    /** Without room, a rule still has the keys checked for which nothing needs to be said. */
     boolean hasRoomFor(RuleFilter rule);
   }
+
+  /** A key with more events than this is checked for only as many rules as the slice allows. */
+  private static final int MANY_EVENTS = 512;
 
   private final SiteState state;
   private final LaneCache cache;
   private final Report report;
   private final WorkSlice slice;
   private final List<Rescan> running;
-  private final List<Rescan> due = new ArrayList<>();
-  private final List<RuleState> dueRules = new ArrayList<>();
+
+  private final ArrayDeque<Rescan> leaders;
+
+  /** About when the event at each cursor was saved, in the order of {@link #running}. */
+  private final long[] cursorsMs;
+
+  private long earliestMs = Time.MAX_TIME;
 
   /** These keys are not read. Their events are deferred one by one, as the rescans come to them. */
   private final Map<String, KeyFilter> giantKeys = new LinkedHashMap<>(0);
@@ -41,9 +61,13 @@ final class Rescanner {
     this.cache = cache;
     this.report = report;
     this.slice = slice;
-    this.running = new ArrayList<>(rescans);
+    this.running = rescans;
+    this.cursorsMs = new long[rescans.size()];
+    this.leaders = new ArrayDeque<>(rescans);
+    leaders.removeIf(rescan -> !report.mayLead(rescan.rule));
   }
 
+  /** The rescans lead in the order of the list. */
   static void advance(
       SiteState state, LaneCache cache, List<Rescan> rescans, Report report, WorkSlice slice) {
     if (!rescans.isEmpty()) {
@@ -52,38 +76,67 @@ final class Rescanner {
   }
 
   private void run() {
+    for (int i = 0; i < cursorsMs.length; i++) {
+      Rescan rescan = running.get(i);
+      SavedEvent next = rescan.isDone(state.closedSeq()) ? null : cache.read(rescan.nextSeq());
+      cursorsMs[i] = next == null ? state.closedMs() : next.savedAtMs();
+      earliestMs = Math.min(earliestMs, cursorsMs[i]);
+    }
+    while (!leaders.isEmpty() && !slice.isOver()) {
+      lead(leaders.element());
+    }
+    giantKeys.values().forEach(report::close);
+    running.forEach(Rescan::skipChecked);
+  }
+
+  /** Goes through one stretch of unchecked events. */
+  private void lead(Rescan leader) {
+    leader.skipChecked();
+    if (leader.isDone(state.closedSeq())) {
+      leaders.remove();
+      return;
+    }
+    long untilSeq = Math.min(leader.nextCheckedSeq(), state.closedSeq());
+    long[] reachedSeq = {untilSeq};
     state
         .store()
         .scan(
             cache.lane().stream(),
-            running.stream().mapToLong(Rescan::nextSeq).min().orElseThrow(),
-            state.closedSeq(),
-            running.stream().mapToLong(rescan -> rescan.rule.rule().untilMs()).max().orElseThrow(),
-            this::visit);
-    giantKeys.values().forEach(report::close);
-    running.forEach(rescan -> rescan.advanceTo(state.closedSeq()));
+            leader.nextSeq(),
+            untilSeq,
+            leader.rule.rule().untilMs(),
+            saved -> {
+              boolean goesOn = !slice.isOver() && visit(leader, saved);
+              reachedSeq[0] = goesOn ? untilSeq : saved.seq();
+              return goesOn;
+            });
+    leader.advanceTo(reachedSeq[0]);
+    if (reachedSeq[0] < untilSeq) {
+      leaders.remove();
+    }
   }
 
-  private boolean visit(SavedEvent saved) {
-    due.clear();
-    dueRules.clear();
-    boolean reached = false;
-    for (Rescan rescan : running) {
-      reached |= rescan.nextSeq() <= saved.seq() && !rescan.isDone(state.closedSeq());
-      if (rescan.needs(saved)) {
-        due.add(rescan);
-        dueRules.add(rescan.rule.state());
-      }
+  /** Returns false if the leader must stop before this event. */
+  private boolean visit(Rescan leader, SavedEvent saved) {
+    if (!leader.needs(saved)) {
+      slice.chargeSkip();
+      return true;
     }
-    if (!reached || slice.isOver()) {
-      stop(List.copyOf(running), saved.seq());
-      return false;
+    slice.chargeReads(1);
+    if (!cache.lane().hasKey(saved.event())) {
+      return true;
     }
-    slice.charge(saved.event(), dueRules);
-    if (!due.isEmpty() && cache.lane().hasKey(saved.event())) {
-      String key = cache.lane().keyOf(saved.event());
-      if (due.stream().anyMatch(rescan -> isInDoubt(rescan.rule, key, saved))) {
-        check(key, saved);
+    String key = cache.lane().keyOf(saved.event());
+    slice.chargeTests(saved.event(), leader.rule.state(), 1);
+    if (isInDoubt(leader.rule, key, saved)) {
+      return check(leader, key, saved);
+    }
+    for (Rescan other : running) {
+      if (other != leader && other.needs(saved) && !other.rule.state().postpones(saved.event())) {
+        slice.chargeTests(saved.event(), other.rule.state(), 1);
+        if (!isInDoubt(other.rule, key, saved)) {
+          other.markChecked(saved.seq());
+        }
       }
     }
     return true;
@@ -94,53 +147,120 @@ final class Rescanner {
         && !cache.isSurelyUnder(rule.state(), rule.allowance(), key, saved.event().time());
   }
 
-  private void check(String key, SavedEvent first) {
-    stop(due.stream().filter(rescan -> !report.hasRoomFor(rescan.rule)).toList(), first.seq());
+  private boolean check(Rescan leader, String key, SavedEvent first) {
     KeyFilter giant = giantKeys.get(key);
-    KeyFilter filter = due.isEmpty() ? null : giant != null ? giant : report.open(key);
+    KeyFilter filter =
+        !report.hasRoomFor(leader.rule) ? null : giant != null ? giant : report.open(key);
     if (filter == null) {
-      stop(List.copyOf(due), first.seq());
-      return;
+      return false;
     }
-    if (giant != null || isGiant(key, first)) {
+    filter.events().count(Math.min(earliestMs, first.event().time()) - cache.lane().withinMs());
+    if (giant != null || isGiant(filter, leader, first.event().time())) {
       giantKeys.put(key, filter);
-      defer(filter, first);
-      return;
+      defer(leader.rule, filter, first);
+      return true;
     }
-
-    for (Rescan rescan : due) {
-      long fromMs = first.event().time();
-      for (SavedEvent saved : filter.events().from(fromMs - rescan.rule.rule().withinMs() + 1)) {
-        if (rescan.needs(saved)) {
-          rescan.markChecked(saved.seq());
-          fromMs = Math.min(fromMs, saved.event().time());
+    List<Due> due = new ArrayList<>();
+    IntSet subjects = new IntOpenHashSet();
+    for (int i = 0; i < cursorsMs.length; i++) {
+      Rescan rescan = running.get(i);
+      long firstEndMs =
+          Math.min(first.event().time(), rescan == leader ? Time.MAX_TIME : cursorsMs[i]);
+      Due one =
+          rescan == leader
+                  || !rescan.rule.state().postpones(first.event())
+                      && !(slice.isOver() && filter.events().size() > MANY_EVENTS)
+                      && !isGiant(filter, rescan, firstEndMs)
+              ? dueOf(rescan, filter, firstEndMs)
+              : null;
+      if (one != null) {
+        due.add(one);
+        RuleState rule = rescan.rule.state();
+        // Rules that total the same thing share its tests, unless they need a closer look.
+        if (subjects.add(cache.weigher().nameOf(rule.firstSlot))
+            || filter.events().size() > MANY_EVENTS) {
+          slice.chargeTests(first.event(), rule, filter.events().size());
         }
       }
-      filter.recheckFrom(rescan.rule, fromMs);
-      filter.events().measure(rescan.rule.state(), state.closedMs());
     }
-    filter.events().from(Time.MAX_TIME).forEach(saved -> slice.charge(saved.event(), dueRules));
-
+    slice.chargeReads(filter.events().size());
+    recheck(filter, due);
     report.close(filter);
+    return true;
   }
 
-  private boolean isGiant(String key, SavedEvent first) {
-    return cache.floods().isEnabled()
-        && dueRules.stream().anyMatch(rule -> GiantKey.is(cache, rule, key, first.event().time()));
+  /** A rescan that is to check a key's events from this instant on. */
+  private record Due(Rescan rescan, long fromMs) {
+    int ceiling(KeyFilter filter) {
+      return filter.terms().of(rescan.rule.id()).lowestCeiling(rescan.rule.allowance(), fromMs);
+    }
+
+    EventWeigher.Span span() {
+      LaneRule rule = rescan.rule.rule();
+      return new EventWeigher.Span(
+          rescan.rule.state(), Math.max(fromMs, rule.fromMs()) - rule.withinMs() + 1);
+    }
   }
 
-  private void defer(KeyFilter filter, SavedEvent saved) {
-    for (Rescan rescan : due) {
-      RuleFilter rule = rescan.rule;
-      if (saved.countsFor(rule.rule()) && !filter.history().isKnownTo(rule.rule(), saved.seq())) {
-        filter.defer(rule, saved.event().time());
+  /** Looks back to a window before this instant. */
+  private static @Nullable Due dueOf(Rescan rescan, KeyFilter filter, long firstEndMs) {
+    long fromMs = Math.max(rescan.fromMs, firstEndMs - rescan.rule.rule().withinMs() + 1);
+    List<SavedEvent> events = filter.events().from(fromMs);
+    for (int i = UnsentEvents.indexOf(events, fromMs); i < events.size(); i++) {
+      if (rescan.needs(events.get(i))) {
+        return new Due(rescan, events.get(i).event().time());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The load, or else one sum for all rules, shows that most of them fit. The filter looks closely
+   * at the others.
+   */
+  private void recheck(KeyFilter filter, List<Due> due) {
+    List<EventWeigher.Span> spans = new ArrayList<>(due.size());
+    boolean[] bounded = new boolean[due.size()];
+    for (int i = 0; i < bounded.length; i++) {
+      Due one = due.get(i);
+      bounded[i] =
+          filter.events().isUnder(one.rescan().rule.state(), one.fromMs(), one.ceiling(filter));
+      if (!bounded[i]) {
+        spans.add(one.span());
+      }
+    }
+    double[] sums = spans.isEmpty() ? new double[0] : filter.events().sum(spans);
+    List<SavedEvent> events = filter.events().from(Time.MAX_TIME);
+    long[] seqs = events.stream().mapToLong(SavedEvent::seq).toArray();
+    for (int i = 0; i < bounded.length; i++) {
+      Due one = due.get(i);
+      RuleFilter rule = one.rescan().rule;
+      int ceiling = one.ceiling(filter);
+      boolean fits =
+          bounded[i]
+              || ceiling > Level.NONE && rule.state().weightOf(sums) <= Level.weight(ceiling);
+
+      if (fits || report.hasRoomFor(rule)) {
+        one.rescan().markChecked(seqs, UnsentEvents.indexOf(events, one.fromMs()));
+
+        if (!fits) {
+          filter.recheckFrom(rule, one.fromMs());
+          slice.chargeTests(events.get(0).event(), rule.state(), 2 * events.size());
+        }
+        if (!fits && filter.events().hasLoad()) {
+          filter.events().measure(rule.state(), state.closedMs());
+        }
       }
     }
   }
 
-  private void stop(List<Rescan> some, long seq) {
-    some.forEach(rescan -> rescan.advanceTo(seq));
-    running.removeAll(some);
-    due.removeAll(some);
+  private boolean isGiant(KeyFilter filter, Rescan rescan, long firstEndMs) {
+    return cache.floods().isEnabled() && filter.events().isGiant(rescan.rule.state(), firstEndMs);
+  }
+
+  private static void defer(RuleFilter rule, KeyFilter filter, SavedEvent saved) {
+    if (saved.countsFor(rule.rule()) && !filter.history().isKnownTo(rule.rule(), saved.seq())) {
+      filter.defer(rule, saved.event().time());
+    }
   }
 }

@@ -15,6 +15,10 @@ final class RuleBacklog {
   private static final int RATE_SECONDS = 4;
 
   final Rescan rescan;
+
+  /** When the rule began to lag, or this member to lead. */
+  final long sinceMs;
+
   private final SiteState site;
 
   /** A key's latest pull, and the beat since which one has been waiting. */
@@ -26,6 +30,7 @@ final class RuleBacklog {
 
   RuleBacklog(SiteState site, RuleFilter rule, long fromSeq) {
     this.site = site;
+    this.sinceMs = site.closedMs();
     this.rescan =
         new Rescan(rule, rule.rule().fromMs() - rule.rule().withinMs(), fromSeq, Long.MAX_VALUE);
   }

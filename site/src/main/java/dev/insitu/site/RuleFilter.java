@@ -8,7 +8,6 @@ import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -216,12 +215,16 @@ final class RuleFilter {
     return backlog != null && throttle.mayStart(account);
   }
 
+  boolean isPaused() {
+    return throttle.isPaused(account);
+  }
+
   boolean mayGoOnCatchingUp() {
     return throttle.mayGoOn(account);
   }
 
   /** The rule keeps up again once its backlog is empty. */
-  Statement endCatchUpReport() {
+  Statement.Allowance endCatchUpReport() {
     RuleBacklog rest = backlog();
     account();
     backlog = rest.isEmpty() ? null : rest;
@@ -260,8 +263,7 @@ final class RuleFilter {
 
   /** The lowest level that admits this weight, or all that one site's events can weigh. */
   int levelFor(double weight) {
-    double most = Arrays.stream(state.mostWeight).max().orElseThrow();
-    return Level.atLeast(Math.min(weight, most * (1 + 1e-7)));
+    return Level.atLeast(Math.min(weight, state.mostOfAnyFilter * (1 + 1e-7)));
   }
 
   /** Whose bytes this rule's pushes are: its own, unless the whole lane pushes everything. */

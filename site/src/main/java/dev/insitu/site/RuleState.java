@@ -6,6 +6,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,14 @@ final class RuleState {
   /** For each filter, the most that all events of this site can weigh. */
   final double[] mostWeight;
 
+  final double mostOfAnyFilter;
   final long withinMs;
+
+  /**
+   * From this number on, the weights in the lane's index hold for the rule. It is left out of them
+   * until it first keeps up. By then the keys that it would make look heavy have loads.
+   */
+  long weighedFromSeq = Long.MAX_VALUE;
 
   private @Nullable Steps allowance;
   private RuleWatermark watermark = RuleWatermark.CURRENT;
@@ -41,11 +49,21 @@ final class RuleState {
         IntStream.range(0, rule.filters().size())
             .mapToDouble(filter -> rule.filters().get(filter).mostAtOneSite() * rule.share(filter))
             .toArray();
+    this.mostOfAnyFilter = Arrays.stream(mostWeight).max().orElseThrow();
   }
 
   /** The slot after its last. */
   int endSlot() {
     return firstSlot + mostWeight.length;
+  }
+
+  /** What events weigh to the rule, given their sums by slot. */
+  double weightOf(double[] sums) {
+    double weight = 0;
+    for (int filter = 0; filter < mostWeight.length; filter++) {
+      weight = Math.max(weight, Math.min(sums[firstSlot + filter], mostWeight[filter]));
+    }
+    return weight;
   }
 
   int id() {

@@ -42,6 +42,9 @@ final class RuleThrottle {
 
     private long pausedUntilMs = Time.MIN_TIME;
 
+    /** When it last had more to say than its share. */
+    private long spentOutMs = Time.MIN_TIME;
+
     /**
      * Whether it keeps the first pace, however far other rules have brought the shared one down.
      */
@@ -77,14 +80,23 @@ final class RuleThrottle {
       pace *= StrictMath.pow(GROWTH_PER_SECOND, seconds);
     }
     pace = Math.max(LEAST_SHARE * most, Math.min(pace, most));
-    double each = pace / Math.max(1, lagging.size());
+    // Most rules of a large rulebook have next to nothing to say, and leave their shares to the
+    // rest.
+    double each =
+        pace
+            / Math.max(
+                1,
+                lagging.stream().filter(account -> nowMs - account.spentOutMs < PAUSE_MS).count());
+    double first = pace / Math.max(1, lagging.size());
     for (Account account : lagging) {
       account.level = 0;
       limitedMs = account.tokens < 0 ? nowMs : limitedMs;
-      double own = account.established ? Math.max(each, admission.firstRulePace()) : each;
+
+      double own = nowMs - account.spentOutMs < PAUSE_MS ? each : first;
+      own = account.established ? Math.max(own, admission.firstRulePace()) : own;
       account.tokens = Math.min(account.tokens + own * seconds, 2 * GATHER_SECONDS * own);
     }
-    gathered = GATHER_SECONDS * each;
+    gathered = GATHER_SECONDS * first;
   }
 
   /** Pays for statements of a rule that keeps up. */
@@ -95,6 +107,7 @@ final class RuleThrottle {
 
   void chargeLagging(Account account, double statements) {
     account.tokens -= statements;
+    account.spentOutMs = account.tokens <= 0 ? nowMs : account.spentOutMs;
     limitedMs = account.tokens <= 0 ? nowMs : limitedMs;
   }
 

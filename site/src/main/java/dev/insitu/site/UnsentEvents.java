@@ -171,7 +171,7 @@ final class UnsentEvents {
       load.set(state, filter, union ? all.weight(filter) : peaks[filter], union);
       if (union) {
         load.addRecurring(
-            weigher.subjectOf(state.firstSlot + filter),
+            weigher.nameOf(state.firstSlot + filter),
             recurring(filter, isUnsent),
             load.fromMs() - Math.max(Time.LATEST_MS, rule.withinMs()));
       }

@@ -44,6 +44,20 @@ final class WorkSlice {
     events++;
   }
 
+  /** Pays for so many tests, which each cost what this one does. */
+  void chargeTests(Event sample, RuleState rule, int events) {
+    spent += events * rule.rule.units(sample);
+  }
+
+  void chargeReads(int events) {
+    spent += (long) events * READ_UNITS;
+  }
+
+  /** Pays for an event that was decoded among its neighbours, and passed over. */
+  void chargeSkip() {
+    spent += READ_UNITS / 4;
+  }
+
   void end() {
     spent = units;
   }

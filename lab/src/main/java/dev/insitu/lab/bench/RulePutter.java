@@ -27,6 +27,7 @@ final class RulePutter {
   private final Map<String, Long> laggedMs = new HashMap<>();
   private final Histogram preparationsMs = new Histogram(4);
   private int refused;
+  private boolean anyLags;
   private long polledMs = Clock.nowMs();
 
   RulePutter(Client client, History history) {
@@ -34,7 +35,7 @@ final class RulePutter {
     this.history = history;
   }
 
-  /** Puts the rules at a steady pace, and returns once none is preparing. */
+  /** Puts the rules at a steady pace, and returns once none is preparing or lagging. */
   void putAll(List<Rule> rules, long everyMs) throws IOException, InterruptedException {
     long dueMs = Clock.nowMs();
     for (Rule rule : rules) {
@@ -43,7 +44,8 @@ final class RulePutter {
       client.coordinators().put("/v1/rules/" + rule.name(), rule.text());
       dueMs += everyMs;
     }
-    for (long limitMs = Clock.nowMs() + GIVE_UP_MS; !preparing.isEmpty() && polledMs < limitMs; ) {
+    for (long limitMs = Clock.nowMs() + GIVE_UP_MS;
+        (anyLags || !preparing.isEmpty()) && polledMs < limitMs; ) {
       watchUntil(Clock.nowMs() + POLL_MS);
     }
     preparing.values().forEach(put -> ended(put, 1, Time.MAX_TIME, false));
@@ -60,11 +62,13 @@ final class RulePutter {
   private void poll() throws IOException, InterruptedException {
     JsonNode rules = client.coordinators().get("/v1/rules").path("rules");
     long nowMs = Clock.nowMs();
+    anyLags = false;
     for (JsonNode status : rules) {
       String name = status.path("name").asText();
       int version = status.path("version").asInt();
       Put put = preparing.get(name);
       if (status.has("lag_ms")) {
+        anyLags = true;
         laggedMs.merge(name, nowMs - polledMs, Long::sum);
       }
       if (put != null && status.has("refused")) {

@@ -77,15 +77,17 @@ public final class Checker {
       }
     }
     List<Delay> delays = new ArrayList<>();
+    List<DeadlineCheck> checks = new ArrayList<>();
     KeyedEvents events = new KeyedEvents(history);
     for (Term term : history.terms) {
       Evidence evidence = new Evidence(history, events, term, log, endMs);
       new TruthCheck(evidence, violations).run();
-      DeadlineCheck deadlines = new DeadlineCheck(evidence, violations);
-      deadlines.run();
+      DeadlineCheck deadlines = new DeadlineCheck(evidence);
+      checks.add(deadlines);
       new LagStatusCheck(history, evidence, violations).run(deadlines);
       delays.addAll(deadlines.delays());
     }
+    violations.addAll(DeadlineCheck.run(checks));
     return delays;
   }
 

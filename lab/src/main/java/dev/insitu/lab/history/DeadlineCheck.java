@@ -8,6 +8,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -15,19 +16,28 @@ import java.util.TreeMap;
 final class DeadlineCheck {
   private final Evidence evidence;
   private final Rule rule;
-  private final List<Violation> violations;
 
-  DeadlineCheck(Evidence evidence, List<Violation> violations) {
+  DeadlineCheck(Evidence evidence) {
     this.evidence = evidence;
     this.rule = evidence.rule;
-    this.violations = violations;
   }
 
-  void run() {
-    violations.addAll(
-        List.copyOf(evidence.eventsByKey.keySet()).parallelStream()
-            .flatMap(key -> checkKey(key, evidence.relevantEvents(key)).stream())
-            .toList());
+  /** Each key is taken through all rules in turn, while its events are in the processor's cache. */
+  @SuppressWarnings("ReferenceEquality") // Rules with the same key share one map.
+  static List<Violation> run(List<DeadlineCheck> checks) {
+    List<Violation> violations = new ArrayList<>();
+    List<DeadlineCheck> left = new ArrayList<>(checks);
+    while (!left.isEmpty()) {
+      Map<String, List<Saved>> byKey = left.get(0).evidence.eventsByKey;
+      List<DeadlineCheck> alike =
+          left.stream().filter(check -> check.evidence.eventsByKey == byKey).toList();
+      left.removeAll(alike);
+      violations.addAll(
+          List.copyOf(byKey.keySet()).parallelStream()
+              .flatMap(key -> alike.stream().flatMap(check -> check.checkKey(key).stream()))
+              .toList());
+    }
+    return violations;
   }
 
   List<Checker.Delay> delays() {
@@ -48,7 +58,11 @@ final class DeadlineCheck {
     return delays;
   }
 
-  private List<Violation> checkKey(String key, List<Saved> events) {
+  private List<Violation> checkKey(String key) {
+    List<Saved> events = evidence.relevantEvents(key);
+    if (events.isEmpty()) {
+      return List.of();
+    }
     List<Violation> found = new ArrayList<>();
     TreeMap<Long, Long> seenByEnd = new TreeMap<>();
     for (Seen seen : evidence.allVersionsByKey.getOrDefault(key, List.of())) {
@@ -58,10 +72,17 @@ final class DeadlineCheck {
     long fromMs = evidence.term.fromMs();
     for (int i = 0; i < events.size(); i++) {
       long endMs = events.get(i).timeMs();
+      if (endMs <= evidence.term.fromMs() - rule.withinMs()) {
+        continue;
+      }
       sliding.add(events.get(i).saved().seq(), events.get(i).saved().event());
       sliding.endAt(endMs);
       boolean endsWindow = i + 1 == events.size() || events.get(i + 1).timeMs() > endMs;
       if (!endsWindow || endMs < fromMs || endMs >= evidence.term.untilMs()) {
+        continue;
+      }
+      // Most keys have no alert and no hit.
+      if (seenByEnd.isEmpty() && !sliding.isHit()) {
         continue;
       }
       long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(endMs));

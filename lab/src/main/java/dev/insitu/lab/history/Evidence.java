@@ -119,9 +119,13 @@ final class Evidence {
 
   /** In time order. */
   List<Saved> relevantEvents(String key) {
-    return eventsByKey.getOrDefault(key, List.of()).stream()
-        .filter(saved -> reference.isRelevant(saved.saved().event()))
-        .toList();
+    List<Saved> relevant = new ArrayList<>();
+    for (Saved saved : eventsByKey.getOrDefault(key, List.of())) {
+      if (reference.isRelevant(saved.saved().event())) {
+        relevant.add(saved);
+      }
+    }
+    return relevant;
   }
 
   /** All that was ever saved in this window. */

@@ -33,6 +33,9 @@ public final class Cost {
   private final double states;
   private final double rows;
 
+  /** The units of every event, or -1 if they depend on the number of outcomes. */
+  private final long fixedUnits;
+
   public Cost(Schema stream, Rule.Body body) {
     this.stream = stream;
     List<Demand> binding = List.of();
@@ -69,6 +72,10 @@ public final class Cost {
         binding.isEmpty()
             ? (joint.size() > 1 ? states : 1)
             : states / (binding.get(0).atLeast() + 1.0);
+    fixedUnits =
+        tests.stream().allMatch(odds -> odds.fixedCost() >= 0)
+            ? tests.stream().mapToLong(odds -> OVERHEAD_UNITS + odds.fixedCost()).sum()
+            : -1;
   }
 
   private static List<Rule.Bound> jointBounds(Schema stream, Rule.Compound body) {
@@ -131,6 +138,9 @@ public final class Cost {
 
   /** The most work that a site has with this event. */
   public long units(Event event) {
+    if (fixedUnits >= 0) {
+      return fixedUnits;
+    }
     long units = 0;
     for (Odds odds : tests) {
       units += OVERHEAD_UNITS + odds.cost(event);

@@ -100,6 +100,10 @@ final class Odds {
     return chance(event);
   }
 
+  long fixedCost() {
+    return fixedCost;
+  }
+
   /** The most work that reading this event takes. */
   long cost(Event event) {
     return fixedCost >= 0
