@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What a match is](match-semantics.md), and how its probability is found.
 - [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up.
 - [Bytes for whole rulebooks](whole-rulebooks.md): ceilings for each rule, under claims that all share.
+- [200 rules at one site](many-rules.md), on real processes.
 - [Hot keys](hot-keys.md), and [a key that floods](flooding-keys.md).
 - [The stall that was no change of lane](changing-lanes.md).
 

@@ -65,6 +65,8 @@ fraud among sparse keys costs one broadcast and not three.
 
 ## 200 rules at one site
 
+These figures are of an earlier build. [Later ones](many-rules.md) are from real processes.
+
 A site keeps no weights for each event any more. For each busy key it keeps one bound for each filter,
 adds new events to it, and reads the key's events again when a bound passes its ceiling.
 

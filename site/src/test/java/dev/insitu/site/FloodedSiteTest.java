@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
@@ -74,6 +75,34 @@ class FloodedSiteTest {
         .anyMatch(said -> said instanceof Statement.Allowance opened && opened.rule() == 2)
         .anyMatch(said -> said instanceof Statement.Lift lift && lift.rule() == 2)
         .noneMatch(said -> said instanceof Statement.Push || said instanceof Statement.Claim);
+  }
+
+  @Test
+  void aRuleThatHasYetToCatchUpMakesNoBeatReadTheKeysOfOthers() {
+    LaneSpec lane = LaneSpec.of(1, Plan.ADAPTIVE, SCRIPT.rules().subList(0, 1));
+    harness.offer(lane);
+    callHarmlessly(30);
+    int usualReads = readsOf(() -> callHarmlessly(2));
+
+    harness.site.admission().setRoomForRules(false);
+    List<LaneSpec.Member> members = new ArrayList<>(lane.members());
+    members.add(
+        new LaneSpec.Member(
+            1, SCRIPT.rules().get(1).text(), 1, 0, harness.nowMs, Time.MAX_TIME, false));
+    harness.offer(lane.with(members));
+
+    assertThat(readsOf(() -> callHarmlessly(2))).isLessThan(usualReads + PER_BEAT);
+  }
+
+  private void callHarmlessly(int beats) {
+    for (int beat = 0; beat < beats; beat++) {
+      Event[] calls =
+          IntStream.range(0, PER_BEAT)
+              .mapToObj(i -> SiteTest.call(harness.nowMs + i % 500, "k" + i, 1e-9))
+              .toArray(Event[]::new);
+      harness.append(harness.entry(null, calls));
+      harness.pass(500);
+    }
   }
 
   private void watch() {

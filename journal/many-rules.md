@@ -1,0 +1,58 @@
+# 200 rules at one site, on real processes
+
+**With the rules in the starting file, a site takes 5,000 events a second and no alert is late. Putting 197 rules into a running
+cluster, one a second, does not work yet:** the site keeps up, but most of the new rules lag for minutes.
+
+`benchmarks/many-rules start|put` runs three sites under the three example rules and 197 random ones. The busiest site takes 5,000 events a second from
+about 75,000 phones. Each run below had 16 cores of a quiet machine, and each member had `-Xmx2g`. There is one run for each row, so none shows a spread.
+
+## All rules from the start
+
+| history, measured | leader, follower | longest task | alerts |
+| --- | --- | --- | --- |
+| 300 s, 45 s; an earlier build | 0.6 and 0.35 cores | 0.1 s | the check was cut off |
+| 300 s, 60 s | 0.48 and 0.3 cores | 0.1 s | 935 checked against 4.7 million events, and all right. Of the 252 timed, the median took 685 ms and the slowest 989 ms. |
+| 480 s, 105 s | 0.5 and 0.33 cores | 0.1 s | the check was cut off after 4 minutes; no site was seen over 0.7 s behind |
+
+No batch was refused while measuring. In the second run a member held **228 MB** after a full collection, with six minutes of events. The collector let the heap
+grow to 1.7 GB, since it was allowed to. No run filled the longer windows, which are up to an hour. [The older estimate](whole-rulebooks.md#200-rules-at-one-site) for those is 1.6 GB.
+
+A history loads at only 13,000 events a second, and is refused with 429 beyond that. The first beats of such a load on cold processes took up to 3.7 s,
+and the sites were called unreachable for a moment.
+
+## Why it was slow
+
+At first, about thirty new rules, one a second, were enough to stall a site for over 10 s, on an overloaded machine. A rule that joined took the index's bound away from every rule of its lane, so each beat read
+every key that had a new event.
+
+| change | effect |
+| --- | --- |
+| Each rule has its own `weighedFromSeq`, and is left out of the index's weights until it has caught up. Its rescan gives busy keys their loads. | With 197 puts, the longest task seen is 0.2 s. |
+| A sum covers only the rules past half of their ceilings, with one running total for each subject. | Summing fell from 26 to 56% of the profile to about 12%. |
+| When a key is read, all rules past three quarters of their ceilings are measured. A key just under its allowance is claimed early, as one under a claim was. | Stored events read for each new one, at minute 30: from 22 to 12. |
+| A key's events are decoded once for all windows, and only as far back as needed. The index is searched once for all rules. | Not measured alone. |
+| The console's estimate of a centralizer's bytes tests only rules that could add a column. | It had been 13% of the site's thread. |
+
+We guessed that admission would refuse the source wrongly, and that the catalog's size would show. We saw neither.
+
+## Rules put under load: still missed
+
+With 600 s of history, no batch was refused, no task over 0.2 s was seen, and no site was seen over 0.6 s behind. Rules became live when their 55 s of preparation ran out,
+and then lagged. The check of the alerts was cut off in all three runs, so **we have not shown that the example rules' alerts were on time**.
+
+| how rules share a rescan | a put every | rules that keep up, of 200 |
+| --- | --- | --- |
+| A key that one rule reads is checked for all that have statements to spend. | 0.7 s | 44, two minutes after the last put. One rule was refused. |
+| Also for those that have none, if the key fits. But not for one that has checked it before. Slices are a third as long. | 1 s | 36, as long after |
+| For all, and a slice pays once for each subject. This one is in use. | 1 s | 36 then, and 46 a minute after the traffic had stopped |
+
+So some rules lagged for over five minutes, and had not caught up when the run ended. The three ways do not differ beyond noise. Two things were seen:
+
+- While puts go on, the active coordinator's two workers are full, nearly all in `LaneState.rulesInDoubt`. Each opening of a rule at a site starts the shards' rescan anew,
+  and that weighs every key under all rules. No rule is activated early while it runs. It should weigh only the rules that joined.
+- Afterward the site's leader is busy with a whole core. We guess that it reads the same keys again and again: a load that is brought up to date no longer covers
+  the events that a lagging rule has yet to pass. We did not confirm that.
+
+Until this is mended, put a large rulebook in the starting file. We did not find the pace of puts that a site can follow.
+
+The check itself takes two minutes on 16 cores for 4.7 million events under 200 rules.
