@@ -56,8 +56,12 @@ final class KeyBacklog {
   private int pausedEvents;
 
   private long checkedMs;
+
+  /** When the key first waited for a flood. A site that comes and goes does not reset it. */
+  private long firstDelayedMs = Time.MAX_TIME;
+
   private boolean fetchesAll;
-  private boolean ownsGap;
+  private long owedGapMs = Time.MIN_TIME;
 
   KeyBacklog(KeyState state) {
     this.state = state;
@@ -99,9 +103,12 @@ final class KeyBacklog {
     return fetchesAll;
   }
 
-  /** Whether the sites that hold the key's floods are owed the gap for its expiring windows. */
-  boolean ownsGap() {
-    return ownsGap && hasDelays();
+  /**
+   * Whether the sites that hold the key's floods have just been owed the gap for its expiring
+   * windows.
+   */
+  boolean ownsGap(long nowMs) {
+    return nowMs - owedGapMs < GAP_AHEAD_MS && hasDelays();
   }
 
   /** Forgets the delays of all other rules. */
@@ -182,8 +189,10 @@ final class KeyBacklog {
     Delay before = delays.get(rule);
     long sinceMs = before == null ? context.nowMs() : before.sinceMs();
     delays.put(rule, new Delay(input.key().rule().rule().name(), ends, sinceMs));
-    if (context.nowMs() - sinceMs > PATIENCE_MS) {
-      ownsGap |= oweGapIfExpiring(holders, ends.firstMs(), context, environment);
+    firstDelayedMs = Math.min(firstDelayedMs, sinceMs);
+    if (context.nowMs() - firstDelayedMs > PATIENCE_MS
+        && oweGapIfExpiring(holders, ends.firstMs(), context, environment)) {
+      owedGapMs = context.nowMs();
     }
   }
 

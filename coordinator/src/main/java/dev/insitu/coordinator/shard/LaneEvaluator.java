@@ -404,7 +404,7 @@ final class LaneEvaluator {
     if (key.waiting == null) {
       key.unblockedMs = context.nowMs();
     } else if (key.waiting.firstMs() < context.horizonMs()
-        && !key.backlog.ownsGap()
+        && !key.backlog.ownsGap(context.nowMs())
         && key.unblockedMs - Time.EVALUATED_MS < context.horizonMs()) {
       for (KeyState.Party party : key.state.parties()) {
         environment.output().accept(new ShardOutput.Owed(party.site, key.waiting.firstMs()));

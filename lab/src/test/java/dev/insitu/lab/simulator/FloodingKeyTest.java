@@ -57,6 +57,36 @@ class FloodingKeyTest {
   }
 
   @Test
+  void aFloodThatExpiresWhileItsSiteComesAndGoesLeavesAGap() {
+    Stage stage =
+        new Stage(
+            COUNT_RULE.formatted(1_500, "1 HOUR"),
+            1,
+            world -> {
+              world.eventsOfOneKey = 300;
+              world.floodLimits = new FloodLimits(64, 1_024);
+            });
+    for (int tick = 0; tick < 50; tick++) {
+      stage.call("s0", 40, 0.9);
+      stage.pass(100);
+    }
+    long endMs = stage.active().nowMs() - 100;
+    stage.pass(Time.LATEST_MS - 60_000);
+    for (int flap = 0; flap < 150; flap++) {
+      stage.cut("s0");
+      stage.pass(2_000);
+      stage.heal("s0");
+      stage.pass(3_000);
+    }
+    stage.pass(60_000);
+
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap -> gap.site().equals("s0") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
   void aFloodingCalleeGetsItsExactAlertThroughChangesOfLeaderAndOwner() {
     GatewayStage stage = new GatewayStage(3, world -> {});
     Supplier<List<Event>> calls =
