@@ -259,6 +259,11 @@ final class OpenKey {
       return true;
     } else if (needsWatermark) {
       return context.hasWatermark();
+    } else if (!awaitedBeats.isEmpty()
+        && waiting != null
+        && waiting.firstMs() < context.horizonMs()) {
+      // Its ends are expiring, and only an evaluation has their gap record written.
+      return true;
     }
     for (Map.Entry<Integer, Long> awaited : awaitedBeats.entrySet()) {
       LaneRule rule = context.lane().member(awaited.getKey());

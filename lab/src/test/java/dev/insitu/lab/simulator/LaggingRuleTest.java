@@ -161,6 +161,22 @@ class LaggingRuleTest {
   }
 
   @Test
+  void aMatchThatExpiresBehindAnotherSitesWatermarkGetsItsGapThen() {
+    install(SLIP);
+    stage.world.sites.get("s1").forEach(member -> member.setMostRulePace(1e-4));
+    stage.save("s1", newPhones(10), 0, stage.active().nowMs());
+    stage.pass(5_000);
+    long timeMs = stage.active().nowMs();
+    stage.save("s0", newPhones(1), 0, timeMs);
+    stage.pass(Time.KEPT_MS);
+
+    assertThat(slipped()).isEmpty();
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap -> gap.site().equals("s0") && gap.fromMs() <= timeMs && timeMs < gap.untilMs());
+  }
+
+  @Test
   void deletingItEndsItsCostAndLeavesAGap() {
     install(SLIP);
     long startMs = stage.active().nowMs();
