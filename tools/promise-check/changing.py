@@ -60,6 +60,7 @@ class Changes:
             await asyncio.sleep(0.1)
         if "like" in meaning and answer.status == 200:
             answer.body["live_from"] = await self._await_live(answer.body)
+            meaning["prepared"] = now_ms()
         self.notes.write("change", node=node.name, method=method, path=path, attempts=attempt,
                          **{**vars(answer), "asked": first_asked}, **meaning)
 

@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import check_changes
+import check_isolation
 import check_log
 import check_matches
 import check_saved
@@ -19,7 +20,7 @@ from report import Report
 
 def check(history, faults):
     report = Report()
-    for module in (check_saved, check_log, check_matches, check_status, check_changes):
+    for module in (check_saved, check_log, check_matches, check_status, check_changes, check_isolation):
         for one_check in module.CHECKS:
             one_check(history, faults, report)
     return report

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from typing import NamedTuple
 
+from check_isolation import check_lateness_is_shown, may_be_late
 from faults import ALERT_MS, COORDINATORS
 
 
@@ -39,7 +40,7 @@ def matches(history):
 
 
 def check_matches(history, faults, report):
-    listings = history.answers("pending")
+    listings, late = history.answers("pending"), []
     for rule, key, events, ends, alert in matches(history):
         completed = completion(rule, events, ends)
         if completed is None:
@@ -54,6 +55,10 @@ def check_matches(history, faults, report):
         sites = set(history.run["sites"]) if rule.waits_for_all_sites else {
             event.site for event in rule.window(events, completed.end) if event.sent <= seen}
         due = faults.deadline(completed.moment, sites)
+        if may_be_late(rule, key):
+            report.measure(f"{rule.like or rule.name} alert latency where it may be late, ms", seen - completed.moment)
+            late += [(rule, key, due, seen)] if seen > due else []
+            continue
         if due == completed.moment + ALERT_MS:
             report.measure(f"{'an added rule' if rule.like else rule.name} alert latency with no excuse, ms", seen - completed.moment)
         report.hold("M2 the alert comes in 2 s, or 5 s after its sites return", seen <= due, completed.moment,
@@ -63,6 +68,7 @@ def check_matches(history, faults, report):
         for outage in faults.outages:
             if outage.place != COORDINATORS and outage.has_begun < seen and completed.moment < outage.may_end:
                 check_without_site(rule, key, events, ends, in_force, seen, outage, listings, faults, report)
+    check_lateness_is_shown(history, late, report)
 
 
 def check_without_site(rule, key, events, ends, in_force, seen, outage, listings, faults, report):

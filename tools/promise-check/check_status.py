@@ -3,8 +3,9 @@
 import math
 from functools import cache
 
+from check_isolation import may_be_late
 from check_log import EXACTNESS
-from evaluator import RULES
+from evaluator import BROAD, RULES
 from faults import ALERT_MS, COORDINATORS
 
 
@@ -13,6 +14,7 @@ def must_be_missing(note, faults):
 
 
 def check_rules(history, faults, report):
+    changed = {note["rule"] for note in history.notes["change"] if "rule" in note}
     for note in history.answers("rules"):
         rules, missing = note["body"]["rules"], must_be_missing(note, faults)
         said = f"{note['node']} says {[(rule['status'], rule['unreachable']) for rule in rules]}"
@@ -27,7 +29,8 @@ def check_rules(history, faults, report):
         elif not faults.near(note["asked"]) and not faults.near(note["answered"]):
             report.hold("P7 rules are live while nothing is wrong",
                         set(RULES) <= {rule["name"] for rule in rules} and all(
-                            rule["status"] == "live" or rule["status"] == "preparing" and rule["name"] not in RULES
+                            rule["status"] == "live" or rule["status"] == "preparing" and rule["name"] in changed
+                            or rule["status"] == "lagging" and rule["name"] == BROAD.name
                             for rule in rules),
                         note["asked"], lambda: said)
 
@@ -46,8 +49,9 @@ def check_keys(history, faults, report):
                                   and e.site not in body["unheard"] and late - rule.within_ms < e.time <= early])
         most = rule.probability([e for e in events if e.sent <= note["answered"]
                                  and early - rule.within_ms < e.time <= late])
-        fits = body["status"] == "pending" or (
-            (body["status"] == "match") == rule.reaches_threshold(body["probability"]))
+        fits = body["status"] == "pending" or any(
+            (body["status"] == "match") == history.version_at(rule.name, end).reaches_threshold(body["probability"])
+            for end in (early, late))
         report.hold("P8 a key's verdict and probability agree with its events",
                     fits and least - EXACTNESS <= body["probability"] <= most + EXACTNESS,
                     asked, lambda: f"{said}, not {least} to {most}")
@@ -60,6 +64,8 @@ def check_pending_windows(history, faults, report):
 
     for note in history.answers("pending"):
         for window in note["body"]["windows"]:
+            if window.get("reason") == "evaluating" and may_be_late(history.rules[window["rule"]], window["key"]):
+                continue
             full = full_probability(window["rule"], window["key"], window["end"])
             report.hold("P6 a pending window's at_least is a lower bound",
                         window["waiting_for"] and window["at_least"] <= full + EXACTNESS, note["asked"],

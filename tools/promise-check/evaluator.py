@@ -56,7 +56,10 @@ def roaming(events):
     table[0, 0] = 1
     for _, calls in groupby(sorted(events, key=attrgetter("site")), attrgetter("site")):
         without_site, with_site = table, np.zeros_like(table)
-        for call in calls:
+        for number, call in enumerate(calls):
+            # In a flood, all but a negligible share of worlds soon have enough seconds at this site.
+            if number > 20 and without_site.sum() + with_site[:, :-1].sum() < 1e-18:
+                break
             with_site = (with_site * (1 - call.premium)
                          + plus(with_site + without_site, call.duration) * call.premium)
             without_site = without_site * (1 - call.premium)
@@ -149,3 +152,8 @@ RULES = {rule.name: rule for rule in [
          lambda events: at_least(3, [e.abroad for e in events]),
          lambda events: sum(e.abroad for e in events) / 3, waits_for_all_sites=True),
 ]}
+
+# Not in rules.sql: the strain scenario puts it. Nearly every call is a match.
+BROAD = Rule("short_call", attrgetter("caller"), MINUTE_MS, 1, lambda e: e.duration < 600,
+             lambda events: float(bool(events)), len)
+KNOWN_RULES = {**RULES, BROAD.name: BROAD}

@@ -8,7 +8,7 @@ from collections import defaultdict
 from dataclasses import replace
 from functools import cached_property
 
-from evaluator import RULES, Event
+from evaluator import KNOWN_RULES, RULES, Event
 
 QUICK_ANSWER_MS = 80
 SAVING_SLICE_MS = 250
@@ -25,12 +25,12 @@ class History:
         for note in notes:
             self.notes[note["note"]].append(note)
         self.batches = [b for b in self.notes["batch"] if b["attempts"][-1][3] == 200]
-        self.rules = {**RULES, **self._added_rules()}
+        self.rules = self._versions()
         self._name_versions()
 
-    def _added_rules(self):
-        """Each version of an added rule, as a rule named NAME@VERSION."""
-        added, in_force = {}, {}
+    def _versions(self):
+        """The rules of rules.sql, and each version that was put, as a rule named NAME@VERSION."""
+        added, in_force = dict(RULES), {name: name for name in RULES}
         for note in self.notes["change"]:
             if "rule" not in note or note["status"] == 400:
                 continue
@@ -45,18 +45,24 @@ class History:
                 added[old] = replace(added[old], lasts_until=earliest, may_last_until=latest)
             if is_known and note["method"] == "PUT":
                 name = in_force[note["rule"]] = f"{note['rule']}@{note['body']['version']}"
-                added[name] = replace(RULES[note["like"]], name=name, like=note["like"], quiet_ms=0,
+                like = KNOWN_RULES[note["like"]]
+                added[name] = replace(like, name=name, like=like.name,
+                                      quiet_ms=like.quiet_ms if note["rule"] == like.name else 0,
                                       threshold=note["threshold"], since=earliest)
         return added
 
     def _name_versions(self):
         for record in (note["record"] for note in self.notes["record"]):
-            if record["type"] != "gap" and record["rule"] not in RULES:
-                record["rule"] += f"@{record['version']}"
+            if record["type"] != "gap":
+                name = f"{record['rule']}@{record.get('version')}"
+                if name in self.rules or record["rule"] not in RULES:
+                    record["rule"] = name
         for window in (w for note in self.answers("pending") for w in note["body"]["windows"]):
-            if window["rule"] not in RULES:
-                versions = [rule for name, rule in self.rules.items() if name.startswith(window["rule"] + "@")]
-                window["rule"] = next((r for r in versions if window["end"] < r.lasts_until), versions[-1]).name
+            window["rule"] = self.version_at(window["rule"], window["end"]).name
+
+    def version_at(self, name, end):
+        versions = [rule for rule in self.rules.values() if rule.name.partition("@")[0] == name]
+        return next((rule for rule in versions if end < rule.lasts_until), versions[-1])
 
     @staticmethod
     def read(folder):
@@ -85,8 +91,8 @@ class History:
     @cached_property
     def relevant(self):
         """For each rule and key, the relevant events."""
-        index = {name: defaultdict(list) for name in RULES}
-        for name, rule in RULES.items():
+        index = {name: defaultdict(list) for name in {rule.like or rule.name for rule in self.rules.values()}}
+        for name, rule in ((name, KNOWN_RULES[name]) for name in index):
             for events in self.saved.values():
                 for event in filter(rule.is_relevant, events.values()):
                     index[name][rule.key(event)].append(event)

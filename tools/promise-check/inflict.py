@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from client import now_ms
+from strain import SURGE, strained_site
 
 CALM_END_MS = 45_000
 
@@ -146,6 +147,18 @@ class Scenes:
             self.hold(self.cluster.cut(site), (0.3, 2))
             time.sleep(self.dice.uniform(0.3, 2))
 
+    def under_strain(self, run):
+        """Single faults of the active coordinator, and of the site that a burst is sent to."""
+        def site():
+            return strained_site(run["sites"], now_ms() - run["start_ms"])
+
+        return [
+            *(lambda aim=aim, harm=harm: self.hold(harm([aim()]))
+              for aim in (lambda: self.site_leader(site()), self.active)
+              for harm in (self.cluster.killed, self.cluster.paused)),
+            lambda: self.hold(self.cluster.cut(site())),
+        ]
+
     def all(self):
         cluster, hold = self.cluster, self.hold
         killed, paused, cut = cluster.killed, cluster.paused, cluster.cut
@@ -185,10 +198,11 @@ def main():
     run = json.loads((options.record / "run.json").read_text())
     cluster, dice = Cluster(options.cluster, options.insitu), random.Random(f"{run['seed']}-faults")
     scenes, last_start_ms, left = Scenes(cluster, dice), run["end_ms"] - CALM_END_MS, []
-    time.sleep(max(0, run["start_ms"] + 15_000 - now_ms()) / 1000)
+    choices, first_ms = (scenes.under_strain(run), SURGE.since_ms + 5_000) if run["strain"] else (scenes.all(), 15_000)
+    time.sleep(max(0, run["start_ms"] + first_ms - now_ms()) / 1000)
     try:
         while now_ms() < last_start_ms:
-            left = left or dice.sample(scenes.all(), len(scenes.all()))
+            left = left or dice.sample(choices, len(choices))
             left.pop()()
             cluster.await_ready(last_start_ms)
             time.sleep(dice.uniform(3, 8))

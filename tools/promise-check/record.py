@@ -12,6 +12,7 @@ from pathlib import Path
 from changing import Changes
 from client import Node, Notes, now_ms
 from sending import SiteFeed
+from strain import StrainChanges
 from traffic import Stories
 from watching import CoordinatorWatch, watch_readiness
 
@@ -31,6 +32,7 @@ class Run:
     coordinators: list
     voters: list
     change_every_s: float
+    strain: bool
 
     def stories(self):
         return Stories(self.seed, self.sites, self.end_ms - self.start_ms, self.stories_per_second)
@@ -56,7 +58,8 @@ async def play_part(run, token, urls, out, part):
     elif part in run.coordinators:
         await CoordinatorWatch(run, nodes[part], notes).record()
     elif part == "changes":
-        await Changes(run, [nodes[name] for name in run.coordinators], notes).record()
+        changes = StrainChanges if run.strain else Changes
+        await changes(run, [nodes[name] for name in run.coordinators], notes).record()
     else:
         await asyncio.gather(*(watch_readiness(run, node, notes) for node in nodes.values()))
 
@@ -74,6 +77,7 @@ def main():
     parser.add_argument("--rate", type=int, default=1_500, help="innocent events a second a site")
     parser.add_argument("--stories", type=float, default=6, help="planted stories a second")
     parser.add_argument("--change-every", type=float, help="seconds between changes of rules; none if left out")
+    parser.add_argument("--strain", action="store_true", help="play the scenario of strain.py")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
 
@@ -82,10 +86,10 @@ def main():
     end_ms = start_ms + options.seconds * 1000
     run = Run(options.seed, options.rate, options.stories, start_ms, end_ms,
               end_ms + options.settle * 1000, list(members), members, coordinators, voters,
-              options.change_every)
+              options.change_every, options.strain)
     options.out.mkdir(parents=True)
     (options.out / "run.json").write_text(json.dumps(asdict(run)))
-    parts = [*members, *coordinators, "readiness", *(["changes"] if run.change_every_s else [])]
+    parts = [*members, *coordinators, "readiness", *(["changes"] if run.change_every_s or run.strain else [])]
     # A process for each part, so that making load never delays the reading of an alert.
     processes = [multiprocessing.Process(target=run_part, args=(run, token, urls, options.out, part))
                  for part in parts]

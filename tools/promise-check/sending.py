@@ -8,6 +8,7 @@ import random
 from collections import deque
 
 from client import WORTH_A_RETRY, now_ms, sleep_until
+from strain import extra_rows
 from traffic import COLUMNS, PLAIN, SENDERS, SKEWED, STEPPING, innocent_row
 
 EVENTS = "/v1/streams/calls/events"
@@ -75,6 +76,8 @@ class SiteFeed:
             while planted and run.start_ms + planted[0].send_ms <= due_ms:
                 time_ms, *rest = planted.popleft().row
                 rows.append([run.start_ms + time_ms, *rest])
+            if run.strain and kind == SKEWED:
+                rows += extra_rows(run, self.site, self.dice, due_ms, BATCH_EVERY_MS)
             for row in rows:
                 row[0] += sender.offset_ms(due_ms)
             self._start(self._save(sender, f"{sender.name}-{due_ms}", due_ms, rows))

@@ -6,9 +6,10 @@ import random
 import unittest
 
 from check import check
-from evaluator import RULES, Event, at_least
+from evaluator import BROAD, RULES, Event, at_least
 from faults import Faults
 from history import History
+from strain import FLOODING_PHONE
 
 MEMBERS = {site: [site + letter for letter in "abc"] for site in ("s0", "s1", "s2", "s3")}
 COORDINATORS = ["c0", "c1", "c2"]
@@ -50,6 +51,11 @@ class EvaluatorTest(unittest.TestCase):
                 positive |= {name} if exact else set()
         self.assertEqual(len(positive), 3)
 
+    def test_cuts_a_flood_short_without_error(self):
+        calls = [Event(0, "a", "b", 700, chance, 0, site, 0, 0, 0, 0)
+                 for site, chance in [("s0", 0.9), *[("s1", 0.5)] * 50_000, ("s2", 0.8)]]
+        self.assertAlmostEqual(RULES["premium_roaming"].probability(calls), 0.72, delta=1e-12)
+
     def test_counts_many_coins(self):
         self.assertAlmostEqual(at_least(5000, [0.5] * 9999), 0.5, delta=1e-11)
 
@@ -59,6 +65,7 @@ class Record:
 
     def __init__(self):
         self.notes, self.saved, self.log = [], {site: [] for site in MEMBERS}, []
+        self.strain = False
         early = [self.call("s3", 10_000, "+1", 3, 0.0, 1.0), self.call("s0", 11_000, "+1", 600, 0.9, 0.0),
                  self.call("s1", 12_000, "+1", 600, 1.0, 0.0)]
         self.first = self.verdict("probe_then_pump", early, 0.9, 12_500)
@@ -90,6 +97,23 @@ class Record:
     def alert_too_early(self):
         self.add_rule(58_000)
         self.log.append({**self.burst, "rule": "added", "version": 1, "id": "added"})
+
+    def lag(self, **shown):
+        """The broad rule is put, raises one alert 9 s late, shows this meanwhile, and catches up."""
+        self.strain = True
+        self.answer("change", {"version": 1, "live_from": 84_000}, method="PUT", attempts=1,
+                    rule=BROAD.name, like=BROAD.name, threshold=1)
+        self.verdict(BROAD.name, [self.call("s0", 85_000, "+7", 30, 0.0, 0.0)], 1.0, 94_000, version=1)
+        for asked, status in ((90_000, shown), (96_000, {})):
+            self.answer("rules", {"rules": [{"name": name, "status": "live", "unreachable": [],
+                                             **(status if name == BROAD.name else {})} for name in [*RULES, BROAD.name]]},
+                        asked=asked, answered=asked + 10)
+        return self
+
+    def hide_a_flood(self):
+        calls = [self.call(f"s{n}", 20_000 + n, FLOODING_PHONE, 900, 1.0, 0.0) for n in range(3)]
+        self.verdict("premium_roaming", calls, 1.0, 30_000)
+        self.answer("pending", {"windows": []}, asked=26_000, answered=26_010)
 
     def name_while_saving(self, site):
         self.first.update(unheard=[site])
@@ -126,7 +150,8 @@ class Record:
         notes += [{"note": "record", "node": "c0", "seen": record["seen"], "record": {**record, "offset": offset}}
                   for offset, record in enumerate(self.log)]
         history = History({"start_ms": 0, "end_ms": 90_000, "settled_ms": 99_000, "sites": list(MEMBERS),
-                           "members": MEMBERS, "coordinators": COORDINATORS, "voters": COORDINATORS},
+                           "members": MEMBERS, "coordinators": COORDINATORS, "voters": COORDINATORS,
+                           "strain": self.strain},
                           notes + self.notes)
         return {promise.split()[0] for promise in check(history, Faults([CUT], history)).broken}
 
@@ -177,6 +202,13 @@ DOCTORINGS = [
     ("V2", lambda r: r.alert_too_early()),
     ("V1", lambda r: r.add_rule(None)),
     ("M1", lambda r: r.add_rule(50_000)),
+    ("V3", lambda r: r.answer("change", {}, method="PUT", attempts=1, prepared=123_000)),
+    ("V4", lambda r: r.rules["rules"][0].update(live_from=63_000)),
+    ("L1", lambda r: r.lag()),
+    ("L2", lambda r: r.lag().rules["rules"][0].update(lag_ms=3_000)),
+    ("L3", lambda r: r.lag()),
+    ("L4", lambda r: r.lag().batch["attempts"].insert(0, ["s0a", 11_000, 11_001, 429])),
+    ("K1", lambda r: r.hide_a_flood()),
     ("P11", lambda r: r.rules["rules"][0].update(unreachable=["s2", "s3"])),
 ]
 
@@ -184,6 +216,9 @@ DOCTORINGS = [
 class CheckerTest(unittest.TestCase):
     def test_passes_an_honest_record(self):
         self.assertEqual(Record().broken(), set())
+
+    def test_passes_a_rule_that_says_it_lags(self):
+        self.assertEqual(Record().lag(status="lagging", lag_ms=5_000).broken(), set())
 
     def test_catches_each_doctoring(self):
         for number, (promise, doctor) in enumerate(DOCTORINGS):
