@@ -80,7 +80,12 @@ The first run had the original times, and every change but the last one above. T
 The second run broke no other promise. The first had 26 late alerts in all, and named healthy sites as unreachable for three minutes before its first fault. We had run `field report` just then,
 which filled each site's line in turn. Lines in the second run were left alone.
 
-In the ordeal, none of 1,000 new seeds with their faults kept apart broke a promise. Of 1,500 with any faults, five were only late. Seed 1007700932 missed alerts of an edited rule. It does so without these changes too, and no longer does in the latest build, but we have not traced it.
+In the ordeal, none of 1,000 new seeds with their faults kept apart broke a promise. Of 1,500 with any faults, five were only late. Seed 1007700932 missed alerts of an edited rule. The cause lay elsewhere. A site returned that had missed both a new version of the rule and its deletion. It opened that version
+a window behind, and had caught up a third of a second later. But the lead judged a lag by the age of its watermark, and gave the deleted rule up at once, with a gap. A deleted rule must now lag for
+ten seconds on end before that happens, which `LaggingRuleFaultsTest` checks.
+
+A review of the shorter checkpoints found a match that could expire with no gap. It waited for one site, a new owner did not reopen it, and the only site that had mentioned it was lost before the first returned.
+The first site's debt was then dropped, although the replay was unfinished. It now passes to the sites that have yet to replay (`UnlistedPendingTest`). Such a window is still not listed as pending.
 
 ## What is left
 

@@ -103,10 +103,28 @@ public final class GapTracker {
             isAway(stream) ? Math.min(owedMs, Math.min(oldestMs, oldestBeforeMs)) : owedMs);
       }
     }
+    passOnDebts(nowMs);
     debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs));
     if (lead && Math.abs(nowMs - settledMs) >= MINUTE_MS) {
       settledMs = nowMs;
       settle(shards, nowMs);
+    }
+  }
+
+  /**
+   * Some windows that waited for a site are reopened only by the replay that its return begins. So
+   * they go on to wait for each site that has yet to do its part of that replay.
+   */
+  private void passOnDebts(long nowMs) {
+    long owedMs =
+        streams.all().stream()
+            .filter(stream -> stream.heard && stream.isComplete())
+            .mapToLong(stream -> alertLog.owedFromMs(stream.site.name()))
+            .reduce(Time.MAX_TIME, Math::min);
+    for (SiteStream stream : streams.all()) {
+      if (owedMs < Time.MAX_TIME && !stream.replay.isDone()) {
+        note(stream.site, Math.max(owedMs, nowMs - Time.EVALUATED_MS));
+      }
     }
   }
 
