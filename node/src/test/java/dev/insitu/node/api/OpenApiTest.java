@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -128,17 +129,10 @@ class OpenApiTest {
   private void check(String place, JsonNode value, JsonNode reference) {
     assertThat(reference).as("the schema of " + place).isNotNull();
     JsonNode schema = resolve(reference);
+    JsonNode types = schema.path("type");
     boolean fits =
-        switch (schema.path("type").asText()) {
-          case "object" ->
-              schema.path("required").valueStream().allMatch(it -> value.has(it.asText()));
-          case "array" -> value.isArray();
-          case "string" -> value.isTextual();
-          case "integer" -> value.isIntegralNumber();
-          case "number" -> value.isNumber();
-          case "boolean" -> value.isBoolean();
-          default -> schema.path("enum").valueStream().anyMatch(value::equals);
-        };
+        (types.isArray() ? types.valueStream() : Stream.of(types))
+            .anyMatch(type -> fits(value, type.asText(), schema));
     assertThat(fits).as("%s is %s, for %s", place, value, schema).isTrue();
     if (value.isArray()) {
       value.forEach(item -> check(place + "[]", item, schema.get("items")));
@@ -149,6 +143,19 @@ class OpenApiTest {
         check(place + "." + field.getKey(), field.getValue(), known);
       }
     }
+  }
+
+  private static boolean fits(JsonNode value, String type, JsonNode schema) {
+    return switch (type) {
+      case "object" -> schema.path("required").valueStream().allMatch(it -> value.has(it.asText()));
+      case "array" -> value.isArray();
+      case "string" -> value.isTextual();
+      case "integer" -> value.isIntegralNumber();
+      case "number" -> value.isNumber();
+      case "boolean" -> value.isBoolean();
+      case "null" -> value.isNull();
+      default -> schema.path("enum").valueStream().anyMatch(value::equals);
+    };
   }
 
   private JsonNode resolve(JsonNode node) {
