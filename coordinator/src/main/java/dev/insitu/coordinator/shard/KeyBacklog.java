@@ -57,8 +57,10 @@ final class KeyBacklog {
 
   private long checkedMs;
 
-  /** When the key first waited for a flood. A site that comes and goes does not reset it. */
-  private long firstDelayedMs = Time.MAX_TIME;
+  // Since when, and when last, the key has waited for a flood with ends that are about to expire.
+  // A site that comes and goes resets neither.
+  private long expiringSinceMs;
+  private long expiringMs = Time.MIN_TIME;
 
   private boolean fetchesAll;
   private long owedGapMs = Time.MIN_TIME;
@@ -189,10 +191,14 @@ final class KeyBacklog {
     Delay before = delays.get(rule);
     long sinceMs = before == null ? context.nowMs() : before.sinceMs();
     delays.put(rule, new Delay(input.key().rule().rule().name(), ends, sinceMs));
-    firstDelayedMs = Math.min(firstDelayedMs, sinceMs);
-    if (context.nowMs() - firstDelayedMs > PATIENCE_MS
-        && oweGapIfExpiring(holders, ends.firstMs(), context, environment)) {
-      owedGapMs = context.nowMs();
+    if (isExpiring(ends.firstMs(), context)) {
+      long nowMs = context.nowMs();
+      expiringSinceMs = nowMs - expiringMs > GAP_AHEAD_MS ? nowMs : expiringSinceMs;
+      expiringMs = nowMs;
+      if (nowMs - expiringSinceMs > PATIENCE_MS
+          && oweGapIfExpiring(holders, ends.firstMs(), context, environment)) {
+        owedGapMs = nowMs;
+      }
     }
   }
 
@@ -206,10 +212,14 @@ final class KeyBacklog {
         .toList();
   }
 
+  private static boolean isExpiring(long endMs, EvaluationContext context) {
+    return endMs < context.horizonMs() + GAP_AHEAD_MS;
+  }
+
   /** Returns whether the window with this end is about to expire. */
   static boolean oweGapIfExpiring(
       List<SiteId> sites, long endMs, EvaluationContext context, ShardEnvironment environment) {
-    boolean expiring = endMs < context.horizonMs() + GAP_AHEAD_MS;
+    boolean expiring = isExpiring(endMs, context);
     if (expiring) {
       long fromMs = Math.min(endMs, context.horizonMs());
       sites.forEach(site -> environment.output().accept(new ShardOutput.Owed(site, fromMs)));
