@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param live the version in force, whose {@code fromMs} is never in the future
  * @param next a later version that is preparing or was refused
  * @param refusal why that was refused, if it was
+ * @param lagMs how far the version in force is behind, or 0
  */
 public record RuleStatus(
     String name,
     List<String> unreachable,
     @Nullable Version live,
     @Nullable Version next,
-    @Nullable String refusal) {
+    @Nullable String refusal,
+    long lagMs) {
   /** Each outranks those after it. */
   public enum State {
     PENDING,
@@ -69,7 +71,15 @@ public record RuleStatus(
         unheard.stream().filter(site -> covering.stream().anyMatch(it -> it.covers(site))).toList(),
         live == null || live.fromMs() > nowMs ? null : version(live, alertLog),
         version(starting && rule.preparing() == null ? rule.current() : rule.candidate(), alertLog),
-        starting ? null : rule.refusal());
+        starting ? null : rule.refusal(),
+        live == null || live.fromMs() > nowMs ? 0 : lagMs(rule, alertLog));
+  }
+
+  /** From an activation on, the log keeps the progress of only the later versions. */
+  private static long lagMs(NamedRule rule, AlertLogStateMachine alertLog) {
+    return rule.running().stream()
+        .mapToLong(version -> alertLog.progressOf(version).lagMs())
+        .reduce(0, Math::max);
   }
 
   private static @Nullable Version version(
@@ -89,13 +99,5 @@ public record RuleStatus(
       return State.LAGGING;
     }
     return refusal != null ? State.REFUSED : State.LIVE;
-  }
-
-  /** How far the version in force is behind, or 0. */
-  public long lagMs() {
-    // From an activation on, only the next version's progress is kept.
-    return live == null
-        ? 0
-        : Math.max(live.progress().lagMs(), next == null ? 0 : next.progress().lagMs());
   }
 }

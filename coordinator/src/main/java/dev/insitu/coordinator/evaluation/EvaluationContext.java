@@ -84,6 +84,16 @@ public record EvaluationContext(
     return allowances.laggingBeat(rule, unheard) < Long.MAX_VALUE;
   }
 
+  /** Whether some site, heard or not, has a backlog for a rule that raises alerts. */
+  public boolean hasLaggingRule() {
+    for (LaneRule rule : lane.members()) {
+      if (allowances.laggingBeat(rule, Set.of()) < Long.MAX_VALUE && !rule.isPreparing()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether the rule has the lane's watermark. */
   public boolean keepsUp(LaneRule rule) {
     return !isOpening(rule) && !lags(rule);

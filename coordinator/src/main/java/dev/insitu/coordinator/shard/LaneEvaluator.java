@@ -401,13 +401,19 @@ final class LaneEvaluator {
    * log or for a lagging rule for so long that some grew too old, they are owed a gap record.
    */
   private @Nullable Span takeUndecided(OpenKey key, EvaluationContext context) {
-    if (key.waiting == null) {
+    // A site that comes and goes makes the same ends pending for a while, but they still need the
+    // rule that lags.
+    Span blocked =
+        key.pending != null && context.hasLaggingRule()
+            ? key.pending.hull(key.waiting)
+            : key.waiting;
+    if (blocked == null) {
       key.unblockedMs = context.nowMs();
-    } else if (key.waiting.firstMs() < context.horizonMs()
+    } else if (blocked.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap(context.nowMs())
         && key.unblockedMs - Time.EVALUATED_MS < context.horizonMs()) {
       for (KeyState.Party party : key.state.parties()) {
-        environment.output().accept(new ShardOutput.Owed(party.site, key.waiting.firstMs()));
+        environment.output().accept(new ShardOutput.Owed(party.site, blocked.firstMs()));
       }
     }
     Span ends = key.takeUndecided();

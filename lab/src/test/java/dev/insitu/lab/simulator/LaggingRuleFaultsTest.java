@@ -92,6 +92,45 @@ class LaggingRuleFaultsTest {
     assertThat(status("slip").live().number()).isEqualTo(2);
   }
 
+  @Test
+  void aRuleGoesOnLaggingWhenAThirdVersionIsPutBeforeTheSecondIsLive() {
+    install(SLIP);
+    throttle(2);
+    stage.save("s0", phones(500), 0, nowMs());
+    stage.pass(10_000);
+    submit(new Command.PutRule(SLIP.replace("HAVING", "WHERE caller = 'nobody' HAVING"), nowMs()));
+    while (stage.active().coordinator().alertLog().ruleSet().named().get("slip").current().version()
+        < 2) {
+      stage.pass(100);
+    }
+    submit(new Command.PutRule(SLIP.replace("HAVING", "WHERE caller = 'other' HAVING"), nowMs()));
+
+    assertLagsFor(3_000);
+  }
+
+  @Test
+  void aMatchThatExpiresBehindOneSiteWhileAnotherComesAndGoesGetsAGap() {
+    install(SLIP.replace(";", " WAIT FOR ALL SITES;"));
+    stage.pass(Time.LATEST_MS - 60_000);
+    throttle(1);
+    stage.save("s0", phones(1_200), 0, nowMs());
+    stage.pass(2_000);
+    long timeMs = nowMs() - Time.LATEST_MS + 120_000;
+    stage.call("s1", 1, 0, timeMs);
+    stage.pass(360_000);
+    for (int round = 0; round < 30; round++) {
+      stage.cut("s2");
+      stage.pass(5_000);
+      stage.heal("s2");
+      stage.pass(5_000);
+    }
+
+    assertThat(keysOf("slip")).doesNotContain("+1");
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap -> gap.site().equals("s1") && gap.fromMs() <= timeMs && timeMs < gap.untilMs());
+  }
+
   /** The match is 58 minutes old, and at a site that keeps up. A negative delay means never. */
   @ParameterizedTest
   @ValueSource(longs = {-1, 330_000, 900_000})

@@ -78,10 +78,11 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
   public CompletableFuture<List<RuleStatus>> rules() {
     return completedFuture(
         List.of(
-            new RuleStatus("a", List.of(), version(1, Time.MIN_TIME, 0), null, null),
-            new RuleStatus("b", List.of("s3"), null, version(2, 7000, 0), null),
-            new RuleStatus("c", List.of(), version(1, 5000, 0), version(2, 7000, 0), "too costly"),
-            new RuleStatus("d", List.of(), version(1, 5000, 3000), null, null)));
+            new RuleStatus("a", List.of(), version(1, Time.MIN_TIME, 0), null, null, 0),
+            new RuleStatus("b", List.of("s3"), null, version(2, 7000, 0), null, 0),
+            new RuleStatus(
+                "c", List.of(), version(1, 5000, 0), version(2, 7000, 0), "too costly", 0),
+            new RuleStatus("d", List.of(), version(1, 5000, 3000), null, null, 3000)));
   }
 
   private RuleStatus.Version version(int number, long fromMs, long lagMs) {
