@@ -119,8 +119,7 @@ final class QueryExecutor {
     EvaluationContext context = question.window.context();
     if (context.lags(question.window.member)
         && context.nowMs() - question.askedMs > Timeouts.ALERT_DEADLINE_MS / 2) {
-      question.answer.complete(
-          new KeyStatus(KeyStatus.Verdict.PENDING, 0, context.unheardNames(), true));
+      question.answer.complete(evaluating(question, context));
       return;
     }
     if (question.begun && context.asOfMs() < question.askedMs) {
@@ -129,15 +128,20 @@ final class QueryExecutor {
     question.begun = true;
     WindowFetch.Finding finding = question.window.advance(context, true, any -> true);
     if (finding != null && finding.context().asOfMs() >= question.askedMs) {
-      question.answer.complete(status(question.window, finding));
+      question.answer.complete(status(question, finding));
     } else if (question.window.isEvaluating()
         && context.nowMs() - question.askedMs > Timeouts.ALERT_DEADLINE_MS / 2) {
-      question.answer.complete(
-          new KeyStatus(KeyStatus.Verdict.PENDING, 0, context.unheardNames(), true));
+      question.answer.complete(evaluating(question, context));
     }
   }
 
-  private static KeyStatus status(WindowFetch window, WindowFetch.Finding finding) {
+  private static KeyStatus evaluating(KeyQuestion question, EvaluationContext context) {
+    return new KeyStatus(
+        KeyStatus.Verdict.PENDING, question.askedMs, 0, context.unheardNames(), true);
+  }
+
+  private static KeyStatus status(KeyQuestion question, WindowFetch.Finding finding) {
+    WindowFetch window = question.window;
     boolean allHeard = finding.context().unheard().isEmpty();
     boolean match =
         window.reachesThreshold(finding)
@@ -147,6 +151,7 @@ final class QueryExecutor {
         match
             ? KeyStatus.Verdict.MATCH
             : allHeard ? KeyStatus.Verdict.CLEAR : KeyStatus.Verdict.PENDING,
+        question.askedMs,
         finding.probability(),
         finding.context().unheardNames());
   }

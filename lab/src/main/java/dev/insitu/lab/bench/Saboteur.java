@@ -172,7 +172,7 @@ final class Saboteur {
     }
     String rule = rules.path(0).path("name").asText();
     JsonNode silentKey = client.get(coordinator, "/v1/rules/" + rule + "/keys/0");
-    history.keyStatus(rule, "0", Answers.keyStatus(silentKey), answeredMs, Clock.nowMs());
+    history.keyStatus(rule, "0", Answers.keyStatus(silentKey), answeredMs, Clock.nowMs(), 0);
   }
 
   private <T> T pick(List<T> choices) {

@@ -62,6 +62,7 @@ public final class Answers {
   public static KeyStatus keyStatus(JsonNode answer) {
     return new KeyStatus(
         KeyStatus.Verdict.valueOf(answer.path("status").asText().toUpperCase(Locale.ROOT)),
+        answer.path("end").asLong(),
         answer.path("probability").asDouble(),
         names(answer.path("unheard")));
   }

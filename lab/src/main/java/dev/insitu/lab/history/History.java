@@ -45,7 +45,13 @@ public final class History {
 
   record LagAnswer(String rule, boolean lagging, long askedMs) {}
 
-  record KeyAnswer(String rule, String key, KeyStatus status, long askedMs, long answeredMs) {}
+  record KeyAnswer(
+      String rule,
+      String key,
+      KeyStatus status,
+      long askedMs,
+      long answeredMs,
+      long clockAheadMs) {}
 
   final List<Term> terms = new ArrayList<>();
   final List<Preparation> preparations = new ArrayList<>();
@@ -160,9 +166,12 @@ public final class History {
     lagAnswers.add(new LagAnswer(rule, lagging, askedMs));
   }
 
+  /**
+   * Cluster time was {@code clockAheadMs} ahead of the history's clock, by the node that was asked.
+   */
   public synchronized void keyStatus(
-      String rule, String key, KeyStatus status, long askedMs, long answeredMs) {
-    keyAnswers.add(new KeyAnswer(rule, key, status, askedMs, answeredMs));
+      String rule, String key, KeyStatus status, long askedMs, long answeredMs, long clockAheadMs) {
+    keyAnswers.add(new KeyAnswer(rule, key, status, askedMs, answeredMs, clockAheadMs));
   }
 
   static long fingerprint(SavedEvent event) {

@@ -3,7 +3,6 @@ package dev.insitu.lab.history;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.KeyAnswer;
 import dev.insitu.lab.history.History.LagAnswer;
-import dev.insitu.lab.history.History.Saved;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.rules.Event;
 import java.util.List;
@@ -13,7 +12,7 @@ final class LagStatusCheck {
   /** An alert that waits for so long, with no other fault, must show in its rule's status. */
   private static final long NOTICE_MS = 10_000;
 
-  /** How far the history's clock may be from a coordinator's. */
+  /** How far the clocks of two coordinators, or the history's, may be apart. */
   private static final long CLOCK_ERROR_MS = 1_000;
 
   private final History history;
@@ -64,19 +63,37 @@ final class LagStatusCheck {
                         .formatted(denial, seen.alert().id(), completedMs, seen.atMs())));
   }
 
-  /** More events never lower a probability, so those that surely counted must be no hit. */
+  /**
+   * A question is repeated until an owner answers, so its window may end at any instant between
+   * question and answer. More events never lower a probability, so those that surely counted must
+   * be no hit, and give no more than the answer says.
+   */
   private void checkClear(KeyAnswer answer) {
-    long earliestMs = answer.askedMs() - CLOCK_ERROR_MS;
+    long endMs = answer.status().endMs();
+    long ownEndMs = endMs - answer.clockAheadMs();
+    if (ownEndMs < answer.askedMs() - CLOCK_ERROR_MS
+        || ownEndMs > answer.answeredMs() + CLOCK_ERROR_MS) {
+      report(answer + " is about a window of another time");
+    }
     if (answer.status().verdict() != KeyStatus.Verdict.CLEAR
-        || earliestMs - Fault.DEADLINE_MS < evidence.term.fromMs()
-        || answer.answeredMs() + CLOCK_ERROR_MS >= evidence.term.untilMs()) {
+        || endMs - Fault.DEADLINE_MS < evidence.term.fromMs()
+        || endMs >= evidence.term.untilMs()) {
       return;
     }
-    List<Saved> window = evidence.window(answer.key(), answer.askedMs() + CLOCK_ERROR_MS);
     List<Event> sure =
-        Evidence.select(window, it -> it.timeMs() <= earliestMs && it.ackedAtMs() <= earliestMs);
-    if (!sure.isEmpty() && evidence.reference.isHit(sure)) {
+        Evidence.select(
+            evidence.window(answer.key(), endMs),
+            it ->
+                it.saved().savedAtMs() <= endMs
+                    || it.ackedAtMs() <= answer.askedMs() - CLOCK_ERROR_MS);
+    if (sure.isEmpty()) {
+      return;
+    }
+    double least = evidence.reference.probability(sure);
+    if (evidence.reference.isHit(sure)) {
       report(answer + " is clear, but " + sure.size() + " of its events make a hit");
+    } else if (least > answer.status().probability() + TruthCheck.ACCURACY) {
+      report(answer + " is too low, as " + sure.size() + " of its events give " + least);
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /** Promises 3 and 4: every record in the log is true, is there once, and is revised if need be. */
 final class TruthCheck {
-  private static final double ACCURACY = 1e-9;
+  static final double ACCURACY = 1e-9;
 
   private final Evidence evidence;
   private final Rule rule;

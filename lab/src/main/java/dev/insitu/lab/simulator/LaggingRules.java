@@ -141,12 +141,14 @@ final class LaggingRules {
       }
       if (status.live() != null && owns(status.name()) && random.nextInt(4) == 0) {
         String key = workload.keyOf(status.live().rule(), random.nextInt(4));
+        long aheadMs = machine.nowMs() - askedMs;
         machine
             .coordinator()
             .keyStatus(status.name(), key, machine.nowMs())
             .thenAccept(
                 answer ->
-                    history.keyStatus(status.name(), key, answer, askedMs, clock.getAsLong()));
+                    history.keyStatus(
+                        status.name(), key, answer, askedMs, clock.getAsLong(), aheadMs));
       }
     }
   }

@@ -224,10 +224,12 @@ public final class Ordeal {
       if (!LaggingRules.owns(status.name()) && random.nextInt(8) == 0 && status.live() != null) {
         Rule rule = status.live().rule();
         String key = workload.keyOf(rule, random.nextInt(4));
+        long aheadMs = machine.nowMs() - askedMs;
         machine
             .coordinator()
             .keyStatus(rule.name(), key, machine.nowMs())
-            .thenAccept(answer -> history.keyStatus(rule.name(), key, answer, askedMs, nowMs()));
+            .thenAccept(
+                answer -> history.keyStatus(rule.name(), key, answer, askedMs, nowMs(), aheadMs));
         machine.coordinator().pending("", PendingWindow.Cursor.START, 10, machine.nowMs());
       }
     }

@@ -349,14 +349,14 @@ class CheckerTest {
   void findsStatusAnswersThatHideOrInventACut() {
     publish(alert, 10_700);
     fault(Fault.Kind.SITE_CUT, "s2", 50_000, 60_000);
-    KeyStatus clear = new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of());
+    KeyStatus clear = new KeyStatus(KeyStatus.Verdict.CLEAR, 52_050, 0, List.of());
     history.ruleStatus("twice", false, List.of(), 51_999, 52_100);
     history.ruleStatus("twice", true, List.of("s2"), 53_000, 53_100);
     assertThat(broken()).isEmpty();
 
     history.ruleStatus("twice", false, List.of(), 52_000, 52_100);
     history.ruleStatus("twice", true, List.of("s2"), 66_000, 66_100);
-    history.keyStatus("twice", "quiet", clear, 52_000, 52_100);
+    history.keyStatus("twice", "quiet", clear, 52_000, 52_100, 0);
     assertThat(broken()).containsExactly(Kind.STATUS, Kind.STATUS, Kind.STATUS);
   }
 
@@ -422,8 +422,24 @@ class CheckerTest {
 
     history.ruleLag("twice", false, 40_000);
     history.keyStatus(
-        "twice", "k", new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of()), 20_000, 20_500);
+        "twice",
+        "k",
+        new KeyStatus(KeyStatus.Verdict.CLEAR, 20_100, 0, List.of()),
+        20_000,
+        20_500,
+        0);
     assertThat(broken()).containsExactly(Kind.STATUS, Kind.STATUS);
+  }
+
+  @Test
+  void aKeysStatusIsJudgedOnTheWindowThatItNames() {
+    publish(alert, 10_700);
+    KeyStatus later = new KeyStatus(KeyStatus.Verdict.CLEAR, 900_000, 0, List.of());
+    history.keyStatus("twice", "k", later, 20_000, 20_500, 880_000);
+    assertThat(broken()).isEmpty();
+
+    history.keyStatus("twice", "k", later, 20_000, 20_500, 0);
+    assertThat(broken()).containsExactly(Kind.STATUS);
   }
 
   @Test

@@ -41,7 +41,9 @@ class FloodingKeyTest {
     // The other sites rule the main rule out. The pattern needs every call.
     assertThat(stage.evaluating("+113")).containsExactly("probe_then_pump");
     assertThat(stage.status("probe_then_pump", "+113"))
-        .isEqualTo(new KeyStatus(KeyStatus.Verdict.PENDING, 0, List.of(), true));
+        .usingRecursiveComparison()
+        .ignoringFields("endMs")
+        .isEqualTo(new KeyStatus(KeyStatus.Verdict.PENDING, 0, 0, List.of(), true));
     assertThat(
             stage.active().coordinator().stats().stream()
                 .flatMap(shard -> shard.costlyKeys().stream()))

@@ -78,8 +78,10 @@ class LaggingRuleTest {
         machine.coordinator().keyStatus("slip", phones.get(phones.size() - 1), machine.nowMs());
     stage.pass(1_800);
 
-    assertThat(status)
-        .isCompletedWithValue(new KeyStatus(KeyStatus.Verdict.PENDING, 0, List.of(), true));
+    assertThat(status.getNow(null))
+        .usingRecursiveComparison()
+        .ignoringFields("endMs")
+        .isEqualTo(new KeyStatus(KeyStatus.Verdict.PENDING, 0, 0, List.of(), true));
   }
 
   @Test

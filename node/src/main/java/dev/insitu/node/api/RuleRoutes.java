@@ -172,6 +172,7 @@ final class RuleRoutes {
     return Reply.json(
         json -> {
           json.writeStringField("status", status.verdict().name().toLowerCase(Locale.ROOT));
+          json.writeNumberField("end", status.endMs());
           json.writeNumberField("probability", status.probability());
           Json.writeNames(json, "unheard", status.unheard());
           if (status.evaluating()) {

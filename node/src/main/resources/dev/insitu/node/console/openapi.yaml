@@ -412,9 +412,10 @@ components:
               reason: {type: string, description: Why that version was refused.}
     Verdict:
       type: object
-      required: [status, probability, unheard]
+      required: [status, end, probability, unheard]
       properties:
         status: {enum: [match, clear, pending]}
+        end: {type: integer, description: "When the window ends, in cluster time."}
         reason: {$ref: "#/components/schemas/Reason"}
         probability: {type: number}
         unheard: {$ref: "#/components/schemas/Names"}

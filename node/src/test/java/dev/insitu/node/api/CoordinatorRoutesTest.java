@@ -116,7 +116,8 @@ class CoordinatorRoutesTest {
   void keysAreDecodedWithAPlusLeftAsItIs() {
     for (String written : List.of("+38%2F5%20%C5%BE", "%2B38%2f5%20%c5%be")) {
       assertThat(client.get("/v1/rules/a/keys/" + written).body())
-          .isEqualTo("{\"status\":\"pending\",\"probability\":0.5,\"unheard\":[\"+38/5 ž\"]}");
+          .isEqualTo(
+              "{\"status\":\"pending\",\"end\":9000,\"probability\":0.5,\"unheard\":[\"+38/5 ž\"]}");
     }
     assertThat(client.get("/metrics").body())
         .contains("route=\"GET /v1/rules/{name}/keys/{key}\",status=\"200\"} 2")

@@ -153,7 +153,7 @@ final class FakeCoordinator extends FakeNode implements CoordinatorApi {
 
   @Override
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
-    return completedFuture(new KeyStatus(KeyStatus.Verdict.PENDING, 0.5, List.of(key)));
+    return completedFuture(new KeyStatus(KeyStatus.Verdict.PENDING, 9000, 0.5, List.of(key)));
   }
 
   @Override

@@ -110,7 +110,8 @@ final class Samples {
       case 4 -> new Message.KeyQuery(number(), text(), text());
       case 5 ->
           new Message.KeyAnswer(
-              number(), new KeyStatus(oneOf(KeyStatus.Verdict.values()), real(), texts(), flag()));
+              number(),
+              new KeyStatus(oneOf(KeyStatus.Verdict.values()), instant(), real(), texts(), flag()));
       case 6 -> new Message.PendingQuery(number(), text(), window().cursor(), integer());
       case 7 -> new Message.PendingAnswer(number(), number(), few(this::window));
       case 8 -> new Message.Ping(time());

@@ -37,7 +37,7 @@ final class MessageModel {
           BLANK,
           new Message.Relay("", "", BLANK),
           new Message.KeyQuery(0, "", ""),
-          new Message.KeyAnswer(0, new KeyStatus(KeyStatus.Verdict.CLEAR, 0, List.of())),
+          new Message.KeyAnswer(0, new KeyStatus(KeyStatus.Verdict.CLEAR, 0, 0, List.of())),
           new Message.PendingQuery(0, "", PendingWindow.Cursor.START, 0),
           new Message.PendingAnswer(0, 0, List.of()),
           Message.Vitals.NONE,

@@ -81,6 +81,7 @@ final class QueryModel {
   private KeyStatus status(KeyStatus given) {
     return new KeyStatus(
         verdicts.code(0, given.verdict(), KeyStatus.Verdict.values()),
+        numbers.near(END, lastEndMs, given.endMs()),
         probabilities.code(given.probability()),
         sites(given.unheard()),
         evaluating.code(0, given.evaluating()));
