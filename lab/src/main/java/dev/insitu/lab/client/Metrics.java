@@ -27,6 +27,10 @@ public record Metrics(List<String> lines) {
     return sum("insitu_link_sent_datagram_bytes_total{reach=\"near\"}");
   }
 
+  public long logDatagramBytesSent() {
+    return sum("insitu_link_sent_datagram_bytes_total{reach=\"log\"}");
+  }
+
   public long recordsSent() {
     return sum("insitu_link_records_total{reach=\"distant\"}");
   }

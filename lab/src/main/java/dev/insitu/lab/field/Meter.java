@@ -85,6 +85,7 @@ final class Meter {
     tally.add(Sum.COORDINATOR_DATAGRAM_BYTES, betweenTeams);
     if (node.site() == null) {
       tally.add(Sum.WITHIN_TEAM_BYTES, near);
+      tally.add(Sum.ALERT_LOG_BYTES, rise(node.name() + " log", metrics.logDatagramBytesSent()));
       tally.add(Sum.COORDINATOR_RECORD_BYTES, recordBytes);
     } else {
       tally.add(Sum.SITE_LINK_BYTES, sent + received);

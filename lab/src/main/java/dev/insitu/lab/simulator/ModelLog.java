@@ -1,13 +1,12 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
-import dev.insitu.protocol.wire.CommandCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Mirrors have no vote, and know only what their voter has applied.
  */
 final class ModelLog {
-  // The coordinators' log on the wire, for each follower, as measured between real processes.
-  private static final int IDLE_BYTES_PER_SECOND = 1_050;
-  private static final int IDLE_FRAMES_PER_SECOND = 10;
-  private static final int ENTRY_OVERHEAD_BYTES = 280;
 
   private static final long LEAST_ELECTION_MS = 250;
   private static final long MOST_ELECTION_MS = 500;
@@ -51,6 +46,11 @@ final class ModelLog {
   private long firstIndex;
   private @Nullable Machine leader;
   private long term;
+
+  /** Of the current term, if the log is wide. */
+  private Optional<LogTrafficModel> traffic = Optional.empty();
+
+  private int uncommitted;
   private long electionMs = Time.MAX_TIME;
 
   /** A wide log spans locations, and its bytes are counted. */
@@ -135,15 +135,14 @@ final class ModelLog {
       return outcome;
     }
     long proposedIn = term;
-    long delayMs = hopMs(from, voter) + hopMs(voter, to) + quorumRoundTripMs(to);
+    long arrivalMs = hopMs(from, voter) + hopMs(voter, to);
+    traffic.ifPresent(calls -> meter(calls, voter, entry, arrivalMs, quorumRoundTripMs(to)));
     partition.timeline.after(
-        delayMs,
+        arrivalMs + quorumRoundTripMs(to),
         () -> {
           boolean clean = term == proposedIn && leader == to && hasQuorum(to);
           byte[] result =
-              clean || (term == proposedIn && random.nextBoolean())
-                  ? commit(from, to, entry)
-                  : null;
+              clean || (term == proposedIn && random.nextBoolean()) ? commit(to, entry) : null;
           if (clean && result != null) {
             outcome.complete(result);
           } else {
@@ -158,6 +157,7 @@ final class ModelLog {
     long nowMs = partition.timeline.nowMs();
     if (leader != null && hasQuorum(leader)) {
       electionMs = Time.MAX_TIME;
+      traffic.ifPresent(LogTrafficModel::poll);
     } else if (electionMs == Time.MAX_TIME) {
       electionMs =
           nowMs
@@ -175,14 +175,6 @@ final class ModelLog {
         });
     mirrors.keySet().forEach(this::reflect);
     trim();
-  }
-
-  void meterIdleSecond() {
-    long far =
-        members.keySet().stream()
-            .filter(machine -> leader != null && !machine.location.equals(leader.location))
-            .count();
-    world.meter.count((int) far * IDLE_FRAMES_PER_SECOND, far * IDLE_BYTES_PER_SECOND, 0, 0, true);
   }
 
   private void elect() {
@@ -204,41 +196,45 @@ final class ModelLog {
         tell(elected, member, false);
       }
       leader = elected;
+      traffic = wide ? Optional.of(trafficOf(elected)) : Optional.empty();
       electionMs = Time.MAX_TIME;
       catchUp(elected);
       tell(elected, member, true);
     }
   }
 
-  private byte @Nullable [] commit(Machine proposer, Machine to, byte[] entry) {
+  private byte @Nullable [] commit(Machine to, byte[] entry) {
     entries.add(entry);
     for (Machine follower : members.keySet()) {
       if (follower != to) {
         partition.timeline.after(world.fabric.delayMs(to, follower), () -> catchUp(follower));
       }
-      if (wide && !follower.location.equals(to.location)) {
-        meter(entry);
-      }
-    }
-    if (wide && !proposer.location.equals(to.location)) {
-      meter(entry);
     }
     return catchUp(to);
   }
 
-  private void meter(byte[] entry) {
-    List<Command> records =
-        CommandCodec.decode(entry).stream().filter(Command.Published.class::isInstance).toList();
-    int recordBytes = records.isEmpty() ? 0 : CommandCodec.encode(records).length;
-    if (recordBytes > 0) {
-      world.meter.now().addKind("Alert", records.size(), recordBytes);
-    }
-    world.meter.count(
-        4,
-        ENTRY_OVERHEAD_BYTES + TrafficMeter.wireBytes(entry.length),
-        records.size(),
-        recordBytes,
-        true);
+  private LogTrafficModel trafficOf(Machine elected) {
+    return new LogTrafficModel(
+        partition.timeline,
+        world.meter,
+        members.keySet().stream().filter(it -> !it.location.equals(elected.location)).toList());
+  }
+
+  private void meter(
+      LogTrafficModel calls, Machine voter, byte[] entry, long arrivalMs, long commitMs) {
+    partition.timeline.after(
+        arrivalMs,
+        () -> {
+          uncommitted++;
+          calls.append(voter, entry);
+        });
+    partition.timeline.after(
+        arrivalMs + commitMs,
+        () -> {
+          if (--uncommitted == 0) {
+            calls.announceCommit();
+          }
+        });
   }
 
   /** Applies what a member lacks, if it hears the leader, and returns the last result. */

@@ -28,7 +28,11 @@ final class WireCostModel implements RetransmitSender.Ways {
   }
 
   int wireBytes(Message message, byte[] payload) {
-    sender.send(payload, Datagrams.isRoutine(message), timeline.nowMs());
+    return wireBytes(Datagrams.isRoutine(message), payload);
+  }
+
+  int wireBytes(boolean routine, byte[] payload) {
+    sender.send(payload, routine, timeline.nowMs());
     int bytes = unchargedBytes + (unflushedBytes == 0 ? 0 : TrafficMeter.wireBytes(unflushedBytes));
     unflushedBytes = 0;
     unchargedBytes = 0;

@@ -123,7 +123,6 @@ final class World {
       topology.mirrorsOf(voter).forEach(name -> alertLog.mirror(machine(name)));
     }
     timeline.every(20, alertLog::tend);
-    timeline.every(1_000, alertLog::meterIdleSecond);
   }
 
   /** Sites of three members, and coordinators dealt out among three locations. */

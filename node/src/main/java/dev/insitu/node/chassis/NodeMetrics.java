@@ -47,12 +47,15 @@ public final class NodeMetrics {
       String name = count.name().toLowerCase(Locale.ROOT);
       CounterWithCallback.builder()
           .name("insitu_link_" + name + "_total")
-          .help("Of links within this location or to others: " + name.replace('_', ' '))
+          .help(
+              "Of links within this location, to others, or of the alert log: "
+                  + name.replace('_', ' '))
           .labelNames("reach")
           .callback(
               totals -> {
                 totals.call(links.near().get(count), "near");
                 totals.call(links.distant().get(count), "distant");
+                totals.call(log.counters().get(count), "log");
               })
           .register(registry);
     }

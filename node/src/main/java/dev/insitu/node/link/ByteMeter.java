@@ -7,8 +7,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 
 /** Counts a connection's bytes below TLS, from before it is known who is at the other end. */
-final class ByteMeter extends ChannelDuplexHandler {
-  private LinkCounters counters = new LinkCounters();
+public final class ByteMeter extends ChannelDuplexHandler {
+  private LinkCounters counters;
+
+  public ByteMeter(LinkCounters counters) {
+    this.counters = counters;
+  }
 
   /** Books all that was counted, and all that will be. */
   void chargeTo(LinkCounters account) {

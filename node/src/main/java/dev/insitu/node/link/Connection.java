@@ -196,7 +196,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       incoming = new CodecQueue(channel.eventLoop(), codecThreads, this::fail);
     }
-    transport = new OrderedTransport(channel, peer, datagrams, payload -> read(name, payload));
+    transport =
+        new OrderedTransport(channel, peer.remoteEnd(), datagrams, payload -> read(name, payload));
     transport.greet();
     Timers.schedule(
         channel.eventLoop(),

@@ -21,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's one UDP socket, on the port of its links. If that can't be had, or datagrams don't get
- * through, links work all the same and only cost more. All calls must come from the event loop.
+ * A UDP socket, on the same port as the connections that use it. If that can't be had, or datagrams
+ * don't get through, those work all the same and only cost more. All calls must come from the event
+ * loop.
  */
 public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   /** IPv4 and UDP. */
@@ -38,7 +39,7 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   private @Nullable Channel socket;
   private int lastId;
 
-  Datagrams(Function<String, CompletableFuture<InetSocketAddress>> addresses) {
+  public Datagrams(Function<String, CompletableFuture<InetSocketAddress>> addresses) {
     this.addresses = addresses;
   }
 
@@ -57,7 +58,7 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   }
 
   /** May be called from any other thread, and returns when the socket is open or has failed. */
-  void open(EventLoop loop, InetSocketAddress address) {
+  public void open(EventLoop loop, InetSocketAddress address) {
     ChannelFuture binding =
         Sockets.datagrams(loop)
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
@@ -66,7 +67,7 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       LOG.warn(
-          "Can't take datagrams on {}, so beats cost more: {}",
+          "Can't take datagrams on {}, so messages cost more: {}",
           address,
           binding.cause().getMessage());
     }

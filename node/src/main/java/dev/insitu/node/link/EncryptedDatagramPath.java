@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class EncryptedDatagramPath {
   private final Channel connection;
-  private final Peer peer;
+  private final RemoteEnd peer;
   private final Datagrams datagrams;
   private @Nullable DatagramCipher ownSeal;
   private @Nullable DatagramCipher theirCipher;
   private @Nullable InetSocketAddress address;
 
-  EncryptedDatagramPath(Channel connection, Peer peer, Datagrams datagrams) {
+  EncryptedDatagramPath(Channel connection, RemoteEnd peer, Datagrams datagrams) {
     this.connection = connection;
     this.peer = peer;
     this.datagrams = datagrams;
@@ -33,7 +33,7 @@ final class EncryptedDatagramPath {
    * @return what the other end must be told
    */
   Optional<Signal> listen(LongSupplier expected, Consumer<DatagramCipher.Opened> receiver) {
-    if (!peer.distant || !datagrams.isOpen()) {
+    if (!peer.distant() || !datagrams.isOpen()) {
       return Optional.empty();
     }
     ownSeal =
@@ -47,7 +47,7 @@ final class EncryptedDatagramPath {
     if (theirCipher == null) {
       theirCipher = offer.cipher();
       datagrams
-          .addressOf(peer.name)
+          .addressOf(peer.name())
           .thenAcceptAsync(
               found -> address = found.isUnresolved() ? null : found, connection.eventLoop());
     }
@@ -59,8 +59,8 @@ final class EncryptedDatagramPath {
 
   void send(long number, byte[] payload) {
     byte[] datagram = Objects.requireNonNull(theirCipher).close(number, payload);
-    peer.counters.add(Count.SENT_DATAGRAMS, 1);
-    peer.counters.add(Count.SENT_DATAGRAM_BYTES, Datagrams.wireBytes(payload.length));
+    peer.counters().add(Count.SENT_DATAGRAMS, 1);
+    peer.counters().add(Count.SENT_DATAGRAM_BYTES, Datagrams.wireBytes(payload.length));
     datagrams.send(datagram, Objects.requireNonNull(address));
   }
 
@@ -68,7 +68,7 @@ final class EncryptedDatagramPath {
     Optional<DatagramCipher.Opened> opened =
         Objects.requireNonNull(ownSeal).open(datagram, expected);
     if (opened.isPresent()) {
-      peer.counters.add(Count.RECEIVED_DATAGRAM_BYTES, Datagrams.HEADER_BYTES + datagram.length);
+      peer.counters().add(Count.RECEIVED_DATAGRAM_BYTES, Datagrams.HEADER_BYTES + datagram.length);
     }
     return opened;
   }

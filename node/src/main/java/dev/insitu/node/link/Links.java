@@ -249,7 +249,7 @@ public final class Links implements Network, AutoCloseable {
         channel
             .pipeline()
             .addLast(
-                new ByteMeter(),
+                new ByteMeter(new LinkCounters()),
                 dialed == null
                     ? security.newHandler(channel, false)
                     : security.newDialer(channel, dialed.trafficClass.serverName()))

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * way, {@link ReorderBuffer} restores the order, and the {@link DatagramLossDetector} asks for what
  * was lost.
  */
-final class OrderedTransport implements RetransmitSender.Ways {
+public final class OrderedTransport implements RetransmitSender.Ways {
   private final Channel channel;
-  private final Peer peer;
+  private final RemoteEnd peer;
   private final EncryptedDatagramPath path;
   private final RetransmitSender sender = new RetransmitSender(this);
   private final ReorderBuffer reorderBuffer;
@@ -24,7 +24,8 @@ final class OrderedTransport implements RetransmitSender.Ways {
   private @Nullable ByteBuf unflushed;
   private boolean greeted;
 
-  OrderedTransport(Channel channel, Peer peer, Datagrams datagrams, Consumer<byte[]> receiver) {
+  public OrderedTransport(
+      Channel channel, RemoteEnd peer, Datagrams datagrams, Consumer<byte[]> receiver) {
     this.channel = channel;
     this.peer = peer;
     this.path = new EncryptedDatagramPath(channel, peer, datagrams);
@@ -33,15 +34,15 @@ final class OrderedTransport implements RetransmitSender.Ways {
         new DatagramLossDetector(reorderBuffer, Peer::nowMs, this::after, this::ask);
   }
 
-  void greet() {
+  public void greet() {
     buffer().writeBytes(Frames.VERSIONS.encode());
     path.listen(reorderBuffer::next, this::receiveDatagram).ifPresent(this::signal);
     flush();
   }
 
   /** The message leaves at once as a datagram, or else with the next {@link #flush}. */
-  void send(byte[] payload, boolean routine) {
-    sender.send(payload, routine && path.canSend() && !peer.outbox.isCongested(), Peer.nowMs());
+  public void send(byte[] payload, boolean routine) {
+    sender.send(payload, routine && path.canSend() && !peer.outbox().isCongested(), Peer.nowMs());
   }
 
   /** Says farewell, behind all that may not have arrived yet. */
@@ -51,19 +52,19 @@ final class OrderedTransport implements RetransmitSender.Ways {
     flush();
   }
 
-  void flush() {
+  public void flush() {
     if (unflushed != null) {
       ByteBuf frames = unflushed;
       int bytes = frames.readableBytes();
       unflushed = null;
-      peer.counters.add(Count.FRAMES, 1);
-      peer.outbox.adjust(bytes);
-      channel.writeAndFlush(frames).addListener(done -> peer.outbox.adjust(-bytes));
+      peer.counters().add(Count.FRAMES, 1);
+      peer.outbox().adjust(bytes);
+      channel.writeAndFlush(frames).addListener(done -> peer.outbox().adjust(-bytes));
     }
   }
 
   /** Takes a message or a signal from the stream. */
-  void receive(Object frame) {
+  public void receive(Object frame) {
     if (frame instanceof Signal.Greeting) {
       greeted = true;
     } else if (frame instanceof byte[] payload) {
@@ -75,7 +76,7 @@ final class OrderedTransport implements RetransmitSender.Ways {
       sender.confirm(confirmation.number(), Peer.nowMs());
     } else if (frame instanceof Signal.Missing missing
         && sender.repeatFrom(missing.number(), Peer.nowMs())) {
-      peer.counters.add(Count.DATAGRAM_LOSSES, 1);
+      peer.counters().add(Count.DATAGRAM_LOSSES, 1);
       flush();
     } else if (frame instanceof Signal.Offer offer) {
       path.accept(offer);

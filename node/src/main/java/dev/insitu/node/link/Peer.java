@@ -74,6 +74,10 @@ final class Peer {
     this.dialer = dialer;
   }
 
+  RemoteEnd remoteEnd() {
+    return new RemoteEnd(name, distant, counters, outbox);
+  }
+
   void send(Message message) {
     outbox.offer(message);
     flushSoon();

@@ -145,7 +145,7 @@ final class Appends {
   }
 
   private CompletableFuture<byte[]> forward(byte[] entry, String leader) {
-    Forwarded sent = new Forwarded(leader, peers.call(leader, Call.FORWARD, entry));
+    Forwarded sent = new Forwarded(leader, peers.callBack(leader, Call.FORWARD, entry));
     forwarded.add(sent);
     sent.call().whenComplete((result, failure) -> forwarded.remove(sent));
     return sent.call();

@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.replication.disk.DamagedFileException;
 import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.replication.disk.LogPosition;
@@ -8,6 +9,7 @@ import dev.insitu.node.replication.disk.Scrubber;
 import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.election.ElectionMonitor.Role;
 import dev.insitu.node.replication.election.VoteGate;
+import dev.insitu.node.replication.jraft.CompactFrameCodec;
 import dev.insitu.node.replication.jraft.RaftNode;
 import dev.insitu.node.replication.jraft.SnapshotFiles;
 import dev.insitu.node.replication.peers.Call;
@@ -52,12 +54,17 @@ final class Member {
   private OptionalLong restoredAt = OptionalLong.empty();
   private long ticks;
 
-  Member(LogSettings settings, LogFolder folder, ApplyQueue queue, VoteGate gate)
+  Member(
+      LogSettings settings,
+      LogFolder folder,
+      ApplyQueue queue,
+      VoteGate gate,
+      LinkCounters counters)
       throws IOException {
     this.settings = settings;
     this.queue = queue;
     this.gate = gate;
-    peers = new Peers(settings, workers);
+    peers = new Peers(settings, workers, CompactFrameCodec::new, counters);
     try {
       store = openStore(folder);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.election.VoteGate;
@@ -44,6 +45,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Thread keeper;
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final Semaphore stopped = new Semaphore(0);
+  private final LinkCounters counters = new LinkCounters();
   private final AtomicLong trimBefore = new AtomicLong();
   private volatile @Nullable Member member;
   private volatile @Nullable String failure;
@@ -149,6 +151,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public int format() {
     return Optional.ofNullable(member).map(Member::commonFormat).orElse(Peers.FORMATS.oldest());
+  }
+
+  @Override
+  public LinkCounters counters() {
+    return counters;
   }
 
   @Override
@@ -284,7 +291,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void startMember() throws IOException {
-    member = new Member(settings, folder, queue, gates.apply(settings.members().size()));
+    member = new Member(settings, folder, queue, gates.apply(settings.members().size()), counters);
   }
 
   private void stopMember() throws IOException {

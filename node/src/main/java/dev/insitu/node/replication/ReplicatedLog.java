@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.link.LinkCounters;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   default int format() {
     return 0;
+  }
+
+  /** The totals of this member's own connections to other locations, if it has any. */
+  default LinkCounters counters() {
+    return new LinkCounters();
   }
 
   /** Why this member is out of service, if it is. */

@@ -49,7 +49,8 @@ class SignalFuzzTest {
         new Datagrams(
             name -> CompletableFuture.completedFuture(new InetSocketAddress("127.0.0.1", 1)));
     OrderedTransport transport =
-        new OrderedTransport(channel, peer, datagrams, it -> assertThat(it).isNotEmpty());
+        new OrderedTransport(
+            channel, peer.remoteEnd(), datagrams, it -> assertThat(it).isNotEmpty());
     channel.pipeline().addLast(new Frames(), answering(transport));
     try {
       channel.writeInbound(Unpooled.wrappedBuffer(bytes));

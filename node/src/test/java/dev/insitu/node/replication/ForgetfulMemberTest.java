@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.election.VoteGate;
+import dev.insitu.node.replication.jraft.CompactFrameCodec;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
 import java.io.IOException;
@@ -183,7 +185,8 @@ class ForgetfulMemberTest {
             .setLastLogIndex(Long.MAX_VALUE)
             .setPreVote(false)
             .build();
-    try (Peers peers = new Peers(candidate, Runnable::run)) {
+    try (Peers peers =
+        new Peers(candidate, Runnable::run, CompactFrameCodec::new, new LinkCounters())) {
       peers.open((name, call, body) -> Peers.refuse("unused"));
       await("a connection", () -> peers.isConnected(voter));
       byte[] answer = peers.call(voter, Call.REQUEST_VOTE, request.toByteArray()).get();

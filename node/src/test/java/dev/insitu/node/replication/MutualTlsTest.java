@@ -6,9 +6,11 @@ import dev.insitu.node.config.Address;
 import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.PortBlocks;
 import dev.insitu.node.config.TlsFiles;
+import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.link.LinkSecurity;
 import dev.insitu.node.link.Sockets;
 import dev.insitu.node.replication.election.MemberStatus;
+import dev.insitu.node.replication.jraft.CompactFrameCodec;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
 import io.netty.buffer.ByteBuf;
@@ -99,14 +101,17 @@ class MutualTlsTest {
             Map.of("m0", () -> own, "m1", () -> other),
             m0,
             LogSettings.Profile.LOCAL);
-    try (Peers peers = new Peers(settings, Runnable::run)) {
+    try (Peers peers =
+        new Peers(settings, Runnable::run, CompactFrameCodec::new, new LinkCounters())) {
       peers.open((name, call, body) -> Peers.refuse("unused"));
       return outcome.get(1, TimeUnit.MINUTES);
     }
   }
 
   private static MemberStatus statusOfM0(Group group) throws Exception {
-    try (Peers peers = new Peers(group.settings("m1"), Runnable::run)) {
+    try (Peers peers =
+        new Peers(
+            group.settings("m1"), Runnable::run, CompactFrameCodec::new, new LinkCounters())) {
       peers.open((name, call, body) -> Peers.refuse("unused"));
       Group.await("a connection", () -> peers.isConnected("m0"));
       return MemberStatus.decode(peers.call("m0", Call.STATUS, new byte[64]).get());

@@ -1,6 +1,9 @@
 package dev.insitu.node.replication;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -10,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -32,7 +36,13 @@ final class Relay implements AutoCloseable {
   final AtomicLong bytes = new AtomicLong();
   final AtomicLong sends = new AtomicLong();
 
-  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  final AtomicLong datagrams = new AtomicLong();
+
+  /** The next so many datagrams are lost. */
+  final AtomicLong datagramsToLose = new AtomicLong();
+
+  private ServerSocket listener;
+  private DatagramSocket datagramSocket;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final InetSocketAddress target;
   private final long delayNanos;
@@ -41,6 +51,10 @@ final class Relay implements AutoCloseable {
   Relay(InetSocketAddress target, long roundTripMs) throws IOException {
     this.target = target;
     this.delayNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMs) / 2;
+    bindBoth();
+    BlockingQueue<Chunk> datagramsOnTheWay = new LinkedBlockingQueue<>();
+    spawn(() -> readDatagrams(datagramsOnTheWay));
+    spawn(() -> passDatagrams(datagramsOnTheWay));
     spawn(
         () -> {
           while (true) {
@@ -48,6 +62,52 @@ final class Relay implements AutoCloseable {
             spawn(() -> connect(caller));
           }
         });
+  }
+
+  /** A port that is free for TCP may be taken for UDP. */
+  private void bindBoth() throws IOException {
+    while (datagramSocket == null) {
+      listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+      try {
+        datagramSocket = new DatagramSocket(address());
+      } catch (BindException taken) {
+        listener.close();
+      }
+    }
+  }
+
+  private void readDatagrams(BlockingQueue<Chunk> onTheWay) throws IOException {
+    byte[] buffer = new byte[2048];
+    try {
+      while (true) {
+        DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
+        datagramSocket.receive(packet);
+        datagrams.incrementAndGet();
+        if (datagramsToLose.getAndUpdate(left -> Math.max(0, left - 1)) == 0) {
+          onTheWay.add(
+              new Chunk(System.nanoTime() + delayNanos, Arrays.copyOf(buffer, packet.getLength())));
+        }
+      }
+    } finally {
+      onTheWay.add(new Chunk(0, new byte[0]));
+    }
+  }
+
+  private void passDatagrams(BlockingQueue<Chunk> onTheWay)
+      throws IOException, InterruptedException {
+    for (Chunk chunk = onTheWay.take(); chunk.bytes().length > 0; chunk = onTheWay.take()) {
+      awaitTurn(chunk);
+      if (state != State.CUT) {
+        datagramSocket.send(new DatagramPacket(chunk.bytes(), chunk.bytes().length, target));
+      }
+    }
+  }
+
+  private void awaitTurn(Chunk chunk) throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(chunk.dueNanos() - System.nanoTime());
+    while (state == State.FROZEN) {
+      Thread.sleep(10);
+    }
   }
 
   InetSocketAddress address() {
@@ -82,10 +142,7 @@ final class Relay implements AutoCloseable {
     spawn(() -> read(from, onTheWay));
     try (to) {
       for (Chunk chunk = onTheWay.take(); chunk.bytes().length > 0; chunk = onTheWay.take()) {
-        TimeUnit.NANOSECONDS.sleep(chunk.dueNanos() - System.nanoTime());
-        while (state == State.FROZEN) {
-          Thread.sleep(10);
-        }
+        awaitTurn(chunk);
         to.getOutputStream().write(chunk.bytes());
       }
     }
@@ -122,6 +179,7 @@ final class Relay implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    datagramSocket.close();
     set(State.CUT);
   }
 }

@@ -58,12 +58,28 @@ class HostileBytesTest {
     assertThat(CommandCodec.decode(CommandCodec.encode(commands))).isEqualTo(commands);
   }
 
+  @MethodSource("codedEntries")
+  @FuzzTest(maxDuration = "10m")
+  void entriesBetweenLocations(byte[] frames) {
+    EntryModelTest.Pipe hostile = new EntryModelTest.Pipe();
+    List<byte[]> entries = new ArrayList<>();
+    try {
+      for (ByteReader in = new ByteReader(frames); in.hasMore(); ) {
+        entries.add(hostile.decode(in.readBytes()));
+      }
+    } catch (WireException refused) {
+      // The entries before the bad one still count.
+    }
+    entries.forEach(new EntryModelTest.Pipe()::assertCarries);
+  }
+
   @Test
   void validBytesWithOneBitFlipped() {
     Random random = new Random(1);
     for (int round = 0; round < 100; round++) {
       connections().forEach(frames -> link(flipABit(frames, random)));
       entries().forEach(entry -> commands(flipABit(entry, random)));
+      codedEntries().forEach(frames -> entriesBetweenLocations(flipABit(frames, random)));
     }
   }
 
@@ -74,6 +90,18 @@ class HostileBytesTest {
   static Stream<byte[]> entries() {
     return IntStream.range(0, 20)
         .mapToObj(seed -> CommandCodec.encode(Samples.many(3, new Samples(seed)::command)));
+  }
+
+  static Stream<byte[]> codedEntries() {
+    return entries()
+        .map(
+            entry -> {
+              EntryModelTest.Pipe pipe = new EntryModelTest.Pipe();
+              ByteWriter out = new ByteWriter();
+              out.writeBytes(pipe.encode(entry));
+              out.writeBytes(pipe.encode(entry));
+              return out.toByteArray();
+            });
   }
 
   private static byte[] connection(Samples samples) {

@@ -19,5 +19,10 @@ public enum Call {
   /** Fetches a committed entry, to repair a damaged copy. */
   READ_ENTRY,
   /** Tells the caller's log formats. It is the first call on a connection, and may be repeated. */
-  HELLO
+  HELLO;
+
+  /** Whether such calls, and their answers, come in a steady flow while a leader is at work. */
+  boolean isRoutine() {
+    return this == APPEND_ENTRIES || this == FORWARD;
+  }
 }

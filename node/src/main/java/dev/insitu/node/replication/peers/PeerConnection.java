@@ -2,15 +2,14 @@ package dev.insitu.node.replication.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkSecurity;
 import dev.insitu.node.link.VersionRange;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import dev.insitu.node.replication.LogSettings;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -19,36 +18,42 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
-/**
- * One end of a TLS connection that carries calls and their answers. A frame has three bytes of
- * length, a type, the call's number and a body.
- */
-final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final int LENGTH_BYTES = 3;
-  private static final int HEADER_BYTES = 1 + Integer.BYTES;
-  private static final int ANSWER = -1;
-  private static final int REFUSAL = -2;
+/** One end of a TLS connection that carries calls and their answers. */
+final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
+  /** An answer may take this much longer than the round trip before it is overdue. */
+  private static final long ANSWER_SLACK_MS = 50;
+
   private static final Call[] CALLS = Call.values();
 
   private final Channel channel;
+  private final Framing framing;
   private final Peers.Service service;
   private final BiPredicate<String, PeerConnection> admits;
   private final Map<Integer, CompletableFuture<byte[]>> pending = new ConcurrentHashMap<>();
   private final Consumer<String> onMismatch;
   private final AtomicInteger numbers = new AtomicInteger();
+
   private volatile String peer = "";
   private volatile boolean ready;
   private volatile int commonFormat = Peers.FORMATS.oldest();
   private volatile long waitingSinceNanos = System.nanoTime();
 
+  /** The latest {@link Call#HELLO}. */
+  private volatile CompletableFuture<?> greeting = CompletableFuture.completedFuture(null);
+
+  /** The least that any routine call has taken. */
+  private volatile long roundTripMs = LogSettings.ELECTION_TIMEOUT_MS;
+
   /** {@code admits} is given the name in the other end's certificate, once that is verified. */
   PeerConnection(
       Channel channel,
       SslHandler tls,
+      Framing framing,
       Peers.Service service,
       BiPredicate<String, PeerConnection> admits,
       Consumer<String> onMismatch) {
@@ -56,8 +61,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.channel = channel;
     this.service = service;
     this.admits = admits;
-    var frames = new LengthFieldBasedFrameDecoder(1 << 24, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
-    channel.pipeline().addLast(tls, frames);
+    this.framing = framing;
+    channel.pipeline().addLast(tls);
+    framing.install();
   }
 
   boolean isReady() {
@@ -70,14 +76,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   void hello() {
-    call(Call.HELLO, Peers.FORMATS.encode());
+    greeting = call(Call.HELLO, Peers.FORMATS.encode());
   }
 
   private void onHello(int number, VersionRange theirs) {
     OptionalInt common = Peers.FORMATS.agreeWith(theirs);
     if (common.isPresent()) {
       commonFormat = common.getAsInt();
-      send(ANSWER, number, new byte[0]);
+      send(new Frame(Frame.ANSWER, number, new byte[0]), false);
     } else {
       onMismatch.accept(peer + " is refused: " + Peers.FORMATS.explainMismatch("log", theirs));
       peer = "";
@@ -102,19 +108,49 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     int number = numbers.incrementAndGet();
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     pending.put(number, answer);
-    send(call.ordinal(), number, body);
+    send(new Frame(call.ordinal(), number, body), call.isRoutine());
+    if (call.isRoutine() && framing.needsProbes()) {
+      long sentNanos = System.nanoTime();
+      answer.thenRun(
+          () ->
+              roundTripMs =
+                  Math.min(
+                      roundTripMs, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos)));
+      probeUnlessAnswered(answer, patienceMs());
+    }
     if (!channel.isActive()) {
       failPending();
     }
     return answer;
   }
 
-  private void send(int type, int number, byte[] body) {
-    ByteBuf header = Unpooled.buffer(LENGTH_BYTES + HEADER_BYTES);
-    header.writeMedium(HEADER_BYTES + body.length).writeByte(type).writeInt(number);
+  /**
+   * The last datagram of a flow may be a lost call or a lost answer. A call in the stream, and its
+   * answer, then show each end what it lacks, about as soon as TCP would have sent it again.
+   */
+  private void probeUnlessAnswered(CompletableFuture<byte[]> answer, long delayMs) {
+    Runnable check =
+        () -> {
+          if (!answer.isDone()) {
+            long leftMs = patienceMs() - TimeUnit.NANOSECONDS.toMillis(muteNanos());
+            if (leftMs <= 0 && greeting.isDone()) {
+              hello();
+            }
+            probeUnlessAnswered(answer, leftMs > 0 ? leftMs : patienceMs());
+          }
+        };
+    if (!channel.eventLoop().isShuttingDown()) {
+      Timers.schedule(channel.eventLoop(), check, delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private long patienceMs() {
+    return Math.max(Timeouts.ROUND_TRIP_MS, roundTripMs + ANSWER_SLACK_MS);
+  }
+
+  private void send(Frame frame, boolean routine) {
     if (channel.isActive()) {
-      channel.writeAndFlush(
-          Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(body)), channel.voidPromise());
+      framing.send(frame, routine);
     }
   }
 
@@ -125,6 +161,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       if (admits.test(name, this)) {
         // No other call may come before this one.
         peer = name;
+        framing.open(name);
         hello();
         ready = true;
       } else {
@@ -134,24 +171,24 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
     if (peer.isEmpty()) {
       close();
       return;
     }
     waitingSinceNanos = System.nanoTime();
-    int type = frame.readByte();
-    int number = frame.readInt();
-    byte[] body = ByteBufUtil.getBytes(frame);
+    int type = frame.type();
+    int number = frame.number();
+    byte[] body = frame.body();
     if (type == Call.HELLO.ordinal()) {
       onHello(number, VersionRange.decode(body));
       return;
-    } else if (type >= 0) {
+    } else if (frame.isCall()) {
       serve(type, number, body);
       return;
     }
     CompletableFuture<byte[]> answer = Objects.requireNonNull(pending.remove(number));
-    if (type == ANSWER) {
+    if (type == Frame.ANSWER) {
       answer.complete(body);
     } else {
       answer.completeExceptionally(new IOException(new String(body, UTF_8)));
@@ -163,13 +200,15 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         type < CALLS.length
             ? service.serve(peer, CALLS[type], body)
             : CompletableFuture.failedFuture(new IOException("this release has no such call"));
+    boolean routine = type < CALLS.length && CALLS[type].isRoutine();
     answer.whenComplete(
         (result, failure) -> {
           if (failure == null) {
-            send(ANSWER, number, result);
+            send(new Frame(Frame.ANSWER, number, result), routine);
           } else {
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-            send(REFUSAL, number, String.valueOf(cause.getMessage()).getBytes(UTF_8));
+            byte[] reason = String.valueOf(cause.getMessage()).getBytes(UTF_8);
+            send(new Frame(Frame.REFUSAL, number, reason), false);
           }
         });
   }

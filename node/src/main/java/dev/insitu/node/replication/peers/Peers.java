@@ -2,6 +2,8 @@ package dev.insitu.node.replication.peers;
 
 import dev.insitu.node.Timers;
 import dev.insitu.node.config.Address;
+import dev.insitu.node.link.Datagrams;
+import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.link.LinkSecurity;
 import dev.insitu.node.link.Sockets;
 import dev.insitu.node.link.VersionRange;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +54,9 @@ public final class Peers implements AutoCloseable {
   private final LinkSecurity security;
   private final Executor resolver;
   private final EventLoopGroup thread;
+  private final Supplier<FrameCodec> codecs;
+  private final LinkCounters counters;
+  private final Datagrams datagrams = new Datagrams(this::resolve);
   private final Map<String, Dialled> outgoing = new ConcurrentHashMap<>();
   private final Map<String, PeerConnection> incoming = new ConcurrentHashMap<>();
   private final Set<String> complaints = ConcurrentHashMap.newKeySet();
@@ -58,8 +64,16 @@ public final class Peers implements AutoCloseable {
   private Optional<Channel> listener = Optional.empty();
   private volatile Service service = (caller, call, body) -> refuse("it is starting");
 
-  /** Host names are looked up on {@code resolver}, where that may block. */
-  public Peers(LogSettings settings, Executor resolver) throws IOException {
+  /**
+   * @param resolver where host names are looked up, which may block
+   * @param codecs used if the profile saves bytes
+   * @param counters of the traffic, if the profile saves bytes
+   */
+  public Peers(
+      LogSettings settings, Executor resolver, Supplier<FrameCodec> codecs, LinkCounters counters)
+      throws IOException {
+    this.codecs = codecs;
+    this.counters = counters;
     this.settings = settings;
     this.resolver = resolver;
     this.security = new LinkSecurity(settings.tls());
@@ -69,6 +83,9 @@ public final class Peers implements AutoCloseable {
   /** Starts to listen and to dial. */
   public void open(Service answering) throws IOException {
     service = answering;
+    if (settings.profile().savesBytes) {
+      datagrams.open(thread.next(), settings.listen());
+    }
     ChannelFuture bound =
         Sockets.listener(thread.next())
             .childHandler(initializer(false, this::accept, connection -> {}))
@@ -118,6 +135,10 @@ public final class Peers implements AutoCloseable {
     }
   }
 
+  private CompletableFuture<InetSocketAddress> resolve(String name) {
+    return CompletableFuture.supplyAsync(() -> settings.addressOf(name).resolve(), resolver);
+  }
+
   private void dial(String name, Address address, InetSocketAddress resolved) {
     if (!resolved.isUnresolved()) {
       Sockets.dialer(thread.next())
@@ -139,6 +160,9 @@ public final class Peers implements AutoCloseable {
             new PeerConnection(
                 channel,
                 security.newHandler(channel, dialled),
+                settings.profile().savesBytes
+                    ? new CompactFraming(channel, codecs.get(), datagrams, counters)
+                    : new PlainFraming(channel),
                 service,
                 admits,
                 Peers.this::complain);
@@ -176,6 +200,17 @@ public final class Peers implements AutoCloseable {
     return dialled != null && dialled.connection().isReady()
         ? dialled.connection().call(call, body)
         : refuse("there is no connection to " + name);
+  }
+
+  /**
+   * As {@link #call}, but on the connection that the other member has dialled. A follower's calls
+   * then share the leader's steady flow, and what they carry need not be sent back to it.
+   */
+  public CompletableFuture<byte[]> callBack(String name, Call call, byte[] body) {
+    PeerConnection connection = incoming.get(name);
+    return settings.profile().savesBytes && connection != null && connection.isReady()
+        ? connection.call(call, body)
+        : call(name, call, body);
   }
 
   /** A call that has failed for this reason. */

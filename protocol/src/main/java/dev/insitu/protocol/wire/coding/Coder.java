@@ -2,7 +2,9 @@ package dev.insitu.protocol.wire.coding;
 
 import static dev.insitu.protocol.wire.WireException.require;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -82,6 +84,20 @@ public abstract sealed class Coder permits RangeEncoder, RangeDecoder {
       int width = Math.min(left, MAX_RAW_BITS);
       left -= width;
       coded = coded << width | slice(width, (int) (value >>> left) & (1 << width) - 1);
+    }
+    return coded;
+  }
+
+  /** Codes bytes at even odds, once their number is coded. */
+  public final byte[] bytes(long size, byte[] given) {
+    byte[] coded = Arrays.copyOf(given, allocate(size, 1));
+    ByteBuffer words = ByteBuffer.wrap(coded);
+    int at = 0;
+    for (; at + Long.BYTES <= coded.length; at += Long.BYTES) {
+      words.putLong(at, raw(Long.SIZE, words.getLong(at)));
+    }
+    for (; at < coded.length; at++) {
+      coded[at] = (byte) raw(Byte.SIZE, coded[at]);
     }
     return coded;
   }
