@@ -371,7 +371,12 @@ public final class Coordinator {
     memory.update(dispatcher.stats());
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
-    pauser.endRound(load, recovery.loading() != Shards.NONE, dispatcher, router, nowMs);
+    pauser.endRound(
+        load,
+        recovery.loading() != Shards.NONE,
+        dispatcher,
+        (site, pause) -> router.request(site, pause, true),
+        nowMs);
   }
 
   private void take(ShardOutput output, long nowMs) {

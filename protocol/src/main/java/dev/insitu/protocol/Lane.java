@@ -42,11 +42,8 @@ public final class Lane {
     for (LaneSpec.Member member : spec.members()) {
       LaneRule rule = compiled.get(member.id());
       if (rule == null || !rule.spec().equals(member)) {
-        rule =
-            new LaneRule(
-                member,
-                rule == null ? Script.parseRule(member.text(), streams) : rule.rule(),
-                versionFromMs(spec, member));
+        Rule parsed = rule == null ? Script.parseRule(member.text(), streams) : rule.rule();
+        rule = new LaneRule(member, parsed, triedSinceMs(member, parsed, all));
       }
       all.add(rule);
       byId.put(member.id(), rule);
@@ -56,10 +53,10 @@ public final class Lane {
     this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
   }
 
-  private static long versionFromMs(LaneSpec spec, LaneSpec.Member member) {
-    return spec.members().stream()
-        .filter(other -> other.version() == member.version() && other.text().equals(member.text()))
-        .mapToLong(LaneSpec.Member::fromMs)
+  private static long triedSinceMs(LaneSpec.Member member, Rule rule, List<LaneRule> earlier) {
+    return earlier.stream()
+        .filter(other -> !other.isPreparing() && rule.retunes(other.rule()))
+        .mapToLong(LaneRule::fromMs)
         .reduce(member.fromMs(), Math::min);
   }
 

@@ -33,7 +33,7 @@ public final class LaneRule {
 
   private final LaneSpec.Member spec;
   private final Rule rule;
-  private final long versionFromMs;
+  private final long triedSinceMs;
   private final Evaluator evaluator;
   private final @Nullable PatternEvidence patternEvidence;
   private final List<Filter> filters;
@@ -48,9 +48,9 @@ public final class LaneRule {
     this(spec, rule, spec.fromMs());
   }
 
-  /** A member that only changes the filter of a version begins later than that version. */
-  LaneRule(LaneSpec.Member spec, Rule rule, long versionFromMs) {
-    this.versionFromMs = versionFromMs;
+  /** A member that only changes a filter, or {@link Rule#retunes} a version, counts as no newer. */
+  LaneRule(LaneSpec.Member spec, Rule rule, long triedSinceMs) {
+    this.triedSinceMs = triedSinceMs;
     this.spec = spec;
     this.rule = rule;
     this.evaluator = Evaluator.of(rule);
@@ -100,10 +100,11 @@ public final class LaneRule {
 
   /**
    * Whether it falls behind if it costs too much. Once a rule has run for an hour, a sudden cost is
-   * laid on the source whose traffic has changed instead.
+   * laid on the source whose traffic has changed instead. A small edit does not begin that hour
+   * anew.
    */
   public boolean mayLag(long nowMs) {
-    return versionFromMs > nowMs - Time.LATEST_MS;
+    return triedSinceMs > nowMs - Time.LATEST_MS;
   }
 
   /** The first window end that it no longer answers for. */

@@ -26,6 +26,9 @@ public record Rule(
   /** A window is a hit if its probability falls short of the threshold by no more than this. */
   public static final double TOLERANCE = 1e-12;
 
+  /** A rule that {@link #retunes} another keeps at least this share of each of its demands. */
+  private static final double RETUNED = 0.75;
+
   public sealed interface Body {}
 
   /** Holds if the events that satisfy {@code where} meet every demand. */
@@ -89,6 +92,34 @@ public record Rule(
     COUNT,
     SUM,
     COUNT_DISTINCT
+  }
+
+  /**
+   * Whether this is the other rule with no change but to its numbers or a further demand, and none
+   * that makes a match much easier. It then costs about as much at most.
+   */
+  public boolean retunes(Rule other) {
+    return name.equals(other.name)
+        && key.equals(other.key)
+        && sites.equals(other.sites)
+        && withinMs * RETUNED <= other.withinMs
+        && quietMs >= RETUNED * other.quietMs
+        && threshold >= RETUNED * other.threshold
+        && (body.equals(other.body)
+            || body instanceof Having own && other.body instanceof Having was && retunes(own, was));
+  }
+
+  private static boolean retunes(Having own, Having was) {
+    return own.where.equals(was.where)
+        && was.demands.stream()
+            .allMatch(
+                old ->
+                    own.demands.stream()
+                        .anyMatch(
+                            now ->
+                                now.aggregate == old.aggregate
+                                    && now.value.equals(old.value)
+                                    && now.atLeast >= RETUNED * old.atLeast));
   }
 
   public boolean covers(String site) {

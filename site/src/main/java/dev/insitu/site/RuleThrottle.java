@@ -10,8 +10,9 @@ import java.util.List;
  * that they leave the line and the coordinators to the other rules.
  *
  * <p>While such rules keep up, they share one leaky bucket, and the costliest fall behind when it
- * overflows. Rules that lag share a pace equally. It starts low, since all sites begin a new rule
- * at once, grows while it is used, and is halved whenever a coordinator pauses a rule.
+ * overflows. Each rule that lags has a pace of its own. It starts low, since all sites begin a new
+ * rule at once, grows while it is used, and is halved whenever a coordinator pauses that rule. So a
+ * cheap rule is prepared at once beside one that is paused again and again.
  */
 final class RuleThrottle {
   /** The share of the highest pace that the rules which keep up may take together. */
@@ -20,11 +21,14 @@ final class RuleThrottle {
   private static final double BURST_SECONDS = 2;
   private static final double GROWTH_PER_SECOND = 1.3;
 
-  /** The pace never falls under this share of the highest. */
+  /** The paces never fall under this share of the highest together. */
   private static final double LEAST_SHARE = 1.0 / 100;
 
   /** A pause outlasts the round in which a coordinator would repeat it. */
   private static final long PAUSE_MS = 1_500;
+
+  /** A rule that lags again within this time goes on at the pace that it had. */
+  private static final long REMEMBERED_MS = 60 * PAUSE_MS;
 
   /**
    * A lagging rule gathers its pace for so long before it makes a report, and for twice that at
@@ -40,29 +44,31 @@ final class RuleThrottle {
     /** What it may still say while it lags. */
     private double tokens;
 
+    /** In statements a second, or 0 until the rule first has more to say than its first share. */
+    private double pace;
+
+    /** The tokens that are worth a report. */
+    private double gathered;
+
+    private long cutMs = Time.MIN_TIME;
+
     private long pausedUntilMs = Time.MIN_TIME;
 
     /** When it last had more to say than its share. */
     private long spentOutMs = Time.MIN_TIME;
 
-    /**
-     * Whether it keeps the first pace, however far other rules have brought the shared one down.
-     */
+    /** Whether it keeps the first pace, however often it is paused. */
     boolean established;
   }
 
   private final AdmissionControl admission;
   private List<Account> live = List.of();
   private double level;
-  private double pace;
-  private double gathered;
+  private int laggingRules;
   private long nowMs;
-  private long cutMs = Time.MIN_TIME;
-  private long limitedMs = Time.MIN_TIME;
 
   RuleThrottle(AdmissionControl admission) {
     this.admission = admission;
-    this.pace = admission.firstRulePace();
   }
 
   /** Lets time pass for the accounts of all rules that keep up, and of all that lag. */
@@ -70,33 +76,46 @@ final class RuleThrottle {
     double seconds = Math.max(0, Math.min(timeMs - nowMs, 1_000)) / 1000.0;
     nowMs = timeMs;
     live = keepingUp;
+    laggingRules = lagging.size();
     double most = admission.mostRulePace();
     double before = live.stream().mapToDouble(account -> account.level).sum();
     level = Math.max(0, before - LIVE_SHARE * most * seconds);
     live.forEach(account -> account.level *= level == 0 ? 0 : level / before);
-    if (lagging.isEmpty()) {
-      pace = nowMs - limitedMs > 60 * PAUSE_MS ? admission.firstRulePace() : pace;
-    } else if (nowMs - limitedMs < PAUSE_MS && nowMs - cutMs > PAUSE_MS) {
-      pace *= StrictMath.pow(GROWTH_PER_SECOND, seconds);
-    }
-    pace = Math.max(LEAST_SHARE * most, Math.min(pace, most));
     // Most rules of a large rulebook have next to nothing to say, and leave their shares to the
     // rest.
-    double each =
-        pace
-            / Math.max(
-                1,
-                lagging.stream().filter(account -> nowMs - account.spentOutMs < PAUSE_MS).count());
-    double first = pace / Math.max(1, lagging.size());
+    double rivals = Math.max(1, lagging.stream().filter(this::isLimited).count());
+    double first = Math.min(most, admission.firstRulePace());
+    double wanted = 0;
     for (Account account : lagging) {
       account.level = 0;
-      limitedMs = account.tokens < 0 ? nowMs : limitedMs;
-
-      double own = nowMs - account.spentOutMs < PAUSE_MS ? each : first;
+      account.spentOutMs = account.tokens < 0 ? nowMs : account.spentOutMs;
+      if (isLimited(account)) {
+        account.pace = account.pace == 0 ? first / rivals : account.pace;
+        if (nowMs - account.cutMs > PAUSE_MS) {
+          account.pace *= StrictMath.pow(GROWTH_PER_SECOND, seconds);
+        }
+        account.pace = Math.max(LEAST_SHARE * most / rivals, Math.min(account.pace, most));
+        wanted += account.pace;
+      } else if (nowMs - Math.max(account.spentOutMs, account.cutMs) > REMEMBERED_MS) {
+        account.pace = 0;
+      }
+    }
+    for (Account account : lagging) {
+      double own = account.pace == 0 ? first / lagging.size() : Math.min(account.pace, most);
+      if (isLimited(account) && wanted > most) {
+        // Those above an equal share give way, and so make room for one that has just begun.
+        own = Math.min(own, Math.max(most / rivals, own * most / wanted));
+        account.pace = own;
+      }
       own = account.established ? Math.max(own, admission.firstRulePace()) : own;
       account.tokens = Math.min(account.tokens + own * seconds, 2 * GATHER_SECONDS * own);
+      account.gathered = GATHER_SECONDS * own;
     }
-    gathered = GATHER_SECONDS * first;
+  }
+
+  /** Whether its pace has lately held it back. */
+  private boolean isLimited(Account account) {
+    return nowMs - account.spentOutMs < PAUSE_MS;
   }
 
   /** Pays for statements of a rule that keeps up. */
@@ -108,7 +127,6 @@ final class RuleThrottle {
   void chargeLagging(Account account, double statements) {
     account.tokens -= statements;
     account.spentOutMs = account.tokens <= 0 ? nowMs : account.spentOutMs;
-    limitedMs = account.tokens <= 0 ? nowMs : limitedMs;
   }
 
   /** Whether a rule that keeps up must fall behind. Its part of the bucket is then freed. */
@@ -125,7 +143,7 @@ final class RuleThrottle {
 
   /** Whether a lagging rule has gathered enough to be worth a report. */
   boolean mayStart(Account account) {
-    return account.tokens >= gathered && mayGoOn(account);
+    return account.tokens >= account.gathered && mayGoOn(account);
   }
 
   boolean mayGoOn(Account account) {
@@ -139,10 +157,11 @@ final class RuleThrottle {
   /** Several coordinators may say so in the same round, which halves the pace only once. */
   void pause(Account account) {
     account.pausedUntilMs = nowMs + PAUSE_MS;
-    limitedMs = nowMs;
-    if (nowMs - cutMs > PAUSE_MS / 2) {
-      cutMs = nowMs;
-      pace /= 2;
+    if (nowMs - account.cutMs > PAUSE_MS / 2) {
+      account.cutMs = nowMs;
+      int rules = Math.max(1, laggingRules);
+      double pace = account.pace == 0 ? admission.firstRulePace() / rules : account.pace;
+      account.pace = Math.max(LEAST_SHARE * admission.mostRulePace() / rules, pace / 2);
     }
   }
 }

@@ -142,6 +142,12 @@ public final class AlertLogStateMachine {
                 name, version.version(), 0, 0, Command.RuleProgress.UNMEASURED));
   }
 
+  /** How far the version of this rule that is in force was last logged to be behind, or 0. */
+  public long lagMsOf(String name) {
+    NamedRule rule = ruleSet.named().get(name);
+    return rule == null || rule.current() == null ? 0 : progressOf(rule.current()).lagMs();
+  }
+
   private static String progressId(String name, int version) {
     return version + "/" + name;
   }

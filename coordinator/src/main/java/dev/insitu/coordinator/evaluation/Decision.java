@@ -30,7 +30,7 @@ public record Decision(
   public record Raised(Command.Alert alert, long savedAfterMs) {}
 
   /** Whether no end is left open, for whatever reason. */
-  boolean isFinal() {
+  public boolean isFinal() {
     return waiting == null && pending == null && suspended == null;
   }
 

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message;
@@ -263,7 +264,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
           scan.scope() == Scan.Scope.MISSED
               ? ShardBatch.Kind.RESTATED
               : recent ? ShardBatch.Kind.RECENT : ShardBatch.Kind.REPLAYED);
-      dispatcher.rescan(page.shards(), page.allowancesChangedFromMs(), sinceBeat);
+      dispatcher.rescan(
+          page.shards(),
+          new RescanRequest(
+              RescanRequest.Scope.ALL_RULES, page.allowancesChangedFromMs(), sinceBeat));
     }
     if (recent && scan.isDone()) {
       dispatcher.onMoved();

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.shard.PostponedWork;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.LaneRule;
@@ -11,13 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
  * Makes rules give way when this coordinator is overloaded, by telling the sites to pause them. A
- * rule that lags already is paused at the first sign. One that keeps up is paused only if it {@link
- * LaneRule#mayLag} and is plainly the cause. Each owner of shards decides for itself, and a pause
- * runs out unless it is repeated.
+ * rule that lags already is paused at the first sign, unless another has far more work waiting. One
+ * that keeps up is paused only if it {@link LaneRule#mayLag} and is plainly the cause. Each owner
+ * of shards decides for itself, and a pause runs out unless it is repeated.
  */
 public final class RulePauser {
   /** Rules stop filling the memory before sources are refused for it. */
@@ -25,6 +27,9 @@ public final class RulePauser {
 
   /** A delay that ends sooner than this is not laid on a rule that keeps up. */
   private static final int LASTING_ROUNDS = 3;
+
+  /** A site that comes or goes has keys evaluated again, which may take so long. */
+  private static final long RETURN_MS = 5_000;
 
   /** Sites stop feeding the rules that lag once their keys wait so long for an idle worker. */
   private static final long MOST_POSTPONED_MS = 500;
@@ -41,25 +46,26 @@ public final class RulePauser {
   }
 
   /**
-   * Ends a round of a few beats. While shards are loading, that is taken to be what delays keys.
+   * Ends a round of a few beats. While shards are loading, or a site has just come or gone, that is
+   * taken to be what delays keys.
    */
   public void endRound(
       OverloadDetector.Overload overload,
       boolean loading,
       ShardDispatcher shards,
-      SiteRouter router,
+      BiConsumer<SiteId, Request> send,
       long nowMs) {
-    roundsBehind = overload.behind() && !loading ? roundsBehind + 1 : 0;
+    boolean recovering = loading || shards.sitesChangedMs() > nowMs - RETURN_MS;
+    roundsBehind = overload.behind() && !recovering ? roundsBehind + 1 : 0;
     List<ShardStats> stats = shards.stats();
-    boolean behind =
-        overload.behind()
-            || stats.stream().anyMatch(shard -> shard.postponedMs() > MOST_POSTPONED_MS);
+    Map<String, PostponedWork> postponed = PostponedWork.ofAll(stats);
+    double meanQueued =
+        postponed.values().stream().mapToLong(PostponedWork::queuedKeys).average().orElse(0);
     boolean shortOfMemory = overload.memoryShare() > MOST_MEMORY;
     Optional<String> cause =
         costliest(stats).filter(rule -> shortOfMemory || roundsBehind >= LASTING_ROUNDS);
-    boolean awaitsWatermark =
+    boolean manyOpen =
         shortOfMemory
-            && !behind
             && stats.stream().mapToLong(ShardStats::openKeys).sum()
                 > MANY_OPEN * stats.stream().mapToLong(ShardStats::keys).sum();
     for (EvaluationContext context : shards.contexts(nowMs)) {
@@ -67,10 +73,15 @@ public final class RulePauser {
         String name = rule.rule().name();
         boolean lags = context.lags(rule);
         boolean isCause = proposer.isFull(name) || cause.filter(name::equals).isPresent();
-        if (lags && awaitsWatermark && !proposer.isFull(name)) {
-          pause(context, rule, sitesAhead(context, rule), router);
+        PostponedWork own = postponed.getOrDefault(name, PostponedWork.NONE);
+        boolean behind =
+            own.queuedMs() > MOST_POSTPONED_MS
+                || overload.behind()
+                    && (own.queuedKeys() >= meanQueued / 2 || roundsBehind >= LASTING_ROUNDS);
+        if (lags && manyOpen && !behind && !proposer.isFull(name)) {
+          pause(context, rule, sitesAhead(context, rule), send);
         } else if (isCause && (lags || rule.mayLag(nowMs) && rule.untilMs() > nowMs)) {
-          pause(context, rule, context.covered().stream(), router);
+          pause(context, rule, context.covered().stream(), send);
         } else if (lags) {
           Collection<SiteId> sites =
               behind || shortOfMemory ? context.covered() : overload.lateSites();
@@ -78,7 +89,7 @@ public final class RulePauser {
               context,
               rule,
               sites.stream().filter(site -> context.allowances().watermarkOf(rule, site).lags()),
-              router);
+              send);
         }
       }
     }
@@ -92,9 +103,12 @@ public final class RulePauser {
   }
 
   private static void pause(
-      EvaluationContext context, LaneRule rule, Stream<SiteId> sites, SiteRouter router) {
+      EvaluationContext context,
+      LaneRule rule,
+      Stream<SiteId> sites,
+      BiConsumer<SiteId, Request> send) {
     Request pause = new Request.Pause(context.lane().id(), rule.id());
-    sites.filter(context::hears).forEach(site -> router.request(site, pause, true));
+    sites.filter(context::hears).forEach(site -> send.accept(site, pause));
   }
 
   /** The rule that did over half of the last round's work, if one did. */

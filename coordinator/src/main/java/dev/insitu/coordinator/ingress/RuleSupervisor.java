@@ -6,6 +6,7 @@ import dev.insitu.coordinator.alertlog.NamedRule;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.PostponedWork;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Command.RuleProgress;
@@ -38,6 +39,7 @@ public final class RuleSupervisor {
 
   /**
    * A lag is shown until it has been gone for so long, since a change of leader hides it briefly.
+   * After a takeover it is hidden until the replay has brought the backlog back.
    */
   private static final long LAG_GONE_MS = 5_000;
 
@@ -81,8 +83,11 @@ public final class RuleSupervisor {
   private final ShardDispatcher shards;
   private final Map<VersionId, Watch> watches = new HashMap<>();
 
-  /** By name. A rule also lags while a version that it has replaced does. */
-  private final Map<String, Long> retiredBehindSinceMs = new HashMap<>();
+  /**
+   * By name. A rule also lags while a version that it has replaced does, and until the shards have
+   * worked off what the sites have sent late. This coordinator's shards stand for all.
+   */
+  private final Map<String, Long> backlogSinceMs = new HashMap<>();
 
   public RuleSupervisor(
       AlertLogStateMachine alertLog, AlertProposer proposer, ShardDispatcher shards) {
@@ -96,7 +101,9 @@ public final class RuleSupervisor {
     Set<VersionId> running = new HashSet<>();
     Map<String, NamedRule> rules = alertLog.ruleSet().named();
     List<EvaluationContext> lanes = lead ? shards.contexts(nowMs) : List.of();
-    retiredBehindSinceMs.clear();
+    backlogSinceMs.clear();
+    PostponedWork.ofAll(shards.stats())
+        .forEach((name, work) -> backlogSinceMs.put(name, nowMs - work.lagMs()));
     lanes.forEach(this::noteRetiredLags);
     for (EvaluationContext context : lanes) {
       for (LaneRule member : context.lane().members()) {
@@ -122,7 +129,7 @@ public final class RuleSupervisor {
   private void noteRetiredLags(EvaluationContext context) {
     for (LaneRule member : context.lane().members()) {
       if (member.untilMs() < Time.MAX_TIME && context.lags(member)) {
-        retiredBehindSinceMs.merge(
+        backlogSinceMs.merge(
             member.rule().name(),
             Math.max(
                 member.fromMs(),
@@ -182,7 +189,7 @@ public final class RuleSupervisor {
     watch.behindSinceMs = now.behindSinceMs();
     RuleProgress progress = shown(now, member, logged, nowMs);
     watch.onTimeSinceMs =
-        progress.lagMs() > 0 || member.isPreparing()
+        progress.lagMs() > 0 || member.isPreparing() || shards.isReplaying()
             ? Time.MAX_TIME
             : Math.min(watch.onTimeSinceMs, nowMs);
     if (progress.lagMs() == 0
@@ -228,7 +235,9 @@ public final class RuleSupervisor {
         sinceMs = Math.min(sinceMs, Math.min(behindSinceMs, nowMs));
       }
     }
-    boolean prepared = context.keepsUp(member) && !(member.isPreparing() && shards.isRescanning());
+    boolean prepared =
+        context.keepsUp(member)
+            && !(member.isPreparing() && shards.isRescanning(context.lane().id(), member.id()));
     return new Assessment(
         prepared ? 100 : (int) Math.min(99, percents / Math.max(1, heard.size())),
         member.isPreparing() ? Time.MAX_TIME : sinceMs,
@@ -267,25 +276,20 @@ public final class RuleSupervisor {
     return nowMs - member.fromMs() >= LONGEST_PREPARATION_MS;
   }
 
-  /** A version that is preparing takes this over when it becomes live. */
-  private long lagInForceMs(String name) {
-    NamedRule rule = alertLog.ruleSet().named().get(name);
-    return rule == null || rule.current() == null ? 0 : alertLog.progressOf(rule.current()).lagMs();
-  }
-
   /** Of a live version only the lag changes, so nothing is logged while it is on time. */
   private RuleProgress shown(Assessment now, LaneRule member, RuleProgress logged, long nowMs) {
     long lagMs =
         nowMs
             - Math.min(
                 Math.max(now.behindSinceMs(), member.fromMs()),
-                retiredBehindSinceMs.getOrDefault(logged.name(), Time.MAX_TIME));
+                backlogSinceMs.getOrDefault(logged.name(), Time.MAX_TIME));
     return member.isPreparing()
         ? new RuleProgress(
             logged.name(),
             logged.version(),
             now.percent(),
-            lagInForceMs(logged.name()),
+            // It takes over the lag of the version in force when it becomes live.
+            alertLog.lagMsOf(logged.name()),
             now.eventsPerSecond())
         : new RuleProgress(
             logged.name(),

@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
@@ -26,6 +27,7 @@ import dev.insitu.protocol.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,8 +57,7 @@ public final class ShardDispatcher {
   private static final class Gathered {
     final List<ShardBatch.Statements> statements = new ArrayList<>(0);
     final IntList lookedUp = new IntArrayList(0);
-    long rescanFromMs = Time.MAX_TIME;
-    long rescanSinceBeat = Long.MAX_VALUE;
+    final Map<RescanRequest.Scope, RescanRequest> rescans = new LinkedHashMap<>(0);
   }
 
   private final Topology topology;
@@ -131,11 +132,23 @@ public final class ShardDispatcher {
   }
 
   /** Whether some shard has yet to finish a rescan that the statements so far call for. */
-  boolean isRescanning() {
+  boolean isRescanning(int lane, int rule) {
     return IntStream.range(0, Shards.COUNT)
         .filter(id -> Shards.contains(owned, id))
         .anyMatch(
-            id -> gathered.get(id).rescanFromMs < Time.MAX_TIME || shards.get(id).isRescanning());
+            id ->
+                gathered.get(id).rescans.keySet().stream().anyMatch(it -> it.covers(lane, rule))
+                    || shards.get(id).isRescanning(lane, rule));
+  }
+
+  /** Whether some heard site has yet to name the keys that the last owner may have left open. */
+  boolean isReplaying() {
+    return sites.all().stream().anyMatch(stream -> stream.heard && !stream.replay.isDone());
+  }
+
+  /** When a site last became heard or unheard. */
+  long sitesChangedMs() {
+    return sites.all().stream().mapToLong(site -> site.changedMs).reduce(Time.MIN_TIME, Math::max);
   }
 
   /** The lanes as they are now. */
@@ -260,9 +273,7 @@ public final class ShardDispatcher {
                     new ShardBatch(
                         own.statements, own.lookedUp, known, contexts, Shards.contains(moved, id)),
                     nowMs);
-            if (own.rescanFromMs < Time.MAX_TIME) {
-              shards.get(id).rescan(own.rescanFromMs, own.rescanSinceBeat);
-            }
+            own.rescans.values().forEach(shards.get(id)::rescan);
           });
     }
     withStatements &= owned & ~due;
@@ -339,15 +350,11 @@ public final class ShardDispatcher {
     return entry != null && rule != null && entry.allowances.watermarkOf(rule, site).lags();
   }
 
-  void rescan(long some, long fromMs, long sinceBeat) {
-    if (fromMs < Time.MAX_TIME) {
+  void rescan(long some, RescanRequest request) {
+    if (request.fromMs() < Time.MAX_TIME) {
       Shards.forEach(
           some & owned,
-          id -> {
-            Gathered own = gathered.get(id);
-            own.rescanFromMs = Math.min(own.rescanFromMs, fromMs);
-            own.rescanSinceBeat = Math.min(own.rescanSinceBeat, sinceBeat);
-          });
+          id -> gathered.get(id).rescans.merge(request.scope(), request, RescanRequest::merge));
       changed |= some & owned;
     }
   }
@@ -399,8 +406,10 @@ public final class ShardDispatcher {
       if (!restated) {
         rescan(
             Shards.ALL,
-            before == null ? openedFromMs : allowance.level().firstAbove(before),
-            sinceBeat);
+            new RescanRequest(
+                new RescanRequest.Scope(allowance.lane(), rule.id()),
+                before == null ? openedFromMs : allowance.level().firstAbove(before),
+                sinceBeat));
       }
       onMoved();
     }

@@ -1,118 +1,133 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of one lane and shard that wait to be evaluated. They fall into four queues that take
- * turns, each in the order of its deadlines: keys of which some site spoke in a short report, the
- * same once they have an urgent pull, keys that came only in bulk from several sites, and those
- * that came in bulk from one. A flood fills one of the last two, and so delays few keys but its
- * own. A takeover fills the first, which an alert then passes only once.
+ * The keys of one lane and shard that wait to be evaluated, in queues that take turns.
  *
- * <p>The work of rules that lag or are preparing waits in a queue of its own, for an idle worker.
+ * <p>A key with news concerns all rules. Any other waits in the name of a rule under which it has
+ * ends open, so that a rule with very many such keys delays no other. Either kind falls into four
+ * classes: keys of which some site spoke in a short report, the same once they have an urgent pull,
+ * keys that came only in bulk from several sites, and those that came in bulk from one. A flood
+ * fills one of the last two, and so delays few keys but its own. A takeover fills the first, which
+ * an alert then passes only once.
+ *
+ * <p>Work that {@link OpenRules#isPostponed} waits for an idle worker, again in one queue for each
+ * rule.
  */
 final class DueKeys {
-  private final List<Set<OpenKey>> queues =
-      Stream.<Set<OpenKey>>generate(LinkedHashSet::new).limit(4).toList();
+  private static final int SHORT_REPORT = 0;
+  private static final int URGENT_PULL = 1;
+  private static final int BULK_OF_SEVERAL = 2;
+  private static final int BULK_OF_ONE = 3;
+  private static final int CLASSES = 4;
 
-  /** With the time at which each was added. A key may be in one of the other queues as well. */
-  private final Map<OpenKey, Long> postponed = new LinkedHashMap<>();
+  /** The first queues are for news. Then come those of each rule, by its id. */
+  private final KeyQueues due = new KeyQueues();
 
-  private int size;
-  private int turn;
+  /** By the id of the rule. A key may be due as well. */
+  private final KeyQueues postponed = new KeyQueues();
 
   int size() {
-    return size;
+    return due.size();
   }
 
   /** Adds the key, or moves it to the queue that it now belongs in. */
-  void add(OpenKey key, long nowMs) {
-    Set<OpenKey> queue = queues.get(queueOf(key));
-    if (!queue.contains(key)) {
-      key.dueSinceMs = remove(key) ? key.dueSinceMs : nowMs;
-      queue.add(key);
-      key.due = true;
-      size++;
+  void add(OpenKey key, EvaluationContext context) {
+    int kind = classOf(key);
+    int queue = key.hasNews() ? kind : shortestQueue(key, kind, context);
+    int before = due.queueOf(key);
+    if (queue == KeyQueues.NONE) {
+      key.rules.ids().forEach(rule -> postpone(key, rule, context.nowMs()));
+    } else if (before % CLASSES != kind || before >= CLASSES && queue < CLASSES) {
+      due.add(queue, key, context.nowMs());
     }
   }
 
-  private static int queueOf(OpenKey key) {
+  /** Among those of the key's rules that are not postponed, or {@link KeyQueues#NONE}. */
+  private int shortestQueue(OpenKey key, int kind, EvaluationContext context) {
+    int shortest = KeyQueues.NONE;
+    for (int id : key.rules.ids()) {
+      LaneRule rule = context.lane().member(id);
+      int queue = CLASSES * (id + 1) + kind;
+      if (rule != null
+          && !key.rules.isPostponed(rule, context)
+          && (shortest == KeyQueues.NONE || due.sizeOf(queue) < due.sizeOf(shortest))) {
+        shortest = queue;
+      }
+    }
+    return shortest;
+  }
+
+  private static int classOf(OpenKey key) {
     if (key.onlyInBulk) {
-      return contributors(key.state) > 1 ? 2 : 3;
+      return contributors(key.state) > 1 ? BULK_OF_SEVERAL : BULK_OF_ONE;
     }
-    return key.hasUrgentPull() ? 1 : 0;
-  }
-
-  private boolean remove(OpenKey key) {
-    if (!key.due) {
-      return false;
-    }
-    queues.forEach(queue -> queue.remove(key));
-    key.due = false;
-    size--;
-    return true;
+    return key.hasUrgentPull() ? URGENT_PULL : SHORT_REPORT;
   }
 
   /** Some key must be due. */
   OpenKey take() {
-    do {
-      turn = (turn + 1) % queues.size();
-    } while (queues.get(turn).isEmpty());
-    OpenKey next = queues.get(turn).iterator().next();
-    remove(next);
-    return next;
+    return due.take(due.next(queue -> true));
   }
 
-  void postpone(OpenKey key, long nowMs) {
-    postponed.putIfAbsent(key, nowMs);
+  /** A key that is postponed for several rules waits in the shortest of their queues. */
+  void postpone(OpenKey key, int rule, long nowMs) {
+    int before = postponed.queueOf(key);
+    if (before == KeyQueues.NONE || postponed.sizeOf(rule) + 1 < postponed.sizeOf(before)) {
+      postponed.add(rule, key, nowMs);
+    }
   }
 
-  boolean hasPostponed() {
-    return !postponed.isEmpty();
+  boolean hasPostponed(IntPredicate rules) {
+    return postponed.next(rules) != KeyQueues.NONE;
+  }
+
+  /** Whether the key waits for a turn of either kind. */
+  boolean contains(OpenKey key) {
+    return due.queueOf(key) != KeyQueues.NONE || isPostponed(key);
   }
 
   boolean isPostponed(OpenKey key) {
-    return postponed.containsKey(key);
+    return postponed.queueOf(key) != KeyQueues.NONE;
   }
 
-  /** Some key must be postponed. */
-  OpenKey takePostponed() {
-    OpenKey next = postponed.keySet().iterator().next();
-    forget(next);
+  /** The next key that is postponed for one of these rules, if there is any. */
+  @Nullable OpenKey takePostponed(IntPredicate rules) {
+    int rule = postponed.next(rules);
+    if (rule == KeyQueues.NONE) {
+      return null;
+    }
+    OpenKey next = postponed.take(rule);
+    due.remove(next);
     return next;
   }
 
   void forget(OpenKey key) {
-    remove(key);
+    due.remove(key);
     postponed.remove(key);
   }
 
-  long postponedForMs(long nowMs) {
-    return postponed.isEmpty() ? 0 : nowMs - postponed.values().iterator().next();
+  int postponedKeys(int rule) {
+    return postponed.sizeOf(rule);
+  }
+
+  long postponedForMs(int rule, long nowMs) {
+    return Math.max(0, nowMs - postponed.sinceMs(queue -> queue == rule));
   }
 
   /** Since when the first key has waited that did not come in bulk, or {@link Time#MAX_TIME}. */
   long urgentSinceMs() {
-    return Math.min(sinceMs(queues.get(0)), sinceMs(queues.get(1)));
-  }
-
-  private static long sinceMs(Set<OpenKey> queue) {
-    return queue.isEmpty() ? Time.MAX_TIME : queue.iterator().next().dueSinceMs;
+    return due.sinceMs(queue -> queue % CLASSES <= URGENT_PULL);
   }
 
   long delayMs(long nowMs) {
-    long delayMs = 0;
-    for (Set<OpenKey> queue : queues) {
-      delayMs = Math.max(delayMs, nowMs - sinceMs(queue));
-    }
-    return delayMs;
+    return Math.max(0, nowMs - due.sinceMs(queue -> true));
   }
 
   private static int contributors(KeyState state) {

@@ -140,9 +140,20 @@ final class LaneEvaluator {
     return evaluate(state.due().take(), false);
   }
 
-  /** The same for a postponed key, with all its rules. */
+  /** The same for a postponed key, with all its rules. It takes no work if there is none. */
   long evaluatePostponed() {
-    return evaluate(state.due().takePostponed(), true);
+    OpenKey key = state.due().takePostponed(this::hasRoomForAlerts);
+    return key == null ? 0 : evaluate(key, true);
+  }
+
+  boolean hasPostponed() {
+    return state.due().hasPostponed(this::hasRoomForAlerts);
+  }
+
+  /** A backlog rests while its alerts wait for the log, since it could raise no more. */
+  private boolean hasRoomForAlerts(int id) {
+    LaneRule rule = state.lane().member(id);
+    return rule == null || rule.isPreparing() || !environment.proposer().isFull(rule.rule().name());
   }
 
   private long evaluate(OpenKey key, boolean idle) {
@@ -155,6 +166,7 @@ final class LaneEvaluator {
     Span ends = takeUndecided(key, context);
     if (ends != null && !state.coverage().require(key.state.key, key.urgent)) {
       key.waiting = ends;
+      key.rules.setInDoubt(List.of());
       awaitLookup(key);
       return UNITS_PER_KEY;
     }
@@ -162,6 +174,8 @@ final class LaneEvaluator {
     List<LaneRule> doubted = ends == null ? List.of() : state.rulesInDoubt(key.state, ends);
     key.pulls.keySet().removeIf(id -> doubted.stream().noneMatch(rule -> rule.id() == id));
     key.backlog.retain(doubted);
+    key.rules.setInDoubt(doubted);
+    doubted.forEach(rule -> joinBacklog(key, rule));
     if (ends != null && !doubted.isEmpty()) {
       long withinMs = doubted.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
       long fromMs = ends.events(withinMs).firstMs();
@@ -182,6 +196,21 @@ final class LaneEvaluator {
     }
     closeIfDecided(key);
     return units;
+  }
+
+  /** What a replay reopens under a rule that the log shows lagging is the last owner's backlog. */
+  private void joinBacklog(OpenKey key, LaneRule rule) {
+    EvaluationContext context = state.context();
+    if (rule.isPreparing() || key.background.containsKey(rule.id())) {
+      return;
+    }
+    if (context.lags(rule)) {
+      key.rules.joinBacklog(
+          rule, context.allowances().laggingBeat(rule, context.unheard()) * context.beatMs());
+    } else if (!key.urgent && environment.alertLog().lagMsOf(rule.rule().name()) > 0) {
+      key.rules.joinBacklog(
+          rule, Math.min(key.sinceBeat, context.nowMs() / context.beatMs()) * context.beatMs());
+    }
   }
 
   /** Another lane is done with the key for now. By the next beat it may well be busy again. */
@@ -226,10 +255,10 @@ final class LaneEvaluator {
       if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
         key.waiting = own.hull(key.waiting);
         ahead.add(rule);
-      } else if (!idle && (member.isPreparing() || state.context().lags(member))) {
+      } else if (!idle && key.rules.isPostponed(member, state.context())) {
         key.waiting = own.hull(key.waiting);
         key.awaitedBeats.put(member.id(), OpenKey.NO_BEAT);
-        state.due().postpone(key, state.context().nowMs());
+        state.due().postpone(key, member.id(), state.context().nowMs());
         ahead.add(rule);
       } else {
         KeyEvaluation.Input input =
@@ -283,6 +312,7 @@ final class LaneEvaluator {
     OpenKey.Background costly =
         new OpenKey.Background(member, input.ends(), state.context().nowMs());
     key.background.put(member.id(), costly);
+    key.rules.leaveBacklog(member);
     costly.work.start(
         member.rule(),
         work -> KeyEvaluation.decide(input, work),
@@ -312,6 +342,7 @@ final class LaneEvaluator {
       // These ends are no news to the other rules. Two costly ones would else wake each other for
       // ever.
       key.waiting = again.hull(key.waiting);
+      key.rules.add(costly.member);
       state.wake(key);
     } else if (key.fresh == null) {
       closeIfDecided(key);
@@ -324,6 +355,7 @@ final class LaneEvaluator {
     LaneRule rule = input.key().rule();
     Span ends = input.ends();
     decision.alerts().forEach(alert -> proposals.propose(key, alert));
+    key.rules.onDecision(rule, decision, key.hasProposed(rule), then);
     key.waiting = Span.hull(decision.waiting(), key.waiting);
     key.pending = Span.hull(decision.pending(), key.pending);
     key.suspended = Span.hull(decision.suspended(), key.suspended);
@@ -360,6 +392,9 @@ final class LaneEvaluator {
       state.recordPending(key.state, key.pending);
     }
     key.backlog.note(input, decision, environment, context);
+    if (key.backlog.delayOf(rule.id()) != null) {
+      key.rules.leaveBacklog(rule);
+    }
     requests.follow(key, input, decision);
   }
 

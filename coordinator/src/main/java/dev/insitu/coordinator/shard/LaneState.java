@@ -227,11 +227,26 @@ final class LaneState {
    * The rules that answer for some of these ends, and that the key's weight alone does not clear.
    */
   List<LaneRule> rulesInDoubt(KeyState state, Span ends) {
+    return rulesInDoubt(state, ends, lane().members());
+  }
+
+  /** Whether that holds for any of these rules. Weighing also tells whether the key is notable. */
+  boolean isInDoubt(String key, Span ends, List<LaneRule> rules) {
+    KeyState state = store.open(key);
+    Span evaluated = ends.within(context.horizonMs(), Time.MAX_TIME - 1);
+    boolean doubted = !evaluated.isEmpty() && !rulesInDoubt(state, evaluated, rules).isEmpty();
+    if (!open.containsKey(key)) {
+      store.close(state, evictBeforeMs());
+    }
+    return doubted;
+  }
+
+  private List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
     Span span = ends.events(lane().withinMs());
     boolean told = !recovered.of(context, state, span).isEmpty();
     state.noteSharedClaims(lane(), span.firstMs());
     List<LaneRule> doubted = new ArrayList<>(0);
-    for (LaneRule rule : lane().members()) {
+    for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
           && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule)) || told)) {
@@ -260,7 +275,7 @@ final class LaneState {
 
   void wake(OpenKey key) {
     if (open.get(key.state.key) == key) {
-      due.add(key, context.nowMs());
+      due.add(key, context);
     }
   }
 

@@ -59,6 +59,7 @@ final class OpenKey {
 
   final KeyState state;
   final KeyBacklog backlog;
+  final OpenRules rules = new OpenRules();
   final List<Proposed> proposed = new ArrayList<>(0);
 
   /** The sites whose lookup or snapshot of the key has come since it was opened. */
@@ -103,12 +104,6 @@ final class OpenKey {
 
   /** Whether it was held up by an earlier version of one of its rules, in another lane. */
   boolean awaitsOtherLane;
-
-  /** Whether it is in the queue of due keys. */
-  boolean due;
-
-  /** When it last joined the queue of due keys. */
-  long dueSinceMs;
 
   /** Whether all news of the key since it was opened has come in long reports. */
   boolean onlyInBulk = true;
@@ -180,6 +175,7 @@ final class OpenKey {
     for (Background costly : background.values()) {
       if (chosen.test(costly.member)) {
         waiting = costly.ends.hull(costly.deferred).hull(waiting);
+        rules.add(costly.member);
       }
     }
     abandonBackground(costly -> chosen.test(costly.member));
@@ -228,16 +224,23 @@ final class OpenKey {
             || awaitedBeats.isEmpty() && pulls.isEmpty());
   }
 
+  /** Whether any rule may have ends to decide, and not only those in {@link #rules}. */
+  boolean hasNews() {
+    return fresh != null || recheck != null || rules.ids().isEmpty();
+  }
+
   /** Whether it waits for its turn, or for the answers to an urgent pull. */
   boolean isInProgress() {
     return fresh != null || waiting != null && hasUrgentPull();
   }
 
-  /**
-   * Whether it has been evaluated under the sites that are unheard now, and waits only for them.
-   */
+  /** Whether it waits for nothing but unheard sites, unless it is due. */
   boolean isOnlyPending() {
-    return !due && suspended == null && inProgressFromMs() == Time.MAX_TIME;
+    return suspended == null && inProgressFromMs() == Time.MAX_TIME;
+  }
+
+  boolean hasProposed(LaneRule rule) {
+    return proposed.stream().anyMatch(alert -> alert.rule().equals(rule.rule().name()));
   }
 
   boolean hasUrgentPull() {

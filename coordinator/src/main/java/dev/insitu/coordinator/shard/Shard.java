@@ -10,8 +10,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +28,11 @@ public final class Shard {
   /** When each batch in the mailbox was delivered. */
   private final Queue<Long> deliveredMs = new ConcurrentLinkedQueue<>();
 
-  /** How many rescans are in the mailbox. */
-  private final AtomicInteger postedRescans = new AtomicInteger();
+  /** The rescans in the mailbox. */
+  private final Queue<RescanRequest.Scope> postedRescans = new ConcurrentLinkedQueue<>();
 
   private @Nullable ShardProcessor processor;
-  private volatile boolean rescanning;
+  private volatile List<RescanRequest.Scope> rescanning = List.of();
 
   private volatile Interest interest = Interest.STATEMENTS;
   private volatile long dueSinceMs = Time.MAX_TIME;
@@ -93,22 +93,22 @@ public final class Shard {
         });
   }
 
-  /** Has the notable keys evaluated again, because an allowance has risen since a beat. */
-  public void rescan(long fromMs, long sinceBeat) {
-    postedRescans.incrementAndGet();
+  public void rescan(RescanRequest request) {
+    postedRescans.add(request.scope());
     post(
         () -> {
           if (processor != null) {
-            processor.rescan(fromMs, sinceBeat);
-            rescanning = true;
+            processor.rescan(request);
+            rescanning = processor.unfinishedRescans();
           }
-          postedRescans.decrementAndGet();
+          postedRescans.remove();
         });
   }
 
-  /** Whether a {@link #rescan} that was asked for before this call is unfinished. */
-  public boolean isRescanning() {
-    return postedRescans.get() > 0 || rescanning;
+  /** Whether a {@link #rescan} that covers the rule was asked for before, and is unfinished. */
+  public boolean isRescanning(int lane, int rule) {
+    Predicate<RescanRequest.Scope> covers = scope -> scope.covers(lane, rule);
+    return postedRescans.stream().anyMatch(covers) || rescanning.stream().anyMatch(covers);
   }
 
   /** Does the slow chores. Call it about once a second. */
@@ -188,7 +188,7 @@ public final class Shard {
     boolean more = processor != null && processor.work();
     interest = processor == null ? Interest.STATEMENTS : processor.interest();
     dueSinceMs = processor == null ? Time.MAX_TIME : processor.urgentSinceMs();
-    rescanning = processor != null && processor.isRescanning();
+    rescanning = processor == null ? List.of() : processor.unfinishedRescans();
     boolean postponed = processor != null && processor.hasPostponed();
     scheduled.set(false);
     if (more || !mailbox.isEmpty()) {

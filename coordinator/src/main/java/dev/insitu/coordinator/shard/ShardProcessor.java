@@ -1,13 +1,9 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
@@ -34,12 +30,6 @@ final class ShardProcessor {
 
   private static final int SCANNED_PER_TURN = 256;
 
-  /**
-   * A rescan waits while so many of its keys are in progress, and then opens as many again. That
-   * bounds the pulls which it puts on the sites' lines ahead of others.
-   */
-  private static final int RESCAN_WINDOW = 16;
-
   /** A lost site's events are written to the log while fewer than so many are on their way. */
   private static final int MOST_UNLOGGED = 64;
 
@@ -61,6 +51,7 @@ final class ShardProcessor {
   private final Map<Integer, LaneEvaluator> evaluators = new TreeMap<>();
   private final Map<String, Long> workByRule = new HashMap<>();
 
+  private final Rescans rescans = new Rescans(lanes);
   private final RecoveredEvents recovered;
   private final KnownEventScan knownScan;
   private final Revisions revisions;
@@ -70,16 +61,6 @@ final class ShardProcessor {
   private long nowMs;
   private long earnedUnits;
 
-  /** Windows from this instant on must be evaluated again for every notable key. */
-  private long rescanFromMs = Time.MAX_TIME;
-
-  private long rescanSinceBeat = OpenKey.NO_BEAT;
-  private @Nullable KeyScan rescan;
-
-  /** The keys that the rescan has opened, until they no longer wait for a turn or for answers. */
-  private final List<OpenKey> rescanned = new ArrayList<>();
-
-  private long rescannedMs;
   private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
@@ -129,7 +110,7 @@ final class ShardProcessor {
       coverage.forgetLookups();
     }
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
-    progress.onOpened(rescanSinceBeat);
+    progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       evaluators.values().forEach(LaneEvaluator::wakeWaiting);
       earnWork();
@@ -158,33 +139,13 @@ final class ShardProcessor {
   }
 
   /** The scan waits until all keys are loaded. */
-  void rescan(long fromMs, long sinceBeat) {
-    rescanFromMs = Math.min(rescanFromMs, fromMs);
-    rescanSinceBeat = Math.min(rescanSinceBeat, sinceBeat);
-    progress.onOpened(sinceBeat);
-    List<LaneRule> joining =
-        lanes.values().stream()
-            .flatMap(lane -> lane.lane().members().stream())
-            .filter(rule -> rule.joinsRunningLane() && rule.fromMs() >= rescanFromMs)
-            .toList();
-    // Where being at a site is what counts, a few ordinary claims may be a hit of a rule that
-    // joins.
-    boolean anyKey =
-        joining.stream()
-            .anyMatch(
-                rule -> rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM));
-    // Events that were pushed before it joined count for it, but were never evaluated under it.
-    rescan =
-        new KeyScan(
-            anyKey
-                ? KeyStateStore.Selection.ALL
-                : joining.isEmpty()
-                    ? KeyStateStore.Selection.NOTABLE
-                    : KeyStateStore.Selection.EXPIRABLE);
+  void rescan(RescanRequest request) {
+    progress.onOpened(request.sinceBeat());
+    rescans.add(request);
   }
 
-  boolean isRescanning() {
-    return rescan != null;
+  List<RescanRequest.Scope> unfinishedRescans() {
+    return rescans.scopes();
   }
 
   void close() {
@@ -217,14 +178,14 @@ final class ShardProcessor {
   }
 
   boolean hasPostponed() {
-    return lanes.values().stream().anyMatch(lane -> lane.due().hasPostponed());
+    return evaluators.values().stream().anyMatch(LaneEvaluator::hasPostponed);
   }
 
   /** Takes a turn for the rules that lag or are preparing. */
   void workWhileIdle() {
     for (long units = 0; units < TURN_UNITS && hasPostponed(); ) {
       for (LaneEvaluator lane : evaluators.values()) {
-        units += lane.state.due().hasPostponed() ? lane.evaluatePostponed() : 0;
+        units += lane.evaluatePostponed();
       }
     }
   }
@@ -252,7 +213,7 @@ final class ShardProcessor {
   }
 
   Command.Checkpoint checkpoint(Command.Checkpoint received) {
-    return progress.checkpoint(received, rescanSinceBeat);
+    return progress.checkpoint(received, rescans.sinceBeat());
   }
 
   long urgentSinceMs() {
@@ -267,7 +228,7 @@ final class ShardProcessor {
     long keys = 0;
     long openKeys = 0;
     long delayMs = 0;
-    long postponedMs = 0;
+    Map<String, PostponedWork> postponed = new HashMap<>();
     long[] heldBytes = new long[environment.sites().seats()];
     Map<Integer, Map<Integer, Long>> pulls = new HashMap<>();
     List<ShardStats.CostlyKey> costlyKeys = new ArrayList<>();
@@ -276,7 +237,7 @@ final class ShardProcessor {
       keys += lane.state.size();
       openKeys += lane.state.openKeys().size();
       delayMs = Math.max(delayMs, lane.state.delayMs());
-      postponedMs = Math.max(postponedMs, lane.state.due().postponedForMs(nowMs));
+      PostponedWork.collect(lane.state, postponed);
       lane.collectWaits(waits);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
@@ -303,7 +264,7 @@ final class ShardProcessor {
         Map.copyOf(workByRule),
         costlyKeys,
         delayMs,
-        postponedMs,
+        postponed,
         waits);
   }
 
@@ -362,24 +323,9 @@ final class ShardProcessor {
 
   /** Goes on with the scans, and returns whether one could go further at once. */
   private boolean scan() {
-    // A rule that is paused must not stop a rescan that another rule needs.
-    rescanned.removeIf(
-        key -> !isInProgress(key) || nowMs - rescannedMs > Timeouts.ALERT_DEADLINE_MS);
-    if (rescan != null && !coverage.isLoading() && rescanned.size() < RESCAN_WINDOW) {
-      rescannedMs = nowMs;
-      if (rescan.advance(
-          lanes,
-          RESCAN_WINDOW,
-          (lane, key) ->
-              rescanned.add(lane.reopen(key, Span.from(rescanFromMs), rescanSinceBeat)))) {
-        rescan = null;
-        rescanFromMs = Time.MAX_TIME;
-        rescanSinceBeat = OpenKey.NO_BEAT;
-      }
-      return true;
-    }
+    boolean rescanned = !coverage.isLoading() && rescans.advance(nowMs);
     if (lostSiteScan == null || recovered.unlogged() >= MOST_UNLOGGED) {
-      return false;
+      return rescanned;
     }
     if (lostSiteScan.advance(
         lanes,
@@ -387,12 +333,7 @@ final class ShardProcessor {
         (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
       lostSiteScan = null;
     }
-    return lostSiteScan != null;
-  }
-
-  private boolean isInProgress(OpenKey key) {
-    return key.isInProgress()
-        || lanes.values().stream().anyMatch(lane -> lane.due().isPostponed(key));
+    return rescanned || lostSiteScan != null;
   }
 
   private void expireSome() {

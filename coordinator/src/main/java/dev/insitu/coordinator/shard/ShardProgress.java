@@ -119,7 +119,9 @@ final class ShardProgress {
               new Undecided(
                   new Checkpoint.OpenKey(
                       lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat),
-                  key.isOnlyPending() ? lane.context().unheard() : Set.of()));
+                  key.isOnlyPending() && !lane.due().contains(key)
+                      ? lane.context().unheard()
+                      : Set.of()));
         }
       }
     }

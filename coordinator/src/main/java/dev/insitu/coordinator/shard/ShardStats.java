@@ -13,7 +13,7 @@ import java.util.Map;
  * @param pulls by lane and rule, how many pulls were made since the shard was taken over
  * @param workByRule the units of a {@link WorkBudget} that each rule has spent since then
  * @param delayMs how long the key that has waited longest for its turn has waited
- * @param postponedMs the same for the work of rules that lag or are preparing
+ * @param postponedByRule the work of the rules that lag or are preparing
  * @param waitByRule the longest that a verdict of each rule has waited in the shard
  */
 public record ShardStats(
@@ -24,10 +24,10 @@ public record ShardStats(
     Map<String, Long> workByRule,
     List<CostlyKey> costlyKeys,
     long delayMs,
-    long postponedMs,
+    Map<String, PostponedWork> postponedByRule,
     Map<String, Wait> waitByRule) {
   public static final ShardStats NONE =
-      new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, 0, Map.of());
+      new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), Map.of());
 
   public long totalHeldBytes() {
     return Arrays.stream(heldBytes).sum();

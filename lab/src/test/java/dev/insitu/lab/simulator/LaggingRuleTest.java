@@ -7,6 +7,7 @@ import dev.insitu.coordinator.RuleStatus.State;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.site.Batch;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule that matches every call gives way, while an ordinary fraud must be alerted on time. */
@@ -67,6 +69,49 @@ class LaggingRuleTest {
 
     stage.pass(180_000);
     assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itLagsUntilTheCoordinatorsHaveCaughtUpToo(boolean takeover) {
+    install(
+        SLIP.replace(
+            "HAVING COUNT(*) >= 1",
+            "WHERE NOT premium HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5"));
+    stage.world.fabric.lose((to, message) -> message instanceof Message.Requests);
+    stage.save("s0", newPhones(600), 0.001, stage.active().nowMs());
+    stage.pass(40_000);
+    if (takeover) {
+      stage.active().kill();
+      stage.pass(20_000);
+    }
+
+    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules()).isEmpty();
+    assertThat(slipped()).isEmpty();
+    assertThat(state("slip")).isEqualTo(State.LAGGING);
+    assertThat(state("busy")).isEqualTo(State.LIVE);
+
+    stage.world.fabric.lose((to, message) -> false);
+    stage.pass(120_000);
+    assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(state("slip")).isEqualTo(State.LIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ">= 0.6, >= 0.5, false",
+    ">= 0.6, >= 0.3, true",
+    ">= 2, >= 3, false",
+    "WHERE premium, WHERE NOT premium, true"
+  })
+  void aRuleThatIsOnlyRetunedKeepsItsStanding(String from, String to, boolean lags) {
+    install(Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE")).replace(from, to));
+
+    stage.save("s0", newPhones(600), 0.5, stage.active().nowMs());
+    stage.pass(1_000);
+
+    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules().contains("busy"))
+        .isEqualTo(lags);
   }
 
   @Test

@@ -69,7 +69,8 @@ class LagMonitorTest {
             Map.of("busy", watermarkMs, "deleted", watermarkMs),
             Set.of(),
             0),
-        List.of(new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, 0, waits)),
+        List.of(
+            new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), waits)),
         List.of("busy"),
         nowMs);
   }

@@ -1,0 +1,88 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/**
+ * The rules under which a key has ends open, and for which of them it is part of a backlog. A key
+ * joins a rule's backlog while that rule lags, and stays in it until it is decided or on time. So a
+ * backlog stays out of the other rules' way, and shows as a lag, also once the sites have caught up
+ * or the one that lagged is cut off.
+ */
+final class OpenRules {
+  private static final long ON_TIME = Time.MAX_TIME;
+
+  /** By the id of the rule, since when its verdict has been held up, or {@link #ON_TIME}. */
+  private final Int2LongMap behindSinceMs = new Int2LongArrayMap();
+
+  OpenRules() {
+    behindSinceMs.defaultReturnValue(ON_TIME);
+  }
+
+  /** Empty until the key has been weighed, as any rule may have ends open then. */
+  IntSet ids() {
+    return behindSinceMs.keySet();
+  }
+
+  /** {@link Time#MAX_TIME} unless the key is part of the rule's backlog. */
+  long behindSinceMs(int rule) {
+    return behindSinceMs.get(rule);
+  }
+
+  /** Whether the key is evaluated under this rule only by a worker that is otherwise idle. */
+  boolean isPostponed(LaneRule rule, EvaluationContext context) {
+    return rule.isPreparing() || behindSinceMs(rule.id()) != ON_TIME || context.lags(rule);
+  }
+
+  /** Begins an evaluation, at which all rules but these were ruled out by the key's weight. */
+  void setInDoubt(List<LaneRule> doubted) {
+    for (int id : ids().toIntArray()) {
+      if (doubted.stream().noneMatch(rule -> rule.id() == id)) {
+        behindSinceMs.remove(id);
+      }
+    }
+    doubted.forEach(this::add);
+  }
+
+  void add(LaneRule rule) {
+    behindSinceMs.put(rule.id(), behindSinceMs(rule.id()));
+  }
+
+  void joinBacklog(LaneRule rule, long sinceMs) {
+    behindSinceMs.put(
+        rule.id(), Math.min(behindSinceMs(rule.id()), Math.max(sinceMs, rule.fromMs())));
+  }
+
+  /** The key's verdict waits for its own cost, which is not the rule's lag. */
+  void leaveBacklog(LaneRule rule) {
+    behindSinceMs.put(rule.id(), ON_TIME);
+  }
+
+  /**
+   * Notes what an evaluation has left open.
+   *
+   * @param proposed whether an alert of the rule is on its way to the log
+   * @param context that of the evaluation
+   */
+  void onDecision(LaneRule rule, Decision decision, boolean proposed, EvaluationContext context) {
+    Span waiting = decision.waiting();
+    long onTimeFromMs = context.nowMs() - (context.lags(rule) ? 0 : Timeouts.ALERT_DEADLINE_MS);
+    if (proposed || !context.hasWatermark()) {
+      add(rule);
+    } else if (decision.isFinal()) {
+      behindSinceMs.remove(rule.id());
+    } else if (waiting == null || waiting.firstMs() > onTimeFromMs) {
+      leaveBacklog(rule);
+    } else {
+      behindSinceMs.put(rule.id(), Math.max(behindSinceMs(rule.id()), waiting.firstMs()));
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Level;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A shard's passes over its keys for the rules that have asked for one. Each rule has its own, and
+ * they take turns. So a rule that joins neither sets back the pass of another nor waits for it.
+ */
+final class Rescans {
+  /**
+   * A pass waits while so many of its keys are in progress, and then visits as many again. That
+   * bounds the pulls which it puts on the sites' lines ahead of others.
+   */
+  private static final int WINDOW = 16;
+
+  private final class Pass {
+    final RescanRequest request;
+    final KeyScan scan;
+
+    /** The keys that it has opened, until they no longer wait for a turn or for answers. */
+    final List<OpenKey> opened = new ArrayList<>();
+
+    long advancedMs;
+
+    Pass(RescanRequest request) {
+      this.request = request;
+      this.scan = new KeyScan(selection());
+    }
+
+    private KeyStateStore.Selection selection() {
+      List<LaneRule> joining =
+          lanes.values().stream()
+              .flatMap(lane -> rulesIn(lane).stream())
+              .filter(rule -> rule.joinsRunningLane() && rule.fromMs() >= request.fromMs())
+              .toList();
+      // Where being at a site is what counts, a few ordinary claims may be a hit.
+      if (joining.stream()
+          .anyMatch(
+              rule -> rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM))) {
+        return KeyStateStore.Selection.ALL;
+      }
+      // Events that were pushed before it joined count for it, but were never evaluated under it.
+      return joining.isEmpty()
+          ? KeyStateStore.Selection.NOTABLE
+          : KeyStateStore.Selection.EXPIRABLE;
+    }
+
+    private List<LaneRule> rulesIn(LaneState lane) {
+      return lane.lane().members().stream()
+          .filter(rule -> request.scope().covers(lane.id(), rule.id()))
+          .toList();
+    }
+
+    /** Keys that are held up, as by a rule that is paused, must not stop the pass for good. */
+    boolean mayAdvance(long nowMs) {
+      opened.removeIf(key -> nowMs - advancedMs > Timeouts.ALERT_DEADLINE_MS || !isInProgress(key));
+      return opened.size() < WINDOW;
+    }
+
+    /** Returns whether the pass is over. */
+    boolean advance(long nowMs) {
+      advancedMs = nowMs;
+      Map<Integer, List<LaneRule>> rules = new HashMap<>();
+      lanes.forEach((id, lane) -> rules.put(id, rulesIn(lane)));
+      Map<Integer, LaneState> scanned = new TreeMap<>(lanes);
+      scanned.keySet().removeIf(id -> rules.getOrDefault(id, List.of()).isEmpty());
+      Span ends = Span.from(request.fromMs());
+      return scan.advance(
+          scanned,
+          WINDOW,
+          (lane, key) -> {
+            if (lane.isInDoubt(key, ends, rules.getOrDefault(lane.id(), List.of()))) {
+              opened.add(lane.reopen(key, ends, request.sinceBeat()));
+            }
+          });
+    }
+  }
+
+  private final Map<Integer, LaneState> lanes;
+
+  /** In the order of their next turns. */
+  private final Map<RescanRequest.Scope, Pass> passes = new LinkedHashMap<>();
+
+  private List<RescanRequest.Scope> scopes = List.of();
+
+  Rescans(Map<Integer, LaneState> lanes) {
+    this.lanes = lanes;
+  }
+
+  /** An unfinished pass of the same scope starts anew. */
+  void add(RescanRequest request) {
+    Pass before = passes.get(request.scope());
+    passes.put(request.scope(), new Pass(before == null ? request : request.merge(before.request)));
+    scopes = List.copyOf(passes.keySet());
+  }
+
+  /** Those of the unfinished passes. The list is immutable. */
+  List<RescanRequest.Scope> scopes() {
+    return scopes;
+  }
+
+  /** A replay from this beat would ask for all unfinished passes again. */
+  long sinceBeat() {
+    long beat = OpenKey.NO_BEAT;
+    for (Pass pass : passes.values()) {
+      beat = Math.min(beat, pass.request.sinceBeat());
+    }
+    return beat;
+  }
+
+  /** Takes one pass a step further, and returns whether any could go on. */
+  boolean advance(long nowMs) {
+    for (Pass pass : passes.values()) {
+      if (pass.mayAdvance(nowMs)) {
+        passes.remove(pass.request.scope());
+        if (pass.advance(nowMs)) {
+          scopes = List.copyOf(passes.keySet());
+        } else {
+          passes.put(pass.request.scope(), pass);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isInProgress(OpenKey key) {
+    return key.isInProgress()
+        || lanes.values().stream().anyMatch(lane -> lane.due().isPostponed(key));
+  }
+}
