@@ -75,6 +75,13 @@ final class FieldRunCommand implements Callable<Integer> {
   @Option(names = "--down", paramLabel = "SECONDS", description = "How long a victim is out.")
   private long down = 20;
 
+  @Option(
+      names = "--edit-every",
+      paramLabel = "SECONDS",
+      description =
+          "Adds, replaces or deletes a variant of one of the rules so often. With 0, never.")
+  private long editEvery;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Outage> planned = new ArrayList<>();
@@ -91,7 +98,8 @@ final class FieldRunCommand implements Callable<Integer> {
             hotAt * 1000,
             callers,
             seconds * 1000,
-            planned);
+            planned,
+            editEvery * 1000);
     new Performance(machine.host(), programme).give();
     System.err.println("played to the end");
     return 0;

@@ -105,6 +105,10 @@ public final class Client {
           path, READ_LIMIT_MS, request -> request.PUT(HttpRequest.BodyPublishers.ofString(text)));
     }
 
+    public JsonNode delete(String path) throws IOException, InterruptedException {
+      return insist(path, READ_LIMIT_MS, HttpRequest.Builder::DELETE);
+    }
+
     /** Tries the members in turn, and is twice as patient after each round. */
     JsonNode insist(String path, long firstLimitMs, UnaryOperator<HttpRequest.Builder> complete)
         throws IOException, InterruptedException {

@@ -9,10 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
 
 /**
  * Makes one machine's calls anew from the seed and the receipts, and deals them and the records
@@ -26,9 +27,14 @@ final class Dealer {
   private final Piles piles;
   private final Traffic traffic;
   private final Observations observations;
+  private final List<Rule> rules = new ArrayList<>();
   private final List<Parcels> hands = new ArrayList<>();
 
-  Dealer(Host host, Programme programme, Piles piles) {
+  Dealer(Host host, Programme programme, Piles piles) throws IOException {
+    rules.addAll(host.fleet().rules());
+    programme
+        .changes(host.fleet().script())
+        .forEach(change -> Optional.ofNullable(change.rule()).ifPresent(rules::add));
     this.host = host;
     this.piles = piles;
     this.traffic = programme.traffic(host.fleet().siteCount());
@@ -50,8 +56,8 @@ final class Dealer {
           .forEach(stretch -> dealCalls(site, stretch));
     }
     lostSites.forEach(this::dealUnknownCalls);
-    Map<String, Integer> keyings =
-        host.fleet().rules().stream().collect(Collectors.toMap(Rule::name, piles::keyingOf));
+    Map<String, Integer> keyings = new HashMap<>();
+    rules.forEach(rule -> keyings.put(rule.name(), piles.keyingOf(rule)));
     for (LocalNode coordinator : host.coordinators()) {
       Parcels.read(host.sightings(coordinator), (label, parcel) -> dealRecord(parcel, keyings));
     }

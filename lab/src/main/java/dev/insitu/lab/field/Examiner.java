@@ -10,6 +10,7 @@ import dev.insitu.lab.history.History;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,11 +39,12 @@ public final class Examiner {
   private final Programme programme;
   private final List<Fault> faults;
   private final List<String> lost;
-  private final List<Rule> rules;
+  private final Script script;
   private final Piles piles;
   private final Observations observations;
   private final Path pileFolder;
   private final Journal findings = Journal.empty();
+  private RuleEditLog edits = RuleEditLog.NONE;
 
   /**
    * @param faults with times that count from the start. The programme's kills need not be given.
@@ -53,7 +55,7 @@ public final class Examiner {
     this.host = host;
     this.programme = host.programme();
     this.faults = Stream.concat(programme.faults().stream(), faults.stream()).toList();
-    this.rules = host.fleet().rules();
+    this.script = host.fleet().script();
     this.piles = new Piles(host.fleet(), programme, lost);
     this.observations = new Observations(host.fleet(), programme);
     this.pileFolder = host.file("piles");
@@ -70,6 +72,9 @@ public final class Examiner {
     if (!Files.exists(host.file(Host.DEALT))) {
       progress.accept("dealing");
       new Dealer(host, programme, piles).deal(lostSitesToDeal());
+    }
+    if (programme.editEveryMs() > 0) {
+      edits = fetchEdits();
     }
     for (int site : host.fedSites()) {
       checkNumbering(site);
@@ -94,6 +99,20 @@ public final class Examiner {
     progress.accept("done");
   }
 
+  private RuleEditLog fetchEdits() throws IOException, InterruptedException {
+    Path copy = host.file("fetched-" + Host.EDITS);
+    String editor = host.fleet().editorsHost();
+    Shelf shelf = new Shelf(host.fleet());
+    for (long limitMs = Clock.nowMs() + GATHER_LIMIT_MS;
+        !shelf.fetch(editor, Host.EDITS, copy);
+        Thread.sleep(250)) {
+      if (lost.contains(editor) || Clock.nowMs() > limitMs) {
+        throw new IOException(editor + " does not tell when the changes of rules took effect");
+      }
+    }
+    return JsonFiles.read(copy, RuleEditLog.class);
+  }
+
   private List<Integer> lostSitesToDeal() {
     return lost.stream()
         .flatMap(other -> host.fleet().sitesFedFrom(other).stream())
@@ -116,7 +135,10 @@ public final class Examiner {
   }
 
   private void checkStatuses(LocalNode coordinator) throws IOException {
-    History history = history(rules, 0);
+    History history = history(script.rules(), 0);
+    if (coordinator.equals(host.fleet().coordinators().get(0))) {
+      edits.preparations().forEach(history::prepared);
+    }
     Parcels.read(
         host.statuses(coordinator),
         (label, parcel) -> {
@@ -179,7 +201,9 @@ public final class Examiner {
     leaveOutUnknownKeys(parcels, piles.keyingAt(pile));
     long originMs = observations.startInClusterTime(parcels);
     History history =
-        history(rules.stream().filter(it -> it.keyColumn() == keyColumn).toList(), originMs);
+        history(
+            script.rules().stream().filter(it -> it.keyColumn() == keyColumn).toList(), originMs);
+    edits.enter(history, script, keyColumn);
     parcels.forEach(parcel -> observations.enter(parcel, history, originMs));
     Checker.checkKeys(
             history,

@@ -95,8 +95,17 @@ public final class Fleet {
         .toList();
   }
 
+  /** The machine of the first coordinator changes the rules. */
+  String editorsHost() {
+    return hostOf(coordinators().get(0).name());
+  }
+
+  Script script() throws IOException {
+    return Script.parse(Files.readString(deployment.rules()));
+  }
+
   List<Rule> rules() throws IOException {
-    return Script.parse(Files.readString(deployment.rules())).rules();
+    return script().rules();
   }
 
   Client client() {

@@ -16,6 +16,7 @@ public record Host(Fleet fleet, String name, Path folder) {
   static final String PROGRAMME = "programme.json";
   static final String FIGURES = "figures.json";
   static final String FINDINGS = "findings.json";
+  static final String EDITS = "edits.json";
   static final String DEALT = "dealt";
 
   public static Host of(Fleet fleet, String name, Path folder) throws IOException {

@@ -60,6 +60,9 @@ public final class Performance {
     for (Outage outage : programme.outages()) {
       jobs.add(new FaultInjector(host, programme.startMs(), outage, client, journal));
     }
+    if (programme.editEveryMs() > 0 && host.name().equals(host.fleet().editorsHost())) {
+      jobs.add(new RuleEditor(host, programme, client, journal));
+    }
     return jobs;
   }
 

@@ -1,9 +1,11 @@
 package dev.insitu.lab.field;
 
 import dev.insitu.lab.history.Fault;
+import dev.insitu.lab.simulator.PlannedChange;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.rules.Script;
 import java.util.List;
 
 /**
@@ -12,6 +14,7 @@ import java.util.List;
  * @param startMs the instant, on the machines' own clocks, from which the other times count
  * @param quickFrauds how many frauds of a few seconds there are a minute, or 0 for the usual ones
  * @param callers how many phones dial the hot number
+ * @param editEveryMs the time between two changes of rules, or 0 for none
  */
 public record Programme(
     long seed,
@@ -23,7 +26,8 @@ public record Programme(
     long hotAtMs,
     int callers,
     long spanMs,
-    List<Outage> outages) {
+    List<Outage> outages,
+    long editEveryMs) {
 
   /** The log is watched for so long after the last call. */
   static final long AFTERMATH_MS = 10_000;
@@ -34,6 +38,10 @@ public record Programme(
     return new Traffic(
         quickFrauds == 0 ? spec : spec.withFraudsPerMinute(quickFrauds, 1_000),
         TrafficSpec.of(Scenario.HOT, seed, sites, phones, spanMs).withOnset(hotAtMs, callers));
+  }
+
+  List<PlannedChange> changes(Script script) {
+    return editEveryMs == 0 ? List.of() : PlannedChange.routine(script, editEveryMs, spanMs);
   }
 
   long endMs() {

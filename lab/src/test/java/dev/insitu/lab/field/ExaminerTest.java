@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.lab.client.Crew;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;
+import dev.insitu.lab.history.History;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.node.config.DeploymentFolder;
@@ -38,8 +39,20 @@ class ExaminerTest {
   /** Cluster time is so far ahead of the observers' clocks. */
   private static final long LEAD_MS = 4_000;
 
+  private static final long EDIT_EVERY_MS = 290_000;
   private static final Programme PROGRAMME =
-      new Programme(1, 1_000, 0, START_MS, Scenario.STORM, 0, 500_000, 300, 600_000, List.of());
+      new Programme(
+          1,
+          1_000,
+          0,
+          START_MS,
+          Scenario.STORM,
+          0,
+          500_000,
+          300,
+          600_000,
+          List.of(),
+          EDIT_EVERY_MS);
 
   @TempDir Path folder;
   private final List<Host> hosts = new ArrayList<>();
@@ -76,6 +89,7 @@ class ExaminerTest {
         saveOneByOne(host, site, saved);
       }
     }
+    logEdits(RuleEditLog.NONE);
     saved.sort(Comparator.comparingLong(Event::time));
     for (Rule rule : fleet.rules()) {
       new Reference(rule).alerts(saved).forEach(match -> due.add(match.toAlert()));
@@ -114,6 +128,26 @@ class ExaminerTest {
   @Test
   void findsLateAlertsWhateverClusterTimeIs() throws Exception {
     assertThat(verdictOn(due, 2_100)).endsWith("{LATE=" + due.size() + "}");
+  }
+
+  @Test
+  void judgesEachVersionByItsOwnSpan() throws Exception {
+    Rule hot =
+        hosts.get(0).fleet().rules().stream()
+            .filter(rule -> rule.name().equals("hot_number"))
+            .findAny()
+            .orElseThrow();
+    long hotAlerts = due.stream().filter(alert -> alert.rule().equals(hot.name())).count();
+    logEdits(
+        new RuleEditLog(
+            List.of(new RuleEditLog.Edit(hot.name(), hot.text(), 2, START_MS)),
+            List.of(new History.Preparation(hot.name(), 2, 0, 61_000, true))));
+
+    assertThat(verdictOn(due, 1_500)).contains("FALSE_ALERT=" + hotAlerts, "STATUS=1");
+  }
+
+  private void logEdits(RuleEditLog log) throws IOException {
+    JsonFiles.write(hosts.get(hosts.size() - 1).file(Host.EDITS), log);
   }
 
   @Test
