@@ -91,6 +91,11 @@ final class KeyHistory {
     return seqs;
   }
 
+  /** The same, but perhaps only of those that are close to this instant. */
+  long[] sentSeqsAround(long timeMs) {
+    return sentByTime == null ? sentSeqs() : sentByTime.latestBefore(timeMs, 0);
+  }
+
   void markSent(long seq, long timeMs, Sent how) {
     oldestSentMs = Math.min(oldestSentMs, timeMs);
     newestSentMs = Math.max(newestSentMs, timeMs);

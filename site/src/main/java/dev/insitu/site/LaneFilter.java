@@ -289,6 +289,8 @@ final class LaneFilter {
             .say(
                 new Statement.Lift(
                     rest.lane(), rest.key(), rest.rule(), rest.fromMs(), rest.untilMs()));
+      } else if (request instanceof Request.Exhibit wanted && enforcedRule(wanted.rule()) != null) {
+        exhibit(Objects.requireNonNull(enforcedRule(wanted.rule())).rule(), wanted);
       } else if (request instanceof Request.Tally tally && enforcedRule(tally.rule()) != null) {
         Objects.requireNonNull(enforcedRule(tally.rule()))
             .recordTally(tally.pulls(), state.closedBeat(), state.closedMs());
@@ -305,6 +307,21 @@ final class LaneFilter {
                 onlyStrays,
                 () -> estimateUnclaimed(rule.rule()),
                 state.closedMs());
+      }
+    }
+  }
+
+  /** The event that was saved first is sure to count in the alert. */
+  private void exhibit(LaneRule rule, Request.Exhibit wanted) {
+    KeyFilter filter = filterOf(wanted.key());
+    for (long seq : filter.history().sentSeqsAround(wanted.timeMs())) {
+      SavedEvent saved = cache.read(seq);
+      if (saved != null
+          && saved.event().time() == wanted.timeMs()
+          && filter.history().isKnownTo(rule, seq)
+          && rule.isRelevant(saved.event())) {
+        filter.pushes().exhibit(rule, saved);
+        return;
       }
     }
   }

@@ -121,11 +121,14 @@ final class Pushes {
         pattern == null
             ? sent.filter(saved -> rule.isHeavy(saved.event())).limit(MOST_EXHIBITS).toList()
             : pattern.likeliest(sent.toList(), SavedEvent::event, EXHIBITS_PER_STEP);
-    for (SavedEvent saved : wanted) {
-      if (!Objects.requireNonNull(history.sent(saved.seq())).exhibit()) {
-        pushes.putIfAbsent(saved.seq(), new Push(saved, rule.columns(), true, rule.id()));
-        shown.add(saved.seq());
-      }
+    wanted.forEach(saved -> exhibit(rule, saved));
+  }
+
+  /** Sends a pushed event again as an exhibit, unless it was sent as one. */
+  void exhibit(LaneRule rule, SavedEvent saved) {
+    if (!Objects.requireNonNull(history.sent(saved.seq())).exhibit()) {
+      pushes.putIfAbsent(saved.seq(), new Push(saved, rule.columns(), true, rule.id()));
+      shown.add(saved.seq());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param waiting the ends that wait for a pull, for the watermark, or for their turn
  * @param pending the ends that only the return of unheard sites can decide
  * @param suspended the ends that only the activation of a preparing rule can decide
+ * @param exhibits the events that must be sent again in full, as their alerts would else show none
  * @param needsBeat whether some end waits for something other than the pull
  * @param cutShort whether the budget ran out after some alerts, so that another turn may raise more
  * @param quietUntilMs the first instant from now on that no alert stands for
@@ -22,6 +24,7 @@ public record Decision(
     @Nullable Span pending,
     @Nullable Span suspended,
     @Nullable PullPlan pull,
+    List<PushedEvent> exhibits,
     boolean needsBeat,
     boolean cutShort,
     long quietUntilMs) {
@@ -37,6 +40,6 @@ public record Decision(
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */
   Decision cutShortBefore(Span later) {
     return new Decision(
-        alerts, later.hull(waiting), pending, suspended, null, true, true, quietUntilMs);
+        alerts, later.hull(waiting), pending, suspended, null, exhibits, true, true, quietUntilMs);
   }
 }

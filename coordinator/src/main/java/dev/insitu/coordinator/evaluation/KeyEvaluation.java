@@ -11,6 +11,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -59,6 +60,7 @@ public final class KeyEvaluation {
   private final NavigableSet<Long> raised;
   private final List<Decision.Raised> alerts = new ArrayList<>(0);
 
+  private final List<PushedEvent> exhibits = new ArrayList<>(0);
   private @Nullable Span waiting;
   private @Nullable Span suspended;
   private boolean needsBeat;
@@ -116,6 +118,7 @@ public final class KeyEvaluation {
         member.isPreparing() ? null : pending,
         member.isPreparing() ? Span.hull(suspended, pending) : null,
         planner.plan(),
+        exhibits,
         needsBeat || cutShort,
         cutShort,
         quietUntil(context.nowMs()));
@@ -126,7 +129,7 @@ public final class KeyEvaluation {
     long fromMs = ends.firstMs();
     for (Span found; (found = nextOpen(heard, new Span(fromMs, ends.lastMs()), true)) != null; ) {
       long endMs = found.firstMs();
-      if (!input.mayRaise() || alerts.size() == MOST_ALERTS) {
+      if (!input.mayRaise() || alerts.size() + exhibits.size() == MOST_ALERTS) {
         waiting = new Span(endMs, ends.lastMs()).hull(waiting);
         needsBeat = true;
         cutShort = !alerts.isEmpty();
@@ -148,6 +151,10 @@ public final class KeyEvaluation {
       waiting = new Span(endMs, ends.lastMs()).hull(waiting);
       if (!lacksEvidence && (complete || isCertain(endMs))) {
         needsBeat = true;
+        if (known && wantExhibit(endMs)) {
+          // It will be in these windows too.
+          fromMs = endMs + rule.withinMs();
+        }
       } else {
         Long alertMs = alertAfter(endMs);
         fromMs =
@@ -250,6 +257,20 @@ public final class KeyEvaluation {
     return logged == null || (proposed != null && proposed < logged) ? proposed : logged;
   }
 
+  /** Asks for an event at the window's end, and returns true, unless its alert has one to show. */
+  private boolean wantExhibit(long endMs) {
+    PushedEvent last =
+        PushedEvent.between(all.known(), endMs, endMs).stream()
+            .min(Comparator.comparingLong(PushedEvent::savedBeat))
+            .orElse(null);
+    if (last == null) {
+      return false;
+    }
+    long beat = Math.max(context.asOfBeat(), last.savedBeat());
+    return all.window(endMs).stream().noneMatch(one -> one.isExhibit() && one.savedBeat() <= beat)
+        && exhibits.add(last);
+  }
+
   private boolean raise(long endMs, boolean complete) {
     List<PushedEvent> window = all.window(endMs);
     for (List<PushedEvent> tail : Windows.tails(window)) {
@@ -269,13 +290,21 @@ public final class KeyEvaluation {
     if (!complete && probability < CERTAIN) {
       return false;
     }
+    List<PushedEvent> shown = hasExhibit(counted) ? counted : context.counted(all.window(endMs));
+    if (!hasExhibit(shown)) {
+      return false;
+    }
     long savedBeat = counted.stream().mapToLong(PushedEvent::savedBeat).max().orElseThrow();
     Command.Alert alert =
-        context.alert(false, member, input.key().key(), endMs, probability, counted, work);
+        context.alert(false, member, input.key().key(), endMs, probability, shown, work);
     unitsToFirstAlert = alerts.isEmpty() ? work.spent() : unitsToFirstAlert;
     alerts.add(new Decision.Raised(alert, (savedBeat - 1) * context.beatMs()));
     raised.add(endMs);
     return true;
+  }
+
+  private static boolean hasExhibit(List<PushedEvent> events) {
+    return events.stream().anyMatch(PushedEvent::isExhibit);
   }
 
   private boolean isCertain(long endMs) {

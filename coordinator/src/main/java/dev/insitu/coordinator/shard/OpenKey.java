@@ -7,8 +7,10 @@ import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,6 +127,9 @@ final class OpenKey {
 
   /** The last round of pulls of each rule that has one, by its id. */
   final Map<Integer, PullRound> pulls = new LinkedHashMap<>(0);
+
+  /** When each request for an exhibit that may still be answered was sent. */
+  final Map<Request.Exhibit, Long> exhibitsAskedMs = new HashMap<>(0);
 
   /** The fetch that is under way. */
   @Nullable RequestRound fetch;

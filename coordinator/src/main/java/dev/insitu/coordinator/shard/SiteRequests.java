@@ -4,8 +4,12 @@ import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Request;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -51,6 +55,7 @@ final class SiteRequests {
       // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
       key.pulls.remove(rule.id());
     }
+    askForExhibits(key, rule, decision.exhibits());
     if (pull != null) {
       pull.settlesAll =
           !decision.needsBeat() && decision.pending() == null && key.proposed.isEmpty();
@@ -58,6 +63,23 @@ final class SiteRequests {
     if (key.proposed.stream().noneMatch(alert -> alert.rule().equals(rule.rule().name()))
         && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
+    }
+  }
+
+  /** The key is evaluated on every beat meanwhile, so a lost request is soon repeated. */
+  private void askForExhibits(OpenKey key, LaneRule rule, List<PushedEvent> events) {
+    long nowMs = state.context().nowMs();
+    if (!events.isEmpty()) {
+      key.exhibitsAskedMs
+          .values()
+          .removeIf(askedMs -> Math.abs(nowMs - askedMs) > 2 * Timeouts.ROUND_TRIP_MS);
+    }
+    for (PushedEvent event : events) {
+      Request.Exhibit request =
+          new Request.Exhibit(state.id(), key.state.key, rule.id(), event.timeMs());
+      if (key.exhibitsAskedMs.putIfAbsent(request, nowMs) == null) {
+        output.accept(new ShardOutput.ToSite(event.site(), request, true));
+      }
     }
   }
 

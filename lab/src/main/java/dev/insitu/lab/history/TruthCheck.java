@@ -71,6 +71,9 @@ final class TruthCheck {
   }
 
   private void checkExhibits(Alert alert) {
+    if (alert.evidence().isEmpty()) {
+      report(Kind.FALSE_ALERT, alert, "shows no event");
+    }
     Set<Exhibit> real = new HashSet<>();
     window(alert).forEach(it -> real.add(new Exhibit(it.saved().seq(), it.saved().event())));
     for (Exhibit exhibit : alert.evidence()) {

@@ -114,9 +114,25 @@ class CheckerTest {
     assertThat(broken()).isEmpty();
     publish(
         new Alert(
-            false, "twice", 2, "calls", "k", 20_000, 0.972, 20_500, 20_500, List.of(), List.of()),
+            false,
+            "twice",
+            2,
+            "calls",
+            "k",
+            20_000,
+            0.972,
+            20_500,
+            20_500,
+            List.of(),
+            alert.evidence()),
         20_700);
     assertThat(broken()).containsExactly(Kind.REPEATED);
+  }
+
+  @Test
+  void findsAnAlertThatShowsNoEvent() {
+    publish(alert.withoutEvidence(), 10_700);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
   }
 
   @Test

@@ -243,7 +243,10 @@ final class Samples {
 
       case 0 -> new Request.Pull(lane(), text(), lane(), time(), time(), level(), integer());
       case 1 -> new Request.Shrink(lane(), text(), level());
-      case 2 -> new Request.Rest(lane(), text(), lane(), time(), time());
+      case 2 ->
+          flag()
+              ? new Request.Rest(lane(), text(), lane(), time(), time())
+              : new Request.Exhibit(lane(), text(), lane(), time());
       default ->
           flag() ? new Request.Tally(lane(), lane(), integer()) : new Request.Pause(lane(), lane());
     };

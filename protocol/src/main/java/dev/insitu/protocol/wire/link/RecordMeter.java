@@ -30,6 +30,8 @@ final class RecordMeter {
       return lift.rule();
     } else if (record instanceof Request.Pull pull) {
       return pull.rule();
+    } else if (record instanceof Request.Exhibit exhibit) {
+      return exhibit.rule();
     }
     return record instanceof Request.Rest rest ? rest.rule() : Statement.ALL_RULES;
   }

@@ -22,7 +22,8 @@ final class RequestModel extends BatchModel<Request> {
           new Pull(0, "", 0, 0, 0, 0, 0),
           new Shrink(0, "", 0),
           new Rest(0, "", 0, 0, 0),
-          new Request.Fetch(0, "", 0, 0, false));
+          new Request.Fetch(0, "", 0, 0, false),
+          new Request.Exhibit(0, "", 0, 0));
   private static final List<Request> UNKEYED = List.of(new Tally(0, 0, 0), new Request.Pause(0, 0));
 
   private static final int PULL = 0;
@@ -108,6 +109,9 @@ final class RequestModel extends BatchModel<Request> {
           rule(REST, lane, -1, rest.rule()),
           start(REST, rest.fromMs()),
           end(REST, lane, rest.untilMs()));
+    } else if (given instanceof Request.Exhibit exhibit) {
+      return new Request.Exhibit(
+          lane, key, rule(REST, lane, -1, exhibit.rule()), start(REST, exhibit.timeMs()));
     } else if (given instanceof Request.Pause pause) {
       return new Request.Pause(lane, rule(TALLY, lane, -1, pause.rule()));
     }
