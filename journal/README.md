@@ -36,6 +36,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Shards and budgets](shards-and-budgets.md): why a costly key delays only itself.
 - [Costly verdicts and changes of rules](costly-verdicts-and-rule-changes.md): no evaluation without a budget, and an ordeal that replaces rules.
 - [Preparing a rule, and letting it lag](lagging-rules.md).
+- [A rule that reaches back to expired events](longer-windows.md).
 - [What a deleted rule may cost](retired-rules.md), and the failures that nobody heard of.
 - [One source of truth on who is alive](liveness.md).
 

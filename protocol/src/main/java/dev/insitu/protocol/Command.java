@@ -59,8 +59,8 @@ public sealed interface Command {
   /**
    * Matches that end in this span and involve this site may have been missed.
    *
-   * @param rule empty, unless only this rule's matches are meant. Such a gap also makes the log
-   *     drop the rule's versions that had ended by the end of the span.
+   * @param rule empty, unless only this rule's matches are meant. For {@link #ALL_SITES}, such a
+   *     gap also makes the log drop the rule's versions that had ended by the end of the span.
    */
   record Gap(String site, long fromMs, long untilMs, long raisedAtMs, String rule)
       implements Published {

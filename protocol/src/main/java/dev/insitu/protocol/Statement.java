@@ -119,9 +119,20 @@ public sealed interface Statement {
     }
   }
 
-  /** The level that the site has for every key unasked. The first one opens the rule. */
-  record Allowance(int lane, int rule, Steps level, RuleWatermark watermark) implements Statement {
-    /** For a rule that keeps up with the site's events. */
+  /**
+   * The level that the site has for every key unasked. The first one opens the rule.
+   *
+   * @param keptFromMs {@link Time#MIN_TIME}, unless the rule's windows reach back to events that
+   *     had expired when the site learned of it. It has all events from this instant on.
+   */
+  record Allowance(int lane, int rule, Steps level, RuleWatermark watermark, long keptFromMs)
+      implements Statement {
+    /** For a rule that lacks no event. */
+    public Allowance(int lane, int rule, Steps level, RuleWatermark watermark) {
+      this(lane, rule, level, watermark, Time.MIN_TIME);
+    }
+
+    /** For one that also keeps up with the site's events. */
     public Allowance(int lane, int rule, Steps level) {
       this(lane, rule, level, RuleWatermark.CURRENT);
     }

@@ -46,7 +46,12 @@ final class LaneCache {
   private long indexed;
   private int slots;
 
-  LaneCache(Lane lane, EventStore store, Tape tape, long closedSeq, FloodLimits limits) {
+  /** Earlier events, or what was said of them, may have been forgotten. */
+  private long keptFromMs;
+
+  LaneCache(
+      Lane lane, EventStore store, Tape tape, long closedSeq, long keptFromMs, FloodLimits limits) {
+    this.keptFromMs = keptFromMs;
     this.lane = lane;
     this.store = store;
     this.index = new LaneIndex(store, tape, lane, closedSeq);
@@ -386,6 +391,18 @@ final class LaneCache {
     index.sweep(nowMs);
     floods.advanceTo(nowMs);
     histories.sweep(lane, floorMs(nowMs), nowMs);
+    keptFromMs = Math.max(keptFromMs, floorMs(nowMs));
+  }
+
+  /**
+   * As in {@link Statement.Allowance}. Only a window longer than the lane's last can reach so far.
+   */
+  long keptFromMs(LaneRule rule, long nowMs) {
+    long neededMs = Math.max(rule.fromMs(), nowMs - Time.KEPT_MS) - rule.withinMs();
+    return neededMs < keptFromMs
+            && store.oldestSavedIn(neededMs - 2 * Time.EARLIEST_MS, Time.MAX_TIME) < keptFromMs
+        ? keptFromMs
+        : Time.MIN_TIME;
   }
 
   /** Events before this instant no longer matter. */

@@ -37,6 +37,7 @@ final class RuleFilter {
 
   private boolean enforced;
   private boolean lanePushes;
+  private long keptFromMs;
   private long accounted;
   private long talliedBeat;
   private int requests;
@@ -52,6 +53,7 @@ final class RuleFilter {
     this.plan = lane.plan();
     this.share = lane.allowance(state.rule, site.topology().roster(), site.site());
     this.allowance = state.allowance();
+    this.keptFromMs = state.keptFromMs();
     // An allowance that holds only a sliver of a heavy event spares few claims, yet makes every
     // pull
     // a broadcast. It is taken up later if the traffic shows that it pays.
@@ -131,6 +133,7 @@ final class RuleFilter {
     long nowMs = site.closedMs();
     if (!enforced && cache.index().serves(rule())) {
       enforced = true;
+      keptFromMs = cache.keptFromMs(rule(), nowMs);
       allowance =
           Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : Level.NONE);
       long fromSeq = firstSeqFrom(rule().fromMs() - rule().withinMs(), cache);
@@ -173,7 +176,7 @@ final class RuleFilter {
 
   private Statement.Allowance announcement(RuleWatermark watermark) {
     return new Statement.Allowance(
-        lane, id(), withdrawal == null ? allowance : state.allowance(), watermark);
+        lane, id(), withdrawal == null ? allowance : state.allowance(), watermark, keptFromMs);
   }
 
   // Lagging.

@@ -40,6 +40,7 @@ final class RuleState {
   private RuleWatermark watermark = RuleWatermark.CURRENT;
   private long openedMs = Time.MAX_TIME;
   private long allowedMs = Time.MIN_TIME;
+  private long keptFromMs = Time.MIN_TIME;
   private long newestUnweighedMs = Time.MIN_TIME;
 
   RuleState(LaneRule rule) {
@@ -107,11 +108,17 @@ final class RuleState {
     return openedMs;
   }
 
+  /** As in {@link Statement.Allowance}. */
+  long keptFromMs() {
+    return keptFromMs;
+  }
+
   void apply(Statement.Allowance given, long nowMs) {
     openedMs = isOpen() ? openedMs : nowMs;
     allowedMs = isOpen() && !given.level().equals(allowance()) ? nowMs : allowedMs;
     allowance = given.level();
     watermark = given.watermark();
+    keptFromMs = given.keptFromMs();
   }
 
   /** The first window end that the allowances announced since this instant bear on, if any. */

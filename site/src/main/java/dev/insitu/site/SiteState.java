@@ -56,6 +56,9 @@ final class SiteState {
   private long checkpointBeat;
   private int closes;
 
+  /** Earlier events may have expired. */
+  private long keptFromMs = Time.MIN_TIME;
+
   SiteState(
       String site, Topology topology, FloodLimits floodLimits, Tape tape, Entry.Checkpoint start) {
     this.floodLimits = floodLimits;
@@ -207,7 +210,11 @@ final class SiteState {
                     .map(
                         rule ->
                             new Statement.Allowance(
-                                cache.lane().id(), rule.id(), rule.allowance(), rule.watermark())))
+                                cache.lane().id(),
+                                rule.id(),
+                                rule.allowance(),
+                                rule.watermark(),
+                                rule.keptFromMs())))
         .toList();
   }
 
@@ -279,11 +286,12 @@ final class SiteState {
     closedBeat = Math.max(closedBeat, beat);
     closedSeq = store.firstSavedAfter(closedMs());
     indexer.advance();
+    long floorMs = closedMs() - Time.KEPT_MS;
+    for (LaneCache cache : lanes()) {
+      floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
+    }
+    keptFromMs = Math.max(keptFromMs, floorMs);
     if (++closes % EXPIRE_EVERY_BEATS == 0) {
-      long floorMs = closedMs() - Time.KEPT_MS;
-      for (LaneCache cache : lanes()) {
-        floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
-      }
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
@@ -356,7 +364,7 @@ final class SiteState {
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {
-        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
+        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq, keptFromMs, floodLimits));
       }
     }
   }

@@ -61,6 +61,7 @@ public final class AlertLogStateMachine {
   private final List<CommandMap<?>> maps = new ArrayList<>();
   private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
   private final CommandMap<Command.Gap> lastGaps = map("gaps", Command.Gap.class);
+  private final CommandMap<Command.Gap> ruleGaps = map("rule gaps", Command.Gap.class);
   private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
   private final CommandMap<Command.Checkpoint> checkpoints =
@@ -228,6 +229,16 @@ public final class AlertLogStateMachine {
     return last != null && last.fromMs() <= fromMs && last.untilMs() >= untilMs;
   }
 
+  /** The same for the gap of one rule at one site. */
+  public boolean hasRuleGap(Command.Gap gap) {
+    Command.Gap last = ruleGaps.get(ruleGapId(gap));
+    return last != null && last.untilMs() >= gap.untilMs();
+  }
+
+  private static String ruleGapId(Command.Gap gap) {
+    return gap.fromMs() + "/" + gap.site() + "/" + gap.rule();
+  }
+
   /** When the log was last found to have been restored or emptied. */
   public OptionalLong lossFoundMs() {
     Command.Gap last = lastGaps.get(Command.Gap.ALL_SITES);
@@ -323,6 +334,8 @@ public final class AlertLogStateMachine {
     } else if (command instanceof Command.Gap gap) {
       if (gap.rule().isEmpty()) {
         publish(batch, gap);
+      } else if (!gap.site().equals(Command.Gap.ALL_SITES)) {
+        publishRuleGap(batch, gap);
       } else if (rulebook.abandon(gap)) {
         records.append(batch, gap);
         rulebook.save(batch);
@@ -462,6 +475,7 @@ public final class AlertLogStateMachine {
             settledBeat(debt.site()) > before.laggards().getOrDefault(debt.site(), before.beat()));
     changeRules(batch, later);
     unrevised.expire(batch, horizonMs());
+    ruleGaps.removeIf(batch, gap -> gap.untilMs() < horizonMs());
     sweep(batch, IDLE_SWEEP_ROWS);
   }
 
@@ -497,6 +511,13 @@ public final class AlertLogStateMachine {
     }
     evidence.add(records.written(), alert);
     records.append(batch, alert);
+  }
+
+  private void publishRuleGap(Batch batch, Command.Gap gap) {
+    if (!hasRuleGap(gap)) {
+      records.append(batch, gap);
+      ruleGaps.put(batch, ruleGapId(gap), gap);
+    }
   }
 
   private void publish(Batch batch, Command.Gap gap) {

@@ -10,6 +10,7 @@ import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,7 @@ public final class Allowances {
    * @param partOfHit the most that all of them give toward a hit
    * @param watermarks those that say more than {@link RuleWatermark#CURRENT}
    * @param leastBeat the least beat among the watermarks
+   * @param keptFromMs see {@link #keptFromMs}
    */
   private record OfRule(
       @Nullable Steps[] bySeat,
@@ -30,7 +32,8 @@ public final class Allowances {
       List<SiteId> allowing,
       double partOfHit,
       Map<SiteId, RuleWatermark> watermarks,
-      long leastBeat) {}
+      long leastBeat,
+      Map<SiteId, Long> keptFromMs) {}
 
   private final Roster roster;
   private final OfRule none;
@@ -39,7 +42,7 @@ public final class Allowances {
   public Allowances(SiteIds sites, Roster roster) {
     this(
         roster,
-        new OfRule(new Steps[sites.seats()], 0, List.of(), 0, Map.of(), Long.MAX_VALUE),
+        new OfRule(new Steps[sites.seats()], 0, List.of(), 0, Map.of(), Long.MAX_VALUE, Map.of()),
         Map.of());
   }
 
@@ -75,7 +78,8 @@ public final class Allowances {
             allowing,
             part,
             before.watermarks(),
-            before.leastBeat()));
+            before.leastBeat(),
+            before.keptFromMs()));
   }
 
   public RuleWatermark watermarkOf(LaneRule rule, SiteId site) {
@@ -100,7 +104,33 @@ public final class Allowances {
             before.allowing(),
             before.partOfHit(),
             watermarks,
-            leastBeat));
+            leastBeat,
+            before.keptFromMs()));
+  }
+
+  /**
+   * The sites that had let some of the rule's events expire before they learned of it, and from
+   * when on each has them all.
+   */
+  public Map<SiteId, Long> keptFromMs(LaneRule rule) {
+    return of(rule).keptFromMs();
+  }
+
+  public Allowances withKeptFrom(Lane lane, LaneRule rule, SiteId site, long fromMs) {
+    OfRule before = of(rule);
+    Map<SiteId, Long> kept = new LinkedHashMap<>(before.keptFromMs());
+    kept.put(site, fromMs);
+    return with(
+        lane,
+        rule,
+        new OfRule(
+            before.bySeat(),
+            before.opened(),
+            before.allowing(),
+            before.partOfHit(),
+            before.watermarks(),
+            before.leastBeat(),
+            kept));
   }
 
   /** The least beat that the rule has reached where it lags, or {@link Long#MAX_VALUE}. */

@@ -81,6 +81,7 @@ public final class RuleSupervisor {
   private final AlertLogStateMachine alertLog;
   private final AlertProposer proposer;
   private final ShardDispatcher shards;
+  private final ExpiredEventGaps expiredEvents;
   private final Map<VersionId, Watch> watches = new HashMap<>();
 
   /**
@@ -94,6 +95,7 @@ public final class RuleSupervisor {
     this.alertLog = alertLog;
     this.proposer = proposer;
     this.shards = shards;
+    this.expiredEvents = new ExpiredEventGaps(alertLog, proposer);
   }
 
   /** Call it about once a second. */
@@ -101,6 +103,7 @@ public final class RuleSupervisor {
     Set<VersionId> running = new HashSet<>();
     Map<String, NamedRule> rules = alertLog.ruleSet().named();
     List<EvaluationContext> lanes = lead ? shards.contexts(nowMs) : List.of();
+    expiredEvents.poll(lanes);
     backlogSinceMs.clear();
     PostponedWork.ofAll(shards.stats())
         .forEach((name, work) -> backlogSinceMs.put(name, nowMs - work.lagMs()));

@@ -399,6 +399,11 @@ public final class ShardDispatcher {
         onMoved();
       }
     }
+    if (allowance.keptFromMs()
+        > entry.allowances.keptFromMs(rule).getOrDefault(site, Time.MIN_TIME)) {
+      entry.allowances =
+          entry.allowances.withKeptFrom(entry.lane, rule, site, allowance.keptFromMs());
+    }
     Steps before = entry.allowances.of(rule, site);
     if (!Objects.equals(allowance.level(), before)) {
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.level());

@@ -4,6 +4,7 @@ import dev.insitu.lab.history.History.Sighting;
 import dev.insitu.lab.history.History.Term;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,34 @@ public final class Checker {
         ? history.allowsFloodGaps()
             || hadOutage(history, gap.site(), seenMs)
             || Lags.explainSiteGap(history, gap, seenMs)
-        : Lags.explainRuleGap(history, gap, seenMs);
+        : gap.site().equals(Command.Gap.ALL_SITES)
+            ? Lags.explainRuleGap(history, gap, seenMs)
+            : missedLongerRule(history, gap, seenMs);
+  }
+
+  /**
+   * Whether all the gap's windows reach back further than the site keeps events for rules that it
+   * does not know, and an outage kept it from learning of this one until they did.
+   */
+  private static boolean missedLongerRule(History history, Command.Gap gap, long seenMs) {
+    return history.terms.stream()
+        .filter(term -> term.rule().name().equals(gap.rule()) && term.rule().covers(gap.site()))
+        .filter(
+            term ->
+                term.fromMs() > Time.MIN_TIME
+                    && term.fromMs() <= gap.fromMs()
+                    && gap.untilMs() <= term.untilMs())
+        .anyMatch(
+            term -> {
+              long expiredMs = gap.untilMs() - term.rule().withinMs() + Time.KEPT_MS;
+              return expiredMs <= seenMs
+                  && history.faults.stream()
+                      .filter(
+                          it ->
+                              it.delaysEverything()
+                                  || it.delaysItsSite() && it.site().equals(gap.site()))
+                      .anyMatch(it -> it.showsBetween(expiredMs, seenMs));
+            });
   }
 
   private static boolean hadOutage(History history, String site, long beforeMs) {

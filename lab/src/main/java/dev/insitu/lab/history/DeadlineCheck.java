@@ -90,6 +90,9 @@ final class DeadlineCheck {
         continue;
       }
       List<Saved> window = evidence.window(events, endMs);
+      if (evidence.needsExpiredEvents(window, endMs)) {
+        continue;
+      }
       long owedBeforeMs =
           owedBeforeMs(
               window,

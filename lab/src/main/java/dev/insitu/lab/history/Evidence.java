@@ -49,7 +49,13 @@ final class Evidence {
   /** Those that name no rule. */
   final List<Command.Gap> gaps = new ArrayList<>();
 
-  /** Those that name this rule, and when each was first seen. */
+  /**
+   * Those that name this rule and one site, which had let events expire before it learned of the
+   * rule.
+   */
+  private final List<Command.Gap> expiredEventGaps = new ArrayList<>();
+
+  /** Those that name this rule and no site, and when each was first seen. */
   private final Map<Command.Gap, Long> ruleGaps = new LinkedHashMap<>();
 
   private final History history;
@@ -81,6 +87,8 @@ final class Evidence {
       if (sighting.record() instanceof Command.Gap gap) {
         if (gap.rule().isEmpty()) {
           gaps.add(gap);
+        } else if (gap.rule().equals(rule.name()) && !gap.site().equals(Command.Gap.ALL_SITES)) {
+          expiredEventGaps.add(gap);
         } else if (gap.rule().equals(rule.name())) {
           ruleGaps.putIfAbsent(gap, sighting.seenAtMs());
         }
@@ -115,6 +123,27 @@ final class Evidence {
             gap -> gap.getKey().fromMs() <= windowEndMs && windowEndMs <= gap.getKey().untilMs())
         .mapToLong(Map.Entry::getValue)
         .reduce(Time.MAX_TIME, Math::min);
+  }
+
+  /**
+   * Whether a gap record says that the site no longer has all events of the window with this end.
+   */
+  boolean lacksEvents(String site, long windowEndMs) {
+    return expiredEventGaps.stream()
+        .anyMatch(
+            gap ->
+                gap.site().equals(site)
+                    && gap.fromMs() <= windowEndMs
+                    && windowEndMs < gap.untilMs());
+  }
+
+  /** Whether the window with this end has to wait for such a site, and so gets no verdict. */
+  boolean needsExpiredEvents(List<Saved> window, long windowEndMs) {
+    return !expiredEventGaps.isEmpty()
+        && (rule.waitsForAllSites()
+                ? expiredEventGaps.stream().map(Command.Gap::site)
+                : window.stream().map(Saved::site))
+            .anyMatch(site -> lacksEvents(site, windowEndMs));
   }
 
   /** In time order. */

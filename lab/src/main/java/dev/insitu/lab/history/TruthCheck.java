@@ -90,8 +90,9 @@ final class TruthCheck {
     for (String site : alert.unheard()) {
       if (rule.waitsForAllSites() && rule.covers(site)) {
         report(Kind.FALSE_ALERT, alert, "did not wait for " + site);
-      } else if (evidence.faults.stream()
-          .noneMatch(it -> it.site().equals(site) && it.showsBetween(decidedMs, seen.atMs()))) {
+      } else if (!evidence.lacksEvents(site, alert.endMs())
+          && evidence.faults.stream()
+              .noneMatch(it -> it.site().equals(site) && it.showsBetween(decidedMs, seen.atMs()))) {
         report(
             Kind.UNHEARD,
             alert,
@@ -140,6 +141,7 @@ final class TruthCheck {
     if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)
         && allBackMs < evidence.givenUpMs(Math.min(alert.endMs(), evidence.term.untilMs()))
         && !expiredWaiting(alert, allBackMs)
+        && !evidence.needsExpiredEvents(window(alert), alert.endMs())
         && !evidence.hasFloodGap(alert.key(), alert.endMs())) {
       double full =
           evidence.reference.probability(Evidence.select(window(alert), it -> isAsOf(alert, it)));

@@ -77,6 +77,7 @@ public final class Plain {
       out.writeSignedLong(allowance.watermark().beat());
       out.writeVarLong(allowance.watermark().percent());
       out.writeVarLong(allowance.watermark().pushRate());
+      out.writeSignedLong(allowance.keptFromMs());
     } else {
       writeHead(out, SURVEY, statement);
       out.writeVarLong(((Statement.Survey) statement).rule());
@@ -125,7 +126,8 @@ public final class Plain {
               lane,
               in.readVarInt(),
               readSteps(in),
-              new RuleWatermark(in.readSignedLong(), in.readVarInt(), in.readVarInt()));
+              new RuleWatermark(in.readSignedLong(), in.readVarInt(), in.readVarInt()),
+              in.readSignedLong());
       case SURVEY -> new Statement.Survey(lane, in.readVarInt(), in.readList(() -> readLevel(in)));
       default -> throw new WireException("unknown kind of statement");
     };

@@ -217,7 +217,8 @@ final class Samples {
               steps(),
               flag()
                   ? RuleWatermark.current(integer())
-                  : new RuleWatermark(instant(), level(), integer()));
+                  : new RuleWatermark(instant(), level(), integer()),
+              time());
       case 6 -> new Statement.Survey(lane(), lane(), few(this::level));
       case 7 -> {
         List<Value> values = values();

@@ -77,6 +77,7 @@ final class StatementModel extends BatchModel<Statement> {
   private final StepsModel steps;
   private final NumberModel sizes;
   private final NumberModel rules;
+  private final TimeModel keptFrom;
   private final FlagModel lags;
   private final NumberModel watermarks;
   private int lastRule;
@@ -95,6 +96,7 @@ final class StatementModel extends BatchModel<Statement> {
     this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, FIELDS * LANE_CONTEXTS);
     this.steps = new StepsModel(coder, ALLOWED + 1);
     this.sizes = new NumberModel(coder, FIELDS);
+    this.keptFrom = new TimeModel(coder, 1);
     this.lags = new FlagModel(coder, 1);
     this.watermarks = new NumberModel(coder, 3);
     this.rules = new NumberModel(coder, 2 * FIELDS * LANE_CONTEXTS);
@@ -188,7 +190,8 @@ final class StatementModel extends BatchModel<Statement> {
           lane,
           rule(Field.ALLOWANCE, lane, allowance.rule()),
           steps.code(ALLOWED, nowMs, allowance.level()),
-          watermark(allowance.watermark()));
+          watermark(allowance.watermark()),
+          keptFrom.code(0, nowMs, allowance.keptFromMs()));
     }
     Survey survey = (Survey) given;
     return new Survey(

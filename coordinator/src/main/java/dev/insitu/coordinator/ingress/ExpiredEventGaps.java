@@ -1,0 +1,52 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Time;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the log tell of the windows that lack events, because a site had let those expire before it
+ * learned of their rule.
+ */
+final class ExpiredEventGaps {
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
+  private AlertProposer.@Nullable Ticket ticket;
+
+  ExpiredEventGaps(AlertLogStateMachine alertLog, AlertProposer proposer) {
+    this.alertLog = alertLog;
+    this.proposer = proposer;
+  }
+
+  /** Sites repeat what they lack to every new owner, so a takeover loses no gap. */
+  void poll(List<EvaluationContext> lanes) {
+    if (ticket != null && !ticket.isDone()) {
+      return;
+    }
+    for (EvaluationContext context : lanes) {
+      for (LaneRule rule : context.lane().members()) {
+        context
+            .allowances()
+            .keptFromMs(rule)
+            .forEach((site, fromMs) -> propose(rule, site, fromMs, context.nowMs()));
+      }
+    }
+  }
+
+  private void propose(LaneRule rule, SiteId site, long keptFromMs, long nowMs) {
+    long untilMs = Math.min(keptFromMs + rule.withinMs(), rule.untilMs());
+    Command.Gap gap =
+        new Command.Gap(site.name(), rule.fromMs(), untilMs, nowMs, rule.rule().name());
+    if (!rule.isPreparing()
+        && untilMs > Math.max(rule.fromMs(), nowMs - Time.KEPT_MS)
+        && !alertLog.hasRuleGap(gap)) {
+      ticket = proposer.propose(gap);
+    }
+  }
+}
