@@ -63,6 +63,13 @@
       <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
+    <!-- The test of a known issue is marked @ExpectedToFail. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

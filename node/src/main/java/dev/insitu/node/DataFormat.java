@@ -19,7 +19,7 @@ import java.nio.file.Path;
  */
 final class DataFormat {
   /** Raise this with any change to a stored form that an earlier release could misread. */
-  private static final String CURRENT = "4";
+  private static final String CURRENT = "5";
 
   /** The first format had no marker. */
   private static final String UNMARKED = "1";
