@@ -184,7 +184,7 @@ final class Rescanner {
       }
     }
     slice.chargeReads(filter.events().size());
-    recheck(filter, due);
+    recheck(filter, leader, due);
     report.close(filter);
     return true;
   }
@@ -216,9 +216,10 @@ final class Rescanner {
 
   /**
    * The load, or else one sum for all rules, shows that most of them fit. The filter looks closely
-   * at the others.
+   * at the others. The leader had room when the key was opened, and its cursor will pass the key,
+   * so it is checked even if the key has filled the report.
    */
-  private void recheck(KeyFilter filter, List<Due> due) {
+  private void recheck(KeyFilter filter, Rescan leader, List<Due> due) {
     List<EventWeigher.Span> spans = new ArrayList<>(due.size());
     boolean[] bounded = new boolean[due.size()];
     for (int i = 0; i < bounded.length; i++) {
@@ -240,7 +241,7 @@ final class Rescanner {
           bounded[i]
               || ceiling > Level.NONE && rule.state().weightOf(sums) <= Level.weight(ceiling);
 
-      if (fits || report.hasRoomFor(rule)) {
+      if (fits || one.rescan() == leader || report.hasRoomFor(rule)) {
         one.rescan().markChecked(seqs, UnsentEvents.indexOf(events, one.fromMs()));
 
         if (!fits) {
