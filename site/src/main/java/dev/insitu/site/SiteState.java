@@ -54,7 +54,6 @@ final class SiteState {
   private long reportedBeat;
   private long reportedSeq;
   private long checkpointBeat;
-  private int closes;
 
   /** Earlier events may have expired. */
   private long keptFromMs = Time.MIN_TIME;
@@ -270,6 +269,11 @@ final class SiteState {
   }
 
   private void pass(Entry.Checkpoint checkpoint) {
+    if (checkpoint.nextSeq() != store.nextSeq()) {
+      throw new IllegalStateException(
+          "this member counts %d saved events where its leader counted %d, so it must not serve"
+              .formatted(store.nextSeq(), checkpoint.nextSeq()));
+    }
     if (!checkpoint.incarnation().equals(incarnation)) {
       incarnation = checkpoint.incarnation();
       backlog = new Backlog(checkpoint.nextReport());
@@ -283,6 +287,9 @@ final class SiteState {
 
   private void close(long beat) {
     indexer.finish();
+    // Expiry frees idempotency keys, so its moments must follow from the log alone.
+    boolean expires =
+        Math.floorDiv(beat, EXPIRE_EVERY_BEATS) > Math.floorDiv(closedBeat, EXPIRE_EVERY_BEATS);
     closedBeat = Math.max(closedBeat, beat);
     closedSeq = store.firstSavedAfter(closedMs());
     indexer.advance();
@@ -291,7 +298,7 @@ final class SiteState {
       floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
     }
     keptFromMs = Math.max(keptFromMs, floorMs);
-    if (++closes % EXPIRE_EVERY_BEATS == 0) {
+    if (expires) {
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));

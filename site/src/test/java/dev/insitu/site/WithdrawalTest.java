@@ -65,7 +65,8 @@ class WithdrawalTest {
 
   private List<String> keysSpokenOf() {
     return harness.said.stream()
-        .flatMap(said -> said instanceof Statement.OfKey ofKey ? Stream.of(ofKey.key()) : Stream.of())
+        .flatMap(
+            said -> said instanceof Statement.OfKey ofKey ? Stream.of(ofKey.key()) : Stream.of())
         .filter(key -> key.startsWith("light"))
         .toList();
   }
