@@ -20,6 +20,21 @@ class OfflineAgreementTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"reference", "simulate"})
+  void oneOfTheOutcomesHoldsEvenIfTheirChancesWereRounded(String command) throws IOException {
+    String rules =
+        """
+        CREATE STREAM calls (caller TEXT, minutes UNCERTAIN INT);
+        CREATE RULE sure ON calls PARTITION BY caller WITHIN 1 MINUTE
+        WHERE minutes > 0 HAVING COUNT(*) >= 10 AND SUM(minutes) >= 5 WITH PROBABILITY >= 1;
+        """;
+    String call = "0,s0,ana,\"{\"\"1\"\":0.4999999996,\"\"2\"\":0.4999999996}\"\n";
+
+    assertThat(alerts(run(command, rules, "time,site,caller,minutes\n" + call.repeat(10))))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reference", "simulate"})
   void rulesReadTheTimesOfATraceThatIsInEpochTime(String command) throws IOException {
     String rules =
         """

@@ -15,6 +15,11 @@ public final class Expressions {
   /** A search may compare each character of a pattern with each of the longest text. */
   private static final int UNITS_A_PATTERN_CHARACTER = 100;
 
+  private static final int UNITS_A_WORD = 10;
+
+  /** Prices are for texts shorter than this. A longer one costs so much more for each such part. */
+  public static final int PRICED_CHARACTERS = 128;
+
   private Expressions() {}
 
   /** The value in a row with nothing uncertain. It is missing if any argument is. */
@@ -103,9 +108,9 @@ public final class Expressions {
    */
   public static int units(Operand operand) {
     if (!(operand instanceof Call call)) {
-      return 0;
+      return UNITS_A_WORD * (size(operand) - 1);
     }
-    long size = leaves(call).count();
+    long size = leaves(call).mapToLong(Expressions::size).sum();
     long units = call.function().units * Math.max(2, size * size / 2);
     if (call.function() == ScalarFunction.LIKE
         && call.arguments().get(1) instanceof Literal literal
@@ -116,6 +121,16 @@ public final class Expressions {
       units += units(argument);
     }
     return (int) Math.min(units, 2 * WorkBudget.UNITS_PER_MILLISECOND);
+  }
+
+  /** A long constant counts as several, also one that was worked out from many short ones. */
+  private static int size(Operand leaf) {
+    Value value = leaf instanceof Literal literal ? literal.value() : Value.ABSENT;
+    if (value instanceof Value.Fraction fraction) {
+      return 1
+          + (fraction.numerator().bitLength() + fraction.denominator().bitLength()) / Long.SIZE;
+    }
+    return value instanceof Value.Text text ? 1 + text.text().length() / PRICED_CHARACTERS : 1;
   }
 
   /** The expression for people. Different expressions have different texts. */

@@ -18,7 +18,8 @@ public final class Numbers {
     if (denominator.signum() == 0) {
       return Value.ABSENT;
     }
-    BigInteger common = numerator.gcd(denominator);
+    BigInteger common =
+        denominator.equals(BigInteger.ONE) ? denominator : numerator.gcd(denominator);
     common = denominator.signum() < 0 ? common.negate() : common;
     BigInteger above = numerator.divide(common);
     BigInteger below = denominator.divide(common);
@@ -91,6 +92,13 @@ public final class Numbers {
     }
     return of(
         numerator(left).multiply(numerator(right)), denominator(left).multiply(denominator(right)));
+  }
+
+  static Value absolute(Value number) {
+    return number instanceof Value.Fraction fraction
+            && !fraction.denominator().equals(BigInteger.ONE)
+        ? new Value.Fraction(fraction.numerator().abs(), fraction.denominator())
+        : multiply(number, new Value.Int(signum(number)));
   }
 
   static Value divide(Value left, Value right) {

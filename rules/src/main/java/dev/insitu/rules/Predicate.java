@@ -35,6 +35,10 @@ public sealed interface Predicate {
   record Compare(Operand left, Operator operator, Operand right) implements Predicate {}
 
   record In(Operand operand, List<Value> values) implements Predicate {
+    public In {
+      values = new Constants(values);
+    }
+
     public In(int column, List<Value> values) {
       this(new ColumnRef(column), values);
     }

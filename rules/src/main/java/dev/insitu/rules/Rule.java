@@ -1,5 +1,10 @@
 package dev.insitu.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -120,6 +125,16 @@ public record Rule(
                                 now.aggregate == old.aggregate
                                     && now.value.equals(old.value)
                                     && now.atLeast >= RETUNED * old.atLeast));
+  }
+
+  /** A short name for the text, for the parts of a rule that would each keep a copy of it. */
+  public String fingerprint() {
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest);
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new AssertionError(impossible);
+    }
   }
 
   public boolean covers(String site) {

@@ -3,7 +3,6 @@ package dev.insitu.rules;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.util.Locale;
 
 /** The operators and functions of expressions. Each takes one or two values. */
 public enum ScalarFunction {
@@ -41,11 +40,11 @@ public enum ScalarFunction {
       case SUBTRACT -> Numbers.add(first, last, -1);
       case MULTIPLY -> Numbers.multiply(first, last);
       case DIVIDE -> Numbers.divide(first, last);
-      case ABS -> Numbers.multiply(first, new Value.Int(Numbers.signum(first)));
+      case ABS -> Numbers.absolute(first);
       case SQRT -> Numbers.squareRoot(first);
       case CEILING -> Numbers.of(Numbers.ceiling(first));
       case LEFT -> new Value.Text(left(text(first), last));
-      case LOWER -> new Value.Text(text(first).toLowerCase(Locale.ROOT));
+      case LOWER -> new Value.Text(LowerCase.of(text(first)));
       case LIKE -> new Value.Int(isLike(text(first), text(last)) ? 1 : 0);
       case HOUR, DAYOFWEEK ->
           first instanceof Value.Int time ? field(time.number(), text(last)) : Value.ABSENT;
@@ -58,8 +57,13 @@ public enum ScalarFunction {
   }
 
   private static String left(String text, Value count) {
-    int points = (int) Numbers.amount(count, text.codePointCount(0, text.length()));
-    return text.substring(0, text.offsetByCodePoints(0, points));
+    int end = 0;
+    for (long left = Numbers.amount(count, text.length());
+        left > 0 && end < text.length();
+        left--) {
+      end += Character.charCount(text.codePointAt(end));
+    }
+    return text.substring(0, end);
   }
 
   /** Takes each piece between two wildcards as early as it can, so it never backtracks. */

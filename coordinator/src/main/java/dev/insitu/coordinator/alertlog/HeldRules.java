@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.CompiledSize;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +31,9 @@ public record HeldRules(List<Held> all) {
    * after the alert log was restored.
    */
   public static final int MAX_TEXT_BYTES = 1_536 << 10;
+
+  /** Every node compiles every version. See {@link CompiledSize}. */
+  public static final int MAX_COMPILED_TESTS = 200_000;
 
   /** A member of a lane. */
   public record Held(int lane, Rule rule, long untilMs, boolean preparing) {}
@@ -93,6 +97,14 @@ public record HeldRules(List<Held> all) {
                     "bytes of rule text",
                     MAX_TEXT_BYTES,
                     some -> textBytes(some.map(Held::rule))))
+        .or(
+            () ->
+                excess(
+                    all,
+                    added,
+                    "compiled tests",
+                    MAX_COMPILED_TESTS,
+                    some -> some.mapToLong(held -> CompiledSize.tests(held.rule().body())).sum()))
         .or(
             () ->
                 excess(

@@ -89,6 +89,22 @@ class HeldRulesTest {
   }
 
   @Test
+  void shortTextsThatCompileToMuchAreCounted() {
+    found(List.of());
+    String text =
+        "CREATE RULE r%d ON s PARTITION BY k WITHIN 1 MINUTE WHERE "
+            + "k = 'a' OR ".repeat(89)
+            + "k = 'b' HAVING "
+            + "COUNT(*) > 1 AND ".repeat(99)
+            + "COUNT(*) > 2";
+    for (int i = 0; i < 25; i++) {
+      apply(new Command.PutRule(text.formatted(i), ++nowMs));
+    }
+
+    assertThat(log.ruleSet().held().all()).hasSize(20);
+  }
+
+  @Test
   void retiredTextsNeverMakeTheCatalogOutgrowALogEntry() {
     found(List.of());
     for (int i = 0; i < 75; i++) {

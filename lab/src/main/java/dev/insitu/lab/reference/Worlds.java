@@ -72,9 +72,11 @@ final class Worlds {
       world[column] = FALSE;
       branch(event, world, settled + 1, weight * (1 - chance.probability()), action);
     } else if (value instanceof Value.Choice choice) {
+      // Exactly one outcome holds, even if the chances were rounded before they were sent.
+      double total = choice.outcomes().stream().mapToDouble(Value.Outcome::probability).sum();
       for (Value.Outcome outcome : choice.outcomes()) {
         world[column] = outcome.value();
-        branch(event, world, settled + 1, weight * outcome.probability(), action);
+        branch(event, world, settled + 1, weight * (outcome.probability() / total), action);
       }
     } else {
       world[column] = value;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.HeldRules;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.probability.CompiledSize;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,16 @@ public final class FoundingScript {
               file,
               bytes,
               HeldRules.MAX_TEXT_BYTES));
+    }
+    long tests = script.rules().stream().mapToLong(rule -> CompiledSize.tests(rule.body())).sum();
+    if (tests > HeldRules.MAX_COMPILED_TESTS) {
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT,
+              "%s: its rules compile to %,d tests, and a cluster may hold at most %,d",
+              file,
+              tests,
+              HeldRules.MAX_COMPILED_TESTS));
     }
     return script;
   }

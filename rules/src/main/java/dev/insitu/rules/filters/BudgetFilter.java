@@ -40,12 +40,19 @@ final class BudgetFilter implements Filter {
   private final boolean limitsEvents;
 
   BudgetFilter(Rule rule, int position) {
+    this(rule, Evaluator.of(rule), Measure.of(rule), position);
+  }
+
+  /** The filters of one rule share its evaluator and its measures. */
+  BudgetFilter(Rule rule, Evaluator evaluator, List<Measure> measures, int position) {
     this.rule = rule;
-    evaluator = Evaluator.of(rule);
-    certain = Filter.isCertain(rule);
+    this.evaluator = evaluator;
+    certain =
+        evaluator.columns().stream()
+            .allMatch(column -> rule.stream().columns().get(column).type().isCertain());
     // A certain rule holds or doesn't, whatever threshold it was given.
     threshold = certain ? new Threshold(1 - Rule.TOLERANCE) : Threshold.of(rule);
-    measures = Measure.of(rule);
+    this.measures = measures;
     own = measures.get(position);
     budget = Budgets.of(own, threshold);
     limitsPresence = own instanceof Count && rule.body() instanceof Rule.Having;

@@ -25,10 +25,13 @@ public final class Filters {
               .toList();
       return implied.isEmpty() ? List.of(new AnyEventFilter()) : implied;
     }
-    int measures = Measure.of(rule).size();
-    if (measures == 0) {
+    List<Measure> measures = Measure.of(rule);
+    if (measures.isEmpty()) {
       return List.of(new AnyEventFilter());
     }
-    return IntStream.range(0, measures).<Filter>mapToObj(i -> new BudgetFilter(rule, i)).toList();
+    Evaluator evaluator = Evaluator.of(rule);
+    return IntStream.range(0, measures.size())
+        .<Filter>mapToObj(i -> new BudgetFilter(rule, evaluator, measures, i))
+        .toList();
   }
 }

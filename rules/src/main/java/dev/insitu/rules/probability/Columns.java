@@ -24,4 +24,9 @@ final class Columns {
   static boolean isUncertain(Schema stream, int column) {
     return !stream.columns().get(column).type().isCertain();
   }
+
+  static boolean isText(Schema stream, int column) {
+    Schema.Type type = stream.columns().get(column).type();
+    return type == Schema.Type.TEXT || type == Schema.Type.UNCERTAIN_TEXT;
+  }
 }

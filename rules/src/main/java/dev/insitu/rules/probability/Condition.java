@@ -5,8 +5,6 @@ import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Value;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Function;
 
 /** A predicate compiled for a world in which every column that it reads is settled. */
@@ -32,10 +30,9 @@ interface Condition {
             && admits(compare.operator(), order(one, other)) == wanted;
       };
     } else if (predicate instanceof Predicate.In in) {
-      Set<Value> values = new HashSet<>(in.values());
       return world -> {
         Value value = Expressions.evaluate(in.operand(), world);
-        return isPresent(value) && values.contains(value) == wanted;
+        return isPresent(value) && in.values().contains(value) == wanted;
       };
     } else if (predicate instanceof Predicate.StartsWith like) {
       return world ->

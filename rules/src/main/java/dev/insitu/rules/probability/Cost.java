@@ -33,7 +33,7 @@ public final class Cost {
   private final double states;
   private final double rows;
 
-  /** The units of every event, or -1 if they depend on the number of outcomes. */
+  /** The units of every event, or -1 if they depend on its outcomes or its texts. */
   private final long fixedUnits;
 
   public Cost(Schema stream, Rule.Body body) {

@@ -65,7 +65,10 @@ public final class Count implements Measure {
     Odds odds = new Odds(rule, step.predicate());
     List<Demand> times = List.of(new Demand(Aggregate.COUNT_DISTINCT, 0, alike.size()));
     return new Count(
-        name, odds, new Totals((rule.text() + name).intern(), odds, times, Event::time), null);
+        name,
+        odds,
+        new Totals((rule.fingerprint() + name).intern(), odds, times, Event::time),
+        null);
   }
 
   public boolean countsSites() {

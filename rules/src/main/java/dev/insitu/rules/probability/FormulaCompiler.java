@@ -15,6 +15,9 @@ import java.util.Map;
  * 2010).
  */
 final class FormulaCompiler {
+  /** Each settled column doubles an event's cost at least, so a rule with more is refused. */
+  private static final int MOST_SETTLED = 20;
+
   private final Schema stream;
   private final Map<List<Object>, OutcomeMask.Table> tables = new HashMap<>();
 
@@ -34,6 +37,14 @@ final class FormulaCompiler {
     }
     if (clause instanceof Clause.Test test && test.predicate() instanceof Predicate.IsTrue flag) {
       return new Formula.Flag(flag.column(), test.wanted());
+    }
+    if (settled.cardinality() > MOST_SETTLED) {
+      // A good shape takes long to find, and only the cost of this one will ever be read.
+      Formula all = new Formula.Certain(clause.condition(), clause.tests());
+      for (int column : open.stream().toArray()) {
+        all = new Formula.Expand(column, all);
+      }
+      return all;
     }
     if (clause instanceof Clause.Junction junction) {
       List<List<Clause>> groups = independentGroups(junction, settled);

@@ -75,7 +75,7 @@ public final class ImpliedRules {
         whole.quietMs(),
         whole.waitsForAllSites(),
         // Evaluators name what they have read of a key's events by this text.
-        whole.text() + " -- " + bound.text());
+        whole.fingerprint() + " -- " + bound.text());
   }
 
   private static List<List<Bound>> ofGoal(Predicate where, Rule.Goal goal) {

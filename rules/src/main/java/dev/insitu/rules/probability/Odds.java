@@ -32,7 +32,10 @@ final class Odds {
   private final Formula formula;
   private final List<OutcomeMask.Table> tables;
 
-  /** The cost of every event, or -1 if it depends on the number of outcomes. */
+  /** The text columns that it reads. */
+  private final int[] texts;
+
+  /** The cost of every event with short texts, or -1 if it depends on the number of outcomes. */
   private final long fixedCost;
 
   Odds(Rule rule, Predicate predicate) {
@@ -71,6 +74,10 @@ final class Odds {
             .distinct()
             .filter(column -> Columns.isUncertain(stream, column))
             .toArray();
+    BitSet read = Columns.of(predicate);
+    tests.forEach(test -> read.or(Columns.of(test)));
+    values.forEach(value -> read.or(Expressions.columns(value)));
+    this.texts = read.stream().filter(column -> Columns.isText(stream, column)).toArray();
     BitSet settled = new BitSet();
     IntStream.of(this.summed).forEach(settled::set);
     FormulaCompiler compiler = new FormulaCompiler(stream);
@@ -100,12 +107,28 @@ final class Odds {
     return chance(event);
   }
 
+  /** The cost of every event, or -1 if events differ. */
   long fixedCost() {
-    return fixedCost;
+    return texts.length == 0 ? fixedCost : -1;
   }
 
   /** The most work that reading this event takes. */
   long cost(Event event) {
+    int longest = 0;
+    for (int column : texts) {
+      longest = Math.max(longest, length(event.values().get(column)));
+    }
+    return costWithShortTexts(event) * (1 + longest / Expressions.PRICED_CHARACTERS);
+  }
+
+  private static int length(Value value) {
+    if (value instanceof Value.Choice choice) {
+      return choice.outcomes().stream().mapToInt(it -> length(it.value())).max().orElse(0);
+    }
+    return value instanceof Value.Text text ? text.text().length() : 0;
+  }
+
+  private long costWithShortTexts(Event event) {
     return fixedCost >= 0
         ? fixedCost
         : (long)
@@ -116,7 +139,7 @@ final class Odds {
                         : 2);
   }
 
-  /** The most work that reading any event of the stream takes. */
+  /** The most work that reading any event with short texts takes. */
   double mostUnits(Schema stream) {
     return units(
         column ->

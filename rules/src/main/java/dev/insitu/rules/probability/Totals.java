@@ -53,7 +53,7 @@ final class Totals {
             .findAny()
             .orElse(Count.SITE);
     return new Totals(
-        (rule.text() + demands).intern(),
+        (rule.fingerprint() + demands).intern(),
         odds,
         demands,
         counted.equals(Count.SITE) ? Event::site : event -> Expressions.evaluate(counted, event));

@@ -110,8 +110,8 @@ final class World implements Row {
   }
 
   /**
-   * The chances of a choice's outcomes. Their total may be sent as a hair over 1, which would
-   * compound over a window if it weren't divided out.
+   * The chances of a choice's outcomes. Their total may be sent as a hair over or under 1, which
+   * would compound over a window if it weren't divided out.
    */
   double[] chances(int column) {
     double[] chances = state().chances[column];
@@ -123,7 +123,7 @@ final class World implements Row {
       }
       chances = new double[outcomes.size()];
       for (int i = 0; i < chances.length; i++) {
-        chances[i] = times(1 / Math.max(1, total), outcomes.get(i).probability());
+        chances[i] = times(1 / total, outcomes.get(i).probability());
       }
       state().chances[column] = chances;
     }

@@ -1,6 +1,7 @@
 package dev.insitu.rules.syntax;
 
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.CompiledSize;
 import dev.insitu.rules.probability.Cost;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -8,6 +9,22 @@ import org.antlr.v4.runtime.ParserRuleContext;
 /** Refuses rules that would cost too much. */
 final class CostLimits {
   private CostLimits() {}
+
+  /** This must come before a {@link Cost} is worked out, since that compiles the rule. */
+  static void checkSize(ParserRuleContext place, Rule.Body body) {
+    long tests = CompiledSize.tests(body);
+    if (tests > CompiledSize.MOST_TESTS) {
+      throw Mistakes.at(
+              place,
+              String.format(
+                  Locale.ROOT,
+                  "this compiles to %,d tests, and a rule may have %,d",
+                  tests,
+                  CompiledSize.MOST_TESTS),
+              "tests count once for each aggregate or step that they serve: list alternatives with IN")
+          .asTooCostly();
+    }
+  }
 
   static boolean fitsTable(Cost cost) {
     return cost.states() <= Cost.MOST_STATES && cost.rows() <= Cost.MOST_ROWS;

@@ -50,7 +50,9 @@ final class HavingReader {
 
   static Rule.Body read(HavingContext having, Scope scope) {
     HavingReader reader = new HavingReader(scope, having.where);
-    Rule.Body body = reader.body(reader.goal(having.goal, false));
+    Goal goal = reader.goal(having.goal, false);
+    CostLimits.checkSize(having, new Rule.Compound(reader.where, goal));
+    Rule.Body body = reader.body(goal);
     Cost cost = new Cost(scope.stream(), body);
     CostLimits.checkTable(having.goal, body, cost);
     CostLimits.checkEvent(having, cost);

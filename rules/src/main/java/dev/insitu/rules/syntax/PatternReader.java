@@ -51,6 +51,7 @@ final class PatternReader {
           Mistakes.NEEDS_SETTLE.formatted("STRICT"));
     }
     Rule.Body body = new PatternReader(scope).body(pattern);
+    CostLimits.checkSize(pattern, body);
     CostLimits.checkEvent(
         pattern.definition().isEmpty() ? pattern : pattern.definition(0),
         new Cost(scope.stream(), body));

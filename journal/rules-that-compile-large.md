@@ -1,0 +1,24 @@
+# Short rules that compiled to hundreds of megabytes
+
+## How it showed
+
+Four accepted rules of 59 KB, each with an `IN` of 11,500 numbers and 100 aggregates, exhausted a heap of 1 GB at every coordinator, and again at each start.
+
+## Cause
+
+The `WHERE` is compiled anew for each aggregate, several times over, and every copy built its own set for each `IN`. Numbers with one hash code made that quadratic too.
+Each copy also kept the rule's text as its name, and each filter of a pattern compiled all of its steps again. No limit counted any of this.
+
+## Fix
+
+An `IN` has one sorted index (`Constants`), which all copies share. Copies are named by a digest of the text. A rule's filters share its evaluator and measures.
+What is left grows with `CompiledSize`, which is counted before anything is compiled. A rule may have 20,000 tests, and a cluster 200,000, retired versions included.
+The compiler no longer searches for a good shape once a rule is sure to be refused.
+
+## Test
+
+`CompilingTest` and `HeldRulesTest.shortTextsThatCompileToMuchAreCounted`. The rule above now takes 0.9 MB. The largest rules that we built took 10 MB and under 2 s to compile, or up to 720 bytes a test.
+
+## Cost
+
+Two new limits, which answer 422. An ordinary rule has 10 to 100 compiled tests. `IN` is a binary search.
