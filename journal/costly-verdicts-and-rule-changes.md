@@ -17,6 +17,7 @@ a late batch across a replacement lost its alert without a trace. The ordeal onl
 - **A deleted rule gives up a verdict after 10 seconds.** It used to give up after a tenth of a second of work, which dropped
   alerts that could have been on time. With no limit, deleting a rule would not stop its cost for an hour. At first it gave up without a word, although a match that was complete while
   the rule was live is owed an alert. The work now stops only once the log has a `gap` for its windows, so a takeover can't lose both.
+  Since then it [goes on until they have expired](deleted-lagging-rule.md).
 - **One ordeal in four replaces and deletes rules,** with late batches on both sides of each change of a costly rule.
 
 ## What we got wrong

@@ -26,7 +26,7 @@ A preparing version is evaluated like any other, but its hits stay open. An acti
 | Who sets the pace? | The coordinators hand out credit, and hold the sites' watermarks together. That is a broadcast every second. | Each site has a pace that any owner of shards can halve. Only when memory is short does the hindmost site go on alone. |
 | When is a rule refused? | When its backlog grows. The first keys of a rescan are the dearest, so that would refuse good rules. | Only when the share of events that it pushes, times the site's rate, is beyond any pace. All others get their chance, since lagging harms nobody else. |
 | The rule or the source? | Always the rule. One flooding test source would then make the main rule late for everyone. | The newer of the two. A rule under an hour old gives way, and an older one only for a site's single source. |
-| What of a deleted rule's backlog? | Work it off. Then deleting a harmful rule would not end its harm. | It stops after ten seconds, with a gap record. A replaced version does work it off. |
+| What of a deleted rule's backlog? | Work it off. Then deleting a harmful rule would not end its harm. | At first it stopped after ten seconds, with a gap record. That [dropped fresh matches](deleted-lagging-rule.md), so it is now worked off, like that of a replaced version. |
 
 We reasoned about these, and built only the last column. What follows was measured.
 

@@ -36,9 +36,8 @@ def check_one_log(history, faults, report):
                 and ends == dict.fromkeys(history.run["coordinators"], len(first)),
                 history.run["settled_ms"], lambda: f"{len(first)} records; the ends are {ends}")
     for record in history.log:
-        report.hold("M3 no gap record unless a site was away for an hour, or its rule was deleted",
-                    record["type"] != "gap" or record in history.abandoned
-                    or any(o.has_ended - o.may_begin > 3_000_000 for o in faults.outages),
+        report.hold("M3 no gap record unless a site was away for an hour",
+                    record["type"] != "gap" or any(o.has_ended - o.may_begin > 3_000_000 for o in faults.outages),
                     record["seen"], lambda: str(record))
 
 

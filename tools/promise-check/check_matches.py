@@ -49,11 +49,6 @@ def check_matches(history, faults, report):
         in_force = rule.since - history.lead_ms(completed.moment)
         completed = completed._replace(moment=max(completed.moment, in_force))
         name = f"{rule.name} {key} end={completed.end}"
-        if alert is None and may_be_late(rule, key) and history.abandoned:
-            report.hold("L5 a gap record stands for each match that a deleted rule gave up", all(any(
-                gap["rule"] == rule.name.partition("@")[0] and gap["from"] <= end <= gap["until"]
-                for gap in history.abandoned) for end in ends), completed.moment, lambda: f"{name}: {sorted(ends)}")
-            continue
         if not report.hold("M1 every match is alerted", alert, completed.moment, lambda: name):
             continue
         seen = alert["seen"]

@@ -110,13 +110,6 @@ class History:
         return [first[offset] for offset in sorted(first)]
 
     @cached_property
-    def abandoned(self):
-        """The gap records that name a rule which was deleted before them."""
-        return [record for record in self.log if record["type"] == "gap" and any(
-            note["method"] == "DELETE" and note["rule"] == record.get("rule") and note["asked"] < record["seen"]
-            for note in self.notes["change"])]
-
-    @cached_property
     def alerts(self):
         """For each rule and key, its alerts in the log's order. The versions of a rule share them."""
         alerts = defaultdict(list)

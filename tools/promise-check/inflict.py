@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from client import now_ms
-from strain import LAST_FAULT_MS, SURGE, strained_site
+from strain import SURGE, strained_site
 
 CALM_END_MS = 45_000
 
@@ -198,10 +198,7 @@ def main():
     run = json.loads((options.record / "run.json").read_text())
     cluster, dice = Cluster(options.cluster, options.insitu), random.Random(f"{run['seed']}-faults")
     scenes, last_start_ms, left = Scenes(cluster, dice), run["end_ms"] - CALM_END_MS, []
-    choices, first_ms = scenes.all(), 15_000
-    if run["strain"]:
-        choices, first_ms = scenes.under_strain(run), SURGE.since_ms + 5_000
-        last_start_ms = min(last_start_ms, run["start_ms"] + LAST_FAULT_MS)
+    choices, first_ms = (scenes.under_strain(run), SURGE.since_ms + 5_000) if run["strain"] else (scenes.all(), 15_000)
     time.sleep(max(0, run["start_ms"] + first_ms - now_ms()) / 1000)
     try:
         while now_ms() < last_start_ms:

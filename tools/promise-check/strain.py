@@ -13,8 +13,7 @@ from evaluator import BROAD
 from traffic import innocent_row
 
 FLOODING_PHONE = "+38790000001"
-BROAD_PUT_MS, BROAD_DELETED_BEFORE_END_MS = 2_000, 10_000
-LAST_FAULT_MS = 145_000
+BROAD_PUT_MS, BROAD_DELETED_MS = 2_000, 160_000
 REPLACEMENTS = [(10_000, 0.7), (38_000, 0.9), (75_000, 0.75), (112_000, 0.8)]
 ACCOMPLICES_MS = 115_000
 MAIN_RULE = ("CREATE RULE premium_roaming ON calls PARTITION BY caller WITHIN 10 MINUTES WHERE premium HAVING"
@@ -72,5 +71,5 @@ class StrainChanges(Changes):
         path = f"/v1/rules/{BROAD.name}"
         await sleep_until(self.run.start_ms + BROAD_PUT_MS)
         await self._change("PUT", path, BROAD_RULE, rule=BROAD.name, like=BROAD.name, threshold=1)
-        await sleep_until(self.run.end_ms - BROAD_DELETED_BEFORE_END_MS)
+        await sleep_until(self.run.start_ms + BROAD_DELETED_MS)
         await self._change("DELETE", path, "", rule=BROAD.name)

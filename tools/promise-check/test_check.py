@@ -110,11 +110,6 @@ class Record:
                         asked=asked, answered=asked + 10)
         return self
 
-    def abandon(self, until):
-        self.call("s0", 86_000, "+6", 30, 0.0, 0.0)
-        self.answer("change", {"effective_at": 97_000}, method="DELETE", attempts=1, rule=BROAD.name)
-        self.log.append({"type": "gap", "rule": BROAD.name, "from": 85_500, "until": until, "seen": 98_000})
-
     def hide_a_flood(self):
         calls = [self.call(f"s{n}", 20_000 + n, FLOODING_PHONE, 900, 1.0, 0.0) for n in range(3)]
         self.verdict("premium_roaming", calls, 1.0, 30_000)
@@ -213,7 +208,6 @@ DOCTORINGS = [
     ("L2", lambda r: r.lag().rules["rules"][0].update(lag_ms=3_000)),
     ("L3", lambda r: r.lag()),
     ("L4", lambda r: r.lag().batch["attempts"].insert(0, ["s0a", 11_000, 11_001, 429])),
-    ("L5", lambda r: r.lag().abandon(until=85_999)),
     ("K1", lambda r: r.hide_a_flood()),
     ("P11", lambda r: r.rules["rules"][0].update(unreachable=["s2", "s3"])),
 ]

@@ -43,8 +43,8 @@ public final class RuleSupervisor {
    */
   private static final long LAG_GONE_MS = 5_000;
 
-  /** A deleted rule that lags for so long after its end leaves a gap instead. */
-  private static final long DELETED_RULE_PATIENCE_MS = 10_000;
+  /** A version that lags for so long after its last window has expired leaves a gap instead. */
+  private static final long EXPIRED_RULE_PATIENCE_MS = 10_000;
 
   /** A rule that needs more events a second than this from one site could never catch up there. */
   private static final int MOST_FROM_A_SITE = 4_000;
@@ -120,8 +120,7 @@ public final class RuleSupervisor {
             && nowMs < member.untilMs()
             && running.add(id)) {
           supervise(context, member, version, watches.computeIfAbsent(id, unused -> new Watch()));
-        } else if (isHopeless(context, member, rule == null || rule.current() == null)
-            && running.add(id)) {
+        } else if (isHopeless(context, member) && running.add(id)) {
           abandon(context, member, watches.computeIfAbsent(id, unused -> new Watch()));
         }
       }
@@ -142,13 +141,9 @@ public final class RuleSupervisor {
     }
   }
 
-  /**
-   * Whether a version that has ended is to give up its backlog. Whoever deletes a rule wants its
-   * cost to end. One that was replaced goes on for as long as its windows are evaluated.
-   */
-  private static boolean isHopeless(EvaluationContext context, LaneRule member, boolean deleted) {
-    return context.nowMs() - member.untilMs() >= (deleted ? 0 : Time.LATEST_MS)
-        && context.lags(member);
+  /** Whether a version that was replaced or deleted still lags when its last window expires. */
+  private static boolean isHopeless(EvaluationContext context, LaneRule member) {
+    return context.nowMs() - member.untilMs() >= Time.LATEST_MS && context.lags(member);
   }
 
   /**
@@ -157,7 +152,7 @@ public final class RuleSupervisor {
    */
   private void abandon(EvaluationContext context, LaneRule member, Watch watch) {
     watch.hopelessSinceMs = Math.min(watch.hopelessSinceMs, context.nowMs());
-    if (context.nowMs() - watch.hopelessSinceMs >= DELETED_RULE_PATIENCE_MS
+    if (context.nowMs() - watch.hopelessSinceMs >= EXPIRED_RULE_PATIENCE_MS
         && (watch.ticket == null || watch.ticket.isDone())) {
       String name = member.rule().name();
       long firstMs =

@@ -4,10 +4,13 @@ import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 
-/** Lets the costly verdicts of a deleted rule be given up, once gap records stand for them. */
+/**
+ * Lets the costly verdicts of a deleted or replaced version be given up, once all its windows have
+ * expired and gap records stand for them. Its lane may end soon after, and the work with it.
+ */
 final class DeletedRuleGaps {
-  /** A deleted rule still answers for its windows. A gap stands for a verdict that takes longer. */
-  private static final long DELETED_RULE_PATIENCE_MS = 10_000;
+  /** Work that has only just begun gets so long, since most of it takes less. */
+  private static final long PATIENCE_MS = 10_000;
 
   private final LaneState state;
   private final ShardEnvironment environment;
@@ -22,10 +25,9 @@ final class DeletedRuleGaps {
   }
 
   private boolean isAbandoned(OpenKey.Background costly) {
-    return state.context().nowMs() - costly.sinceMs > DELETED_RULE_PATIENCE_MS
-        && costly.member.untilMs() < Time.MAX_TIME
-        && environment.alertLog().rules().stream()
-            .noneMatch(known -> known.rule().name().equals(costly.ruleName()));
+    long nowMs = state.context().nowMs();
+    return nowMs - costly.sinceMs > PATIENCE_MS
+        && nowMs - costly.member.untilMs() > Time.LATEST_MS + PATIENCE_MS;
   }
 
   /**

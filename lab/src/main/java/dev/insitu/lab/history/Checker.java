@@ -62,7 +62,8 @@ public final class Checker {
         alerts += alert.revision() ? 0 : 1;
       } else if (sighting.record() instanceof Command.Gap gap
           && !hasCause(history, gap, sighting.seenAtMs())) {
-        violations.add(new Violation(Kind.GAP, gap + " follows no outage or lag"));
+        violations.add(
+            new Violation(Kind.GAP, gap + " is for no windows that expired in an outage or lag"));
       }
     }
     List<Delay> delays = judgeRules(history, log, endMs, violations);
@@ -86,45 +87,21 @@ public final class Checker {
       DeadlineCheck deadlines = new DeadlineCheck(evidence);
       checks.add(deadlines);
       new LagStatusCheck(history, evidence, violations).run(deadlines);
+      deadlines.checkListed(history.pendingAnswers, violations);
       delays.addAll(deadlines.delays());
     }
     violations.addAll(DeadlineCheck.run(checks));
     return delays;
   }
 
+  /** A gap may stand only for windows that have expired, in an outage or a lag. */
   private static boolean hasCause(History history, Command.Gap gap, long seenMs) {
+    if (gap.untilMs() + Time.LATEST_MS > seenMs) {
+      return false;
+    }
     return gap.rule().isEmpty()
-        ? history.allowsFloodGaps()
-            || hadOutage(history, gap.site(), seenMs)
-            || Lags.explainSiteGap(history, gap, seenMs)
-        : gap.site().equals(Command.Gap.ALL_SITES)
-            ? Lags.explainRuleGap(history, gap, seenMs)
-            : missedLongerRule(history, gap, seenMs);
-  }
-
-  /**
-   * Whether all the gap's windows reach back further than the site keeps events for rules that it
-   * does not know, and an outage kept it from learning of this one until they did.
-   */
-  private static boolean missedLongerRule(History history, Command.Gap gap, long seenMs) {
-    return history.terms.stream()
-        .filter(term -> term.rule().name().equals(gap.rule()) && term.rule().covers(gap.site()))
-        .filter(
-            term ->
-                term.fromMs() > Time.MIN_TIME
-                    && term.fromMs() <= gap.fromMs()
-                    && gap.untilMs() <= term.untilMs())
-        .anyMatch(
-            term -> {
-              long expiredMs = gap.untilMs() - term.rule().withinMs() + Time.KEPT_MS;
-              return expiredMs <= seenMs
-                  && history.faults.stream()
-                      .filter(
-                          it ->
-                              it.delaysEverything()
-                                  || it.delaysItsSite() && it.site().equals(gap.site()))
-                      .anyMatch(it -> it.showsBetween(expiredMs, seenMs));
-            });
+        ? hadOutage(history, gap.site(), seenMs) || Lags.explainSiteGap(history, gap, seenMs)
+        : Lags.explainRuleGap(history, gap);
   }
 
   private static boolean hadOutage(History history, String site, long beforeMs) {

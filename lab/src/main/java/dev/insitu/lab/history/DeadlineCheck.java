@@ -1,6 +1,7 @@
 package dev.insitu.lab.history;
 
 import dev.insitu.lab.history.Evidence.Seen;
+import dev.insitu.lab.history.History.PendingAnswer;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.lab.reference.SlidingWindow;
@@ -58,6 +59,32 @@ final class DeadlineCheck {
     return delays;
   }
 
+  /** Promise 6: a verdict that only its key's flood excuses is listed as pending while it waits. */
+  void checkListed(List<PendingAnswer> answers, List<Violation> violations) {
+    evidence.recordsByKey.values().stream()
+        .flatMap(List::stream)
+        .filter(seen -> !seen.alert().revision())
+        .filter(seen -> evidence.allowedDelayMs(seen.alert().key(), seen.atMs()) > 0)
+        .flatMap(seen -> unlisted(seen, answers).stream())
+        .forEach(violations::add);
+  }
+
+  private Optional<Violation> unlisted(Seen seen, List<PendingAnswer> answers) {
+    String key = seen.alert().key();
+    List<Saved> window = evidence.window(key, seen.alert().endMs());
+    long completedMs = completedMs(window);
+    return answers.stream()
+        .filter(it -> completedMs < owedBeforeMs(window, it.askedMs()))
+        .filter(it -> excuse(window, it.askedMs(), it.answeredMs()).isEmpty())
+        .filter(it -> it.answeredMs() + Fault.DEADLINE_MS <= seen.atMs())
+        .filter(
+            it ->
+                it.windows().stream()
+                    .noneMatch(one -> one.rule().equals(rule.name()) && one.key().equals(key)))
+        .findFirst()
+        .map(it -> new Violation(Kind.STATUS, it + " leaves out the overdue " + seen.alert().id()));
+  }
+
   private List<Violation> checkKey(String key) {
     List<Saved> events = evidence.relevantEvents(key);
     if (events.isEmpty()) {
@@ -86,13 +113,8 @@ final class DeadlineCheck {
         continue;
       }
       long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(endMs));
-      if (evidence.hasFloodGap(key, endMs)) {
-        continue;
-      }
+
       List<Saved> window = evidence.window(events, endMs);
-      if (evidence.needsExpiredEvents(window, endMs)) {
-        continue;
-      }
       long owedBeforeMs =
           owedBeforeMs(
               window,

@@ -49,13 +49,7 @@ final class Evidence {
   /** Those that name no rule. */
   final List<Command.Gap> gaps = new ArrayList<>();
 
-  /**
-   * Those that name this rule and one site, which had let events expire before it learned of the
-   * rule.
-   */
-  private final List<Command.Gap> expiredEventGaps = new ArrayList<>();
-
-  /** Those that name this rule and no site, and when each was first seen. */
+  /** Those that name this rule, and when each was first seen. */
   private final Map<Command.Gap, Long> ruleGaps = new LinkedHashMap<>();
 
   private final History history;
@@ -87,8 +81,6 @@ final class Evidence {
       if (sighting.record() instanceof Command.Gap gap) {
         if (gap.rule().isEmpty()) {
           gaps.add(gap);
-        } else if (gap.rule().equals(rule.name()) && !gap.site().equals(Command.Gap.ALL_SITES)) {
-          expiredEventGaps.add(gap);
         } else if (gap.rule().equals(rule.name())) {
           ruleGaps.putIfAbsent(gap, sighting.seenAtMs());
         }
@@ -116,34 +108,17 @@ final class Evidence {
             < term.untilMs();
   }
 
-  /** When a gap record first gave up the rule's window with this end, or {@code Time.MAX_TIME}. */
+  /**
+   * When a gap record first stood for the rule's window with this end, or {@code Time.MAX_TIME}. It
+   * can do so only once the window has expired.
+   */
   long givenUpMs(long windowEndMs) {
     return ruleGaps.entrySet().stream()
         .filter(
             gap -> gap.getKey().fromMs() <= windowEndMs && windowEndMs <= gap.getKey().untilMs())
         .mapToLong(Map.Entry::getValue)
+        .filter(seenMs -> windowEndMs + Time.LATEST_MS <= seenMs)
         .reduce(Time.MAX_TIME, Math::min);
-  }
-
-  /**
-   * Whether a gap record says that the site no longer has all events of the window with this end.
-   */
-  boolean lacksEvents(String site, long windowEndMs) {
-    return expiredEventGaps.stream()
-        .anyMatch(
-            gap ->
-                gap.site().equals(site)
-                    && gap.fromMs() <= windowEndMs
-                    && windowEndMs < gap.untilMs());
-  }
-
-  /** Whether the window with this end has to wait for such a site, and so gets no verdict. */
-  boolean needsExpiredEvents(List<Saved> window, long windowEndMs) {
-    return !expiredEventGaps.isEmpty()
-        && (rule.waitsForAllSites()
-                ? expiredEventGaps.stream().map(Command.Gap::site)
-                : window.stream().map(Saved::site))
-            .anyMatch(site -> lacksEvents(site, windowEndMs));
   }
 
   /** In time order. */
@@ -170,14 +145,6 @@ final class Evidence {
   /** How much later than others an alert of the key may be, if it is seen at this instant. */
   long allowedDelayMs(String key, long seenMs) {
     return floodedMs.getOrDefault(key, Time.MAX_TIME) <= seenMs ? history.floodDelayMs : 0;
-  }
-
-  /** Whether a gap record stands for this window of a flooding key. */
-  boolean hasFloodGap(String key, long windowEndMs) {
-    return history.allowsFloodGaps()
-        && floodedMs.containsKey(key)
-        && gaps.stream()
-            .anyMatch(gap -> gap.fromMs() <= windowEndMs && windowEndMs <= gap.untilMs());
   }
 
   static List<Event> select(List<Saved> window, Predicate<Saved> chosen) {

@@ -51,6 +51,13 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
     return fromMs <= lastMs && firstMs <= recoveredMs();
   }
 
+  /** Whether a site's own reports may be missing in this span. A coordinator is never a reason. */
+  boolean maySilence(String name, long firstMs, long lastMs) {
+    return (delaysItsSite() || kind == Kind.SITE_MACHINE)
+        && site.equals(name)
+        && showsBetween(firstMs, lastMs);
+  }
+
   boolean delaysItsSite() {
     return kind == Kind.SITE_CUT || kind == Kind.SITE_DOWN;
   }

@@ -2,6 +2,7 @@ package dev.insitu.lab.history;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.site.SavedEvent;
@@ -45,6 +46,8 @@ public final class History {
 
   record LagAnswer(String rule, boolean lagging, long askedMs) {}
 
+  record PendingAnswer(List<PendingWindow> windows, long askedMs, long answeredMs) {}
+
   record KeyAnswer(
       String rule,
       String key,
@@ -70,6 +73,7 @@ public final class History {
   final List<LagAnswer> lagAnswers = new ArrayList<>();
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
   final List<KeyAnswer> keyAnswers = new ArrayList<>();
+  final List<PendingAnswer> pendingAnswers = new ArrayList<>();
 
   /** A key with more events at one site may be delayed. Unless it is lowered, no key may. */
   int floodEvents = Integer.MAX_VALUE;
@@ -135,8 +139,8 @@ public final class History {
   }
 
   /**
-   * Once one site has saved more events of a key, its alerts may come so much later than others. If
-   * that is over an hour, a gap record may stand in for them.
+   * Once one site has saved more events of a key, its alerts may come so much later than others.
+   * They must still come, and be listed as evaluating meanwhile.
    */
   public synchronized void keysFloodAbove(int events, long delayMs) {
     floodEvents = events;
@@ -146,10 +150,6 @@ public final class History {
   /** The same holds for a key with more events in all, as a coordinator has no room for them. */
   public synchronized void keysOverflowAbove(int events) {
     overflowEvents = events;
-  }
-
-  boolean allowsFloodGaps() {
-    return floodDelayMs > Time.LATEST_MS;
   }
 
   public synchronized void fault(Fault fault) {
@@ -172,6 +172,12 @@ public final class History {
   public synchronized void keyStatus(
       String rule, String key, KeyStatus status, long askedMs, long answeredMs, long clockAheadMs) {
     keyAnswers.add(new KeyAnswer(rule, key, status, askedMs, answeredMs, clockAheadMs));
+  }
+
+  /** The whole list of pending windows, as one coordinator served it. */
+  public synchronized void pendingListed(
+      List<PendingWindow> windows, long askedMs, long answeredMs) {
+    pendingAnswers.add(new PendingAnswer(windows, askedMs, answeredMs));
   }
 
   static long fingerprint(SavedEvent event) {

@@ -29,31 +29,21 @@ final class Lags {
         .toList();
   }
 
-  /** A rule's gap needs a version that lagged, and that was deleted or ended an hour before. */
-  static boolean explainRuleGap(History history, Command.Gap gap, long seenMs) {
-    List<Term> versions =
-        history.terms.stream().filter(term -> term.rule().name().equals(gap.rule())).toList();
-    boolean deleted =
-        versions.stream()
-            .filter(term -> term.untilMs() >= gap.untilMs() && term.untilMs() <= seenMs)
-            .anyMatch(term -> versions.stream().noneMatch(it -> it.fromMs() == term.untilMs()));
-    return (deleted || gap.untilMs() + Time.LATEST_MS <= seenMs)
-        && versions.stream()
-            .filter(term -> term.fromMs() < gap.untilMs() && gap.untilMs() <= term.untilMs())
-            .anyMatch(term -> lagged(history, term, gap));
+  /** A rule's gap needs a version that lagged, and that ended where the gap does. */
+  static boolean explainRuleGap(History history, Command.Gap gap) {
+    return gap.site().equals(Command.Gap.ALL_SITES)
+        && history.terms.stream()
+            .filter(term -> term.rule().name().equals(gap.rule()))
+            .anyMatch(term -> term.untilMs() == gap.untilMs() && lagged(history, term, gap));
   }
 
-  /**
-   * A site's gap must be for windows that were an hour old, and a rule must have lagged since they
-   * were. A takeover can't tell which of the late events since the lag began were of use to that
-   * rule.
-   */
+  /** A site's gap needs a version that lagged until some of its windows were an hour old. */
   static boolean explainSiteGap(History history, Command.Gap gap, long seenMs) {
-    return gap.untilMs() + Time.LATEST_MS <= seenMs
-        && history.terms.stream()
-            .filter(term -> term.rule().covers(gap.site()))
-            .flatMap(term -> of(history, term).stream())
-            .anyMatch(lag -> lag.showsBetween(gap.fromMs() + Time.LATEST_MS, seenMs));
+    return history.terms.stream()
+        .filter(term -> term.rule().covers(gap.site()))
+        .filter(term -> term.fromMs() <= gap.untilMs() && gap.fromMs() < term.untilMs())
+        .flatMap(term -> of(history, term).stream())
+        .anyMatch(lag -> lag.showsBetween(gap.fromMs() + Time.LATEST_MS, seenMs));
   }
 
   private static boolean lagged(History history, Term term, Command.Gap gap) {

@@ -17,10 +17,8 @@ final class StatusCheck {
         }
       }
       for (String site : answer.unreachable()) {
-        // A coordinator that is taking over has yet to hear from any site.
         if (history.faults.stream()
-            .filter(fault -> fault.site().isEmpty() || fault.site().equals(site))
-            .noneMatch(fault -> fault.showsBetween(answer.askedMs(), answer.answeredMs()))) {
+            .noneMatch(fault -> fault.maySilence(site, answer.askedMs(), answer.answeredMs()))) {
           report(violations, answer + " names " + site + ", which had no fault");
         }
       }

@@ -90,9 +90,8 @@ final class TruthCheck {
     for (String site : alert.unheard()) {
       if (rule.waitsForAllSites() && rule.covers(site)) {
         report(Kind.FALSE_ALERT, alert, "did not wait for " + site);
-      } else if (!evidence.lacksEvents(site, alert.endMs())
-          && evidence.faults.stream()
-              .noneMatch(it -> it.site().equals(site) && it.showsBetween(decidedMs, seen.atMs()))) {
+      } else if (evidence.faults.stream()
+          .noneMatch(it -> it.maySilence(site, decidedMs, seen.atMs()))) {
         report(
             Kind.UNHEARD,
             alert,
@@ -139,10 +138,7 @@ final class TruthCheck {
     }
     long allBackMs = firstCalmMs(alert, last.atMs() + Fault.DEADLINE_MS);
     if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)
-        && allBackMs < evidence.givenUpMs(Math.min(alert.endMs(), evidence.term.untilMs()))
-        && !expiredWaiting(alert, allBackMs)
-        && !evidence.needsExpiredEvents(window(alert), alert.endMs())
-        && !evidence.hasFloodGap(alert.key(), alert.endMs())) {
+        && !expiredWaiting(alert, allBackMs)) {
       double full =
           evidence.reference.probability(Evidence.select(window(alert), it -> isAsOf(alert, it)));
       if (full > alert.probability() + ACCURACY) {

@@ -15,16 +15,15 @@ import java.util.function.LongSupplier;
 /**
  * Makes keys flood in an {@link Ordeal}, by lowering the limits to the size of its traffic.
  *
- * <p>In one run of eight, a few pushes are a burst. Pulls are still answered at once, so a flooding
- * key's alerts may be late only by a few more rounds of them. In one run of sixteen, one key also
- * brings hundreds of events, pulls are answered slowly, and in half of those a coordinator holds
- * too few events for its windows. A match of a large key may then take long, but must get an alert
- * or a gap record.
+ * <p>In one run of eight, a few pushes are a burst. Pulls are still answered at once, so no alert
+ * may be late. In one run of sixteen, one key also brings hundreds of events, pulls are answered
+ * slowly, and in half of those a coordinator holds too few events for its windows. A match of a
+ * large key may then take long, but must get its alert.
  */
 final class KeyFloods {
   private static final int SUBJECT = 200_000;
   private static final int BATCHES = 12;
-  private static final long MORE_ROUNDS_MS = 1_000;
+
   private static final long CHECK_EVERY_MS = 30_000;
 
   private final SplittableRandom random;
@@ -62,7 +61,7 @@ final class KeyFloods {
     if (hasSmallBurst) {
       int burst = random.nextInt(1, 12);
       world.floodLimits = new FloodLimits(burst, FloodLimits.USUAL.reserve());
-      history.keysFloodAbove(burst, MORE_ROUNDS_MS);
+
     } else if (isPaced) {
       int burst = random.nextInt(16, 48);
       world.floodLimits = new FloodLimits(burst, random.nextInt(16, 128));

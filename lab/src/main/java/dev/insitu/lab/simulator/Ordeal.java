@@ -38,6 +38,7 @@ public final class Ordeal {
   private static final long CALM_MS = 75_000;
 
   private static final long CLIENT_TIMEOUT_MS = 700;
+  private static final int PENDING_PAGE = 10;
 
   /** The fingerprint covers every record of the alert log and every byte count. */
   public record Result(Checker.Verdict verdict, long fingerprint) {}
@@ -230,9 +231,22 @@ public final class Ordeal {
             .keyStatus(rule.name(), key, machine.nowMs())
             .thenAccept(
                 answer -> history.keyStatus(rule.name(), key, answer, askedMs, nowMs(), aheadMs));
-        machine.coordinator().pending("", PendingWindow.Cursor.START, 10, machine.nowMs());
+        askPending(machine);
       }
     }
+  }
+
+  private void askPending(CoordinatorMachine machine) {
+    long askedMs = nowMs();
+    machine
+        .coordinator()
+        .pending("", PendingWindow.Cursor.START, PENDING_PAGE, machine.nowMs())
+        .thenAccept(
+            page -> {
+              if (page.size() < PENDING_PAGE) {
+                history.pendingListed(page, askedMs, nowMs());
+              }
+            });
   }
 
   private void addRule() {

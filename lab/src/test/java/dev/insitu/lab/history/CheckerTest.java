@@ -7,6 +7,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Command.Alert;
 import dev.insitu.protocol.Command.Exhibit;
 import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
@@ -71,15 +72,35 @@ class CheckerTest {
   }
 
   @Test
-  void wantsAGapForAFloodingKeysMatchThatHasNoAlert() {
+  void takesNoGapInPlaceOfAFloodingKeysAlert() {
     history.keysFloodAbove(1, 2 * HOUR_MS);
     history.keysOverflowAbove(1);
-    publish(new Command.Gap("s0", 10_001, 20_000, HOUR_MS), HOUR_MS);
-    assertThat(broken()).containsExactly(Kind.MISSED);
-    publish(new Command.Gap("s0", 0, 20_000, HOUR_MS), HOUR_MS);
+    publish(new Command.Gap("s0", 0, 20_000, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP, Kind.MISSED);
+  }
+
+  @Test
+  void wantsAFloodingKeyListedWhileItsAlertIsOverdue() {
+    history.keysFloodAbove(1, 2 * HOUR_MS);
+    history.keysOverflowAbove(1);
+    publish(alert, 60_000);
+    PendingWindow listed = new PendingWindow("twice", "k", 10_000, 0, List.of(), true);
+    history.pendingListed(List.of(), 11_000, 11_100);
+    history.pendingListed(List.of(listed), 20_000, 20_100);
     assertThat(broken()).isEmpty();
-    history.keysOverflowAbove(2);
-    assertThat(broken()).containsExactly(Kind.MISSED);
+
+    history.pendingListed(List.of(), 30_000, 30_100);
+    assertThat(broken()).containsExactly(Kind.STATUS);
+  }
+
+  @Test
+  void takesNoCoordinatorsFaultAsAReasonToNameASite() {
+    publish(alert, 10_700);
+    fault(Fault.Kind.COORDINATOR, "", 50_000, 60_000);
+    fault(Fault.Kind.COORDINATORS_DOWN, "", 70_000, 80_000);
+    history.ruleStatus("twice", true, List.of("s2"), 51_000, 51_100);
+    history.ruleStatus("twice", true, List.of("s2"), 81_000, 81_100);
+    assertThat(broken()).containsExactly(Kind.STATUS, Kind.STATUS);
   }
 
   @Test
@@ -358,7 +379,7 @@ class CheckerTest {
     fault(Fault.Kind.SITE_CUT, "s0", 5_000, 20_000);
     publish(new Command.Gap("s0", 5_000, 20_000, 21_000), 21_000);
     publish(new Command.Gap("s1", 5_000, 20_000, 21_000), 21_000);
-    assertThat(broken()).containsExactly(Kind.GAP, Kind.MISSED);
+    assertThat(broken()).containsExactly(Kind.GAP, Kind.GAP, Kind.MISSED);
   }
 
   @Test
@@ -459,17 +480,26 @@ class CheckerTest {
   }
 
   @Test
-  void aRulesGapNeedsItsDeletionAndMustReachBackToItsMatches() {
+  void takesNoGapOfADeletedRuleInPlaceOfARecentAlert() {
     throttleNewRule(100_000);
+    history.ruleDeleted("twice", 20_000);
     publish(new Command.Gap("*", 10_000, 20_000, 31_000, "twice"), 31_000);
+    assertThat(broken()).containsExactly(Kind.GAP, Kind.MISSED);
+  }
+
+  @Test
+  void aRulesGapNeedsItsEndAndMustReachBackToItsMatches() {
+    long laterMs = HOUR_MS + 31_000;
+    throttleNewRule(2 * HOUR_MS);
+    publish(new Command.Gap("*", 10_000, 20_000, laterMs, "twice"), laterMs);
     assertThat(broken()).containsExactly(Kind.GAP);
     history.ruleDeleted("twice", 20_000);
     assertThat(broken()).isEmpty();
 
-    throttleNewRule(100_000);
+    throttleNewRule(2 * HOUR_MS);
     history.ruleDeleted("twice", 20_000);
-    publish(new Command.Gap("*", 10_001, 20_000, 31_000, "twice"), 31_000);
-    assertThat(broken()).containsExactly(Kind.MISSED);
+    publish(new Command.Gap("*", 10_001, 20_000, laterMs, "twice"), laterMs);
+    assertThat(broken()).containsExactly(Kind.GAP);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
@@ -101,13 +102,29 @@ class CostlyVerdictTest {
   }
 
   @Test
-  void aGapStandsForAVerdictThatADeletedRuleGivesUp() {
+  void aDeletedRuleStillGivesAVerdictThatTakesMinutes() {
     Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
     stage.world.coordinators.forEach(machine -> machine.backgroundSlowdown = 100);
+    save(stage, longCalls(stage));
+    append(stage, new Command.DeleteRule("heavy", stage.active().nowMs() + 2_000));
+    stage.pass(20_000);
+    assertThat(stage.alerts()).isEmpty();
+    stage.pass(600_000);
+
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
+  }
+
+  @Test
+  void aGapStandsForAVerdictOfADeletedRuleThatExpiresFirst() {
+    Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
+    stage.world.coordinators.forEach(machine -> machine.backgroundSlowdown = 100_000);
     stage.pass(300_000);
     long endMs = stage.active().nowMs();
     save(stage, longCalls(stage));
     append(stage, new Command.DeleteRule("heavy", endMs + 2_000));
+    stage.pass(Time.LATEST_MS);
+    assertThat(stage.gaps()).isEmpty();
     stage.pass(20_000);
 
     assertThat(evaluating(stage)).isEmpty();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few keys flood a site through its only source. Only their own verdicts may wait. */
 class FloodingKeyTest {
@@ -56,6 +57,28 @@ class FloodingKeyTest {
     assertThat(stage.records(Command.Gap.class))
         .allMatch(gap -> gap.site().equals("s0"))
         .anyMatch(gap -> gap.fromMs() <= startMs + 30_000 && gap.untilMs() >= startMs + 40_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A window with more events than one key may hold at a coordinator gets no verdict.",
+      withExceptions = AssertionError.class)
+  void aKeyThatDoesNotFitStillGetsItsVerdict() {
+    Stage stage =
+        new Stage(
+            COUNT_RULE.formatted(1_500, "1 HOUR"),
+            1,
+            world -> {
+              world.eventsOfOneKey = 300;
+              world.floodLimits = new FloodLimits(64, 1_024);
+            });
+    for (int tick = 0; tick < 50; tick++) {
+      stage.call("s0", 40, 0.9);
+      stage.pass(100);
+    }
+    stage.pass(Time.KEPT_MS);
+
+    assertThat(stage.alerts()).hasSize(1);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key or rule is made as costly as can be, while an ordinary fraud must be alerted on time. */
 class IsolationTest {
@@ -36,6 +37,19 @@ class IsolationTest {
 
   @Test
   void aGiantKeyIsSentInSlicesAndGetsItsExactVerdict() {
+    assertGiantKeyIsDecided(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After the first 8,192 events of a giant key, a site sends only 4,096 a second.",
+      withExceptions = AssertionError.class)
+  void aGiantKeyGetsItsVerdictWithinEightSeconds() {
+    assertGiantKeyIsDecided(2);
+  }
+
+  /** Each canary takes two seconds, and two come before these. */
+  private void assertGiantKeyIsDecided(int furtherCanaries) {
     String rules = STREAM_AND_CANARY + CROWD.formatted("10 MINUTES", 40, 0.5);
     Stage stage = new Stage(rules);
     int[] longest = {0};
@@ -52,7 +66,7 @@ class IsolationTest {
     assertThat(stage.pending(stage.active(), 10))
         .singleElement()
         .matches(window -> window.rule().equals("crowd") && window.evaluating());
-    watchCanaries(stage, 4);
+    watchCanaries(stage, furtherCanaries);
     assertExact(stage, rules);
     assertThat(longest[0]).isLessThan(2_000);
   }

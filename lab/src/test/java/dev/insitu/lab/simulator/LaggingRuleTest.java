@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule that matches every call gives way, while an ordinary fraud must be alerted on time. */
 class LaggingRuleTest {
@@ -157,6 +158,25 @@ class LaggingRuleTest {
         .isEqualTo(hasOtherSource ? 100 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSitesOneSourceIsNotRefusedForAnOldRule(boolean hasOtherSource) {
+    Stage founded = new Stage(Stage.RULES + SLIP);
+    int refused = 0;
+    for (int tick = 0; tick < 30; tick++) {
+      if (hasOtherSource) {
+        founded.offer("other", founded.batch("s0", newPhones(1), 0, founded.active().nowMs()));
+      }
+      boolean saved =
+          founded.offer(
+              "gateway", founded.batch("s0", newPhones(1_500), 0, founded.active().nowMs()));
+      refused += saved ? 0 : 1;
+      founded.pass(200);
+    }
+
+    assertThat(refused > 0).isEqualTo(hasOtherSource);
+  }
+
   @Test
   void aRuleWhoseTestIsCostlyGivesWayAndLosesNoMatch() {
     String prefixes =
@@ -224,17 +244,48 @@ class LaggingRuleTest {
   }
 
   @Test
-  void deletingItEndsItsCostAndLeavesAGap() {
+  void deletingItLosesNoMatchAndHoldsUpNoOtherRule() {
     install(SLIP);
-    long startMs = stage.active().nowMs();
     callFor(20, 100);
+    submit(new Command.DeleteRule("slip", stage.active().nowMs()));
+    for (int second = 0; second < 20; second++) {
+      canaryCalls();
+    }
+    assertThat(slipped()).hasSizeLessThan(phones.size());
+    stage.pass(240_000);
+
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+  }
+
+  @Test
+  void aDeletedRulesBacklogOutlivesTheSitesLeaderAndTheCoordinators() {
+    install(SLIP);
+    callFor(20, 100);
+    submit(new Command.DeleteRule("slip", stage.active().nowMs()));
+    stage.pass(15_000);
+    stage.world.sites.get("s0").get(0).log.leader().kill();
+    stage.restartCoordinators();
+    stage.pass(240_000);
+
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+  }
+
+  @Test
+  void aDeletedRuleLeavesAGapOnlyOnceItsBacklogHasExpired() {
+    install(SLIP);
+    stage.world.sites.get("s0").forEach(member -> member.setMostRulePace(1e-2));
+    long startMs = stage.active().nowMs();
+    stage.save("s0", newPhones(1_000), 0, startMs);
+    stage.pass(5_000);
     long endMs = stage.active().nowMs();
     submit(new Command.DeleteRule("slip", endMs));
+    stage.pass(Time.LATEST_MS);
+    assertThat(stage.gaps()).isEmpty();
     stage.pass(15_000);
-    int alerted = slipped().size();
-    stage.pass(60_000);
 
-    assertThat(slipped()).hasSize(alerted).hasSizeLessThan(phones.size());
+    assertThat(slipped()).hasSizeLessThan(phones.size());
     assertThat(stage.gaps())
         .singleElement()
         .matches(
@@ -315,17 +366,36 @@ class LaggingRuleTest {
     assertThat(heldBytes()).isLessThan(90_000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The keys that other rules bring stay open for the lagging rule, beyond the budget.",
+      withExceptions = AssertionError.class)
+  void aCoordinatorStaysWithinItsMemoryWhileAnotherRuleGoesOnMatching() {
+    stage.world.budgetBytes = 60_000;
+    stage.restartCoordinators();
+    stage.pass(5_000);
+    install(SLIP);
+    callFor(300, 10);
+
+    assertThat(state("slip")).isEqualTo(State.LAGGING);
+    assertThat(heldBytes()).isLessThan(90_000);
+  }
+
   /** Each second, so many new phones make one harmless call, and a canary makes a match. */
   private void callFor(int seconds, int rate) {
     for (int second = 0; second < seconds; second++) {
-      String canary = "canary" + canaries++;
       stage.save("s0", newPhones(rate), 0, stage.active().nowMs());
-      stage.save("s0", List.of(canary), 0.9, stage.active().nowMs());
-      stage.save("s1", List.of(canary), 0.9, stage.active().nowMs());
-      stage.pass(1_000);
-      assertThat(stage.alerts().stream().filter(alert -> alert.rule().equals("busy")))
-          .hasSizeGreaterThanOrEqualTo(canaries - 1);
+      canaryCalls();
     }
+  }
+
+  private void canaryCalls() {
+    String canary = "canary" + canaries++;
+    stage.save("s0", List.of(canary), 0.9, stage.active().nowMs());
+    stage.save("s1", List.of(canary), 0.9, stage.active().nowMs());
+    stage.pass(1_000);
+    assertThat(stage.alerts().stream().filter(alert -> alert.rule().equals("busy")))
+        .hasSizeGreaterThanOrEqualTo(canaries - 1);
   }
 
   private long heldBytes() {

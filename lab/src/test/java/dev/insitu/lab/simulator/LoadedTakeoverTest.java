@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The small form of {@code insitu recovery}. The coordinators are so slow that work on all keys
@@ -34,14 +35,29 @@ class LoadedTakeoverTest {
   }
 
   @Test
-  void alertsAreSoonOnTimeAfterAllCoordinatorsRestart() throws IOException {
-    RecoveryReport report =
-        run(60_000, new PlannedFault(Action.KILL, "all-coordinators", 30_000, 5_000));
+  void afterAllCoordinatorsRestartNoAlertIsLostAndNewMatchesAreOnTime() throws IOException {
+    RecoveryReport report = restartOfAll();
 
     assertThat(report.violations()).allMatch(it -> it.kind() == Violation.Kind.LATE);
     RecoveryReport.CatchUp catchUp = report.catchUpAfter(report.faults().get(0));
-    assertThat(catchUp.onTimeMs()).isLessThanOrEqualTo(5_000);
+    assertThat(catchUp.onTimeMs()).isZero();
     assertThat(catchUp.outageAlertedMs()).isLessThanOrEqualTo(15_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Slow coordinators need over 5 s to replay the keys of the outage.",
+      withExceptions = AssertionError.class)
+  void noAlertIsLateAfterAllCoordinatorsRestart() throws IOException {
+    RecoveryReport report = restartOfAll();
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.catchUpAfter(report.faults().get(0)).outageAlertedMs())
+        .isLessThanOrEqualTo(5_000);
+  }
+
+  private static RecoveryReport restartOfAll() throws IOException {
+    return run(60_000, new PlannedFault(Action.KILL, "all-coordinators", 30_000, 5_000));
   }
 
   private static RecoveryReport run(long spanMs, PlannedFault... faults) throws IOException {

@@ -1,0 +1,35 @@
+# Checks that excused more than the promises do
+
+## How it showed
+
+Runs passed in which matches had no alert. Several checks had been widened after a run had failed.
+
+## Fix
+
+| check | what it excused | now |
+| --- | --- | --- |
+| `DeadlineCheck`, `TruthCheck`, `Lags` | a deleted rule's `gap` in place of a fresh alert or a revision; a gap outside the span of the lagging version | A gap stands only for a window that is an hour old. The system [was mended](deleted-lagging-rule.md). |
+| the same, and `KeyFloods` | any `gap` for a key that floods; 3 s after a small burst; any gap at all in a run with a flood | The alert must come. It may be late only if its pulls are paced, and must be listed as pending meanwhile. |
+| the same, and `Checker` | missed alerts and revisions, and a healthy `unheard`, where [a longer rule's events had expired](longer-windows.md) | Nothing. |
+| `Checker` | a gap for fresh windows, after any outage | Every gap must end an hour before it is seen. |
+| `StatusCheck`, `TruthCheck` | a site that a status named during any fault of a coordinator | Only a fault of that site is a reason (`Fault.maySilence`). |
+| `IsolationTest` | 12 s for a giant key's verdict | The 8 s are back, as a test that is expected to fail. |
+| `LoadedTakeoverTest` | any late alert after a restart of all coordinators, and 15 s for those of the outage | None, and 5 s, in a test that is expected to fail. |
+| `LaggingRuleTest` | an estimate in place of a refusal; a workload without the other rule's matches | The refusals are counted again, from the first batch on. The workload is back, in a test that is expected to fail. |
+| `tools/promise-check` | a longer run, a later deletion, and a `gap` for missed matches | As it was before. |
+
+## Test
+
+`CheckerTest` shows that each excuse of the checker is gone.
+
+## What is open
+
+No fix was tried for these. Each has a test that is expected to fail.
+
+- **A key that is too large gets a `gap` and no verdict.** A coordinator holds a window's events in order to evaluate it, and one key may take a quarter of its budget. A fix must fold the
+  slices into the evaluator as they come. `FloodingKeyTest.aKeyThatDoesNotFitStillGetsItsVerdict`, and seed 3 in `OrdealTest`.
+- **A lagging rule can take a coordinator past its memory budget.** A key that another rule brings stays open until the lagging rule's watermark has passed it, at about 1 KB each, and pausing that rule only makes it
+  wait longer. With a budget of 60 KB, a coordinator held 247 KB after five minutes, and 26 KB without the lagging rule. `LaggingRuleTest.aCoordinatorStaysWithinItsMemoryWhileAnotherRuleGoesOnMatching`.
+- **After a restart of all coordinators, slow ones need over 5 s for the matches of the outage.** Five alerts were up to 433 ms overdue, on coordinators that are simulated a hundred times slower than ours.
+  `LoadedTakeoverTest.noAlertIsLateAfterAllCoordinatorsRestart`.
+- **A key with 45,000 events waits over 8 s for its verdict,** since a site sends 4,096 of them a second. It is listed as evaluating meanwhile, as promise 6 allows, but it once took less. `IsolationTest.aGiantKeyGetsItsVerdictWithinEightSeconds`.
