@@ -104,6 +104,6 @@ until the absent one is back, or the operator accepts the risk. So a group that 
 
 ## Damage
 
-Since every start is gated, dropping damaged data is safe. The log is cut at its first bad record, and all before it is kept, because a power cut may tear the last write on all members at once. A bad term
+Since every start is gated, dropping damaged data is safe. The log is cut at its first bad record, and all before it is kept, because a power cut may tear the last write on all members at once. Damage that is [no such tear](damaged-last-log-file.md) makes the disk count as lost. A bad term
 or snapshot moves all files aside. A group of one has no peers, and refuses to start instead, unless only its last segment is torn. The `Scrubber` rereads 256 kB a second and mends
 committed entries in place from a peer. It reads through the page cache, so it sees rot on the disk only once a page has been evicted.

@@ -168,6 +168,7 @@ final class Member {
 
   private void maintain(long trimBefore) {
     try {
+      store.syncMark();
       raft.orElseThrow().trimBefore(trimBefore);
       scrubber.step();
     } catch (RuntimeException e) {

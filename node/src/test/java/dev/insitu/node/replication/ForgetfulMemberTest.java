@@ -273,6 +273,25 @@ class ForgetfulMemberTest {
   }
 
   @Test
+  void itsOwnDiskStillLetsItVoteAfterStartsThatEndedBeforeTheProof() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "e", 3, 100));
+      group.stop("m0");
+      group.stop("m1");
+      group.setLinks("m1", Relay.State.CUT);
+      for (int start = 0; start < 2; start++) {
+        group.start("m1");
+        group.stop("m1");
+      }
+      group.setLinks("m1", Relay.State.OPEN);
+      group.start("m1");
+      group.awaitCaughtUp(List.of("m1"));
+      assertThat(group.tape("m1").texts()).contains("e2");
+    }
+  }
+
+  @Test
   void itsOwnDiskProvesNothingOnceItHasRunOnAnotherAndOnlyTheOperatorCanHelp() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();

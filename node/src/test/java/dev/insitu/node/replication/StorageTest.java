@@ -1,6 +1,7 @@
 package dev.insitu.node.replication;
 
 import static dev.insitu.node.replication.Group.await;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,10 +68,26 @@ class StorageTest {
       group.assertAllHold(acknowledged);
       group.stopAll();
       for (String name : group.names) {
-        replace(find(folder(group, name), "segment-"), "last", "\0\0\0\0");
+        Path segment = find(folder(group, name), "segment-");
+        Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 20), APPEND);
       }
       group.startAll();
-      assertThat(group.tape("m1").texts()).isEqualTo(acknowledged);
+      assertThat(group.tape("m1").texts())
+          .isEqualTo(Stream.concat(acknowledged.stream(), Stream.of("last")).toList());
+    }
+  }
+
+  @Test
+  void anAcknowledgedEntryThatHasRottedOnEveryMemberStopsTheGroup() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "entry", 5, 100));
+      group.stopAll();
+      for (String name : group.names) {
+        replace(find(folder(group, name), "segment-"), "last", "\0\0\0\0");
+        group.start(name);
+      }
+      group.awaitLostDisks(group.names);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
  */
 public record LogRecord(LogPosition position, boolean listsMembers, ByteBuffer payload) {
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES + 1;
+  private static final int INDEX_OFFSET = 2 * Integer.BYTES + Long.BYTES;
 
   int size() {
     return HEADER_BYTES + payload.remaining();
@@ -42,6 +43,17 @@ public record LogRecord(LogPosition position, boolean listsMembers, ByteBuffer p
     }
     return Optional.of(
         new LogRecord(position, listsMembers, buffer.slice(buffer.position(), length)));
+  }
+
+  /** Whether a sound record starts at this offset, which could follow the one with this index. */
+  static boolean startsAt(byte[] bytes, int offset, long earlierIndex) {
+    if (bytes.length - offset < HEADER_BYTES) {
+      return false;
+    }
+    long index = ByteBuffer.wrap(bytes).getLong(offset + INDEX_OFFSET);
+    return index >= earlierIndex
+        && index - earlierIndex < bytes.length
+        && decode(bytes, offset, index).isPresent();
   }
 
   private static int checksum(byte[] bytes, int offset, int size) {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,8 +27,14 @@ public final class LogStore implements AutoCloseable {
   /** Names this run to the other members, which remember it. It is never 0. */
   public final long run = new SecureRandom().nextLong() | 1;
 
-  /** The run that last wrote these files, or 0 if they may be a copy or have lost something. */
+  /**
+   * The last run in which these files were known to be current, or 0 if they may be a copy or have
+   * lost something.
+   */
   public final long previousRun;
+
+  /** How many runs have opened these files since {@link #previousRun}, this one included. */
+  public final int laterRuns;
 
   public final LogFolder folder;
   public final SegmentedLog log;
@@ -43,14 +50,18 @@ public final class LogStore implements AutoCloseable {
   private final IntactMark intactMark;
   private volatile boolean intact;
   private volatile long term;
+  private volatile long durableTerm;
   private volatile String vote = "";
-  private volatile @Nullable WriteMark mark;
+  private final WriteMark mark;
+  private volatile boolean current;
+
+  /** While the log is being cut, the entry at which it will end. */
+  private volatile @Nullable LogPosition cutAt;
 
   /**
    * Opens and checks the files. The caller has checked the snapshot, which ends at that entry.
    *
-   * @param restorable whether the group goes on by itself after a loss. Only then does a log that
-   *     has lost its end stop being intact, since torn writes must not stop a group.
+   * @param restorable whether the group goes on by itself after a loss
    */
   public LogStore(
       LogFolder folder,
@@ -71,12 +82,16 @@ public final class LogStore implements AutoCloseable {
             folder.current(), "the entries before " + log.firstIndex() + " are missing");
       }
       loadTerm();
-      if (WriteMark.wasPutBack(markFile())
-          || (restorable && WriteMark.isAhead(markFile(), last()))) {
+      WriteMark.Content left = WriteMark.read(markFile());
+      boolean lostEntries = left.last().compareTo(last()) > 0;
+      if (lostEntries || WriteMark.wasPutBack(markFile())) {
         intactMark.remove();
       }
       intact = intactMark.isValid();
-      previousRun = WriteMark.consume(markFile(), term, last()).orElse(0);
+      previousRun = lostEntries || left.term() > term ? 0 : left.trustedRun();
+      laterRuns = left.laterRuns() + 1;
+      mark = new WriteMark(markFile());
+      updateMark();
     } catch (IOException e) {
       log.close();
       throw e;
@@ -90,6 +105,7 @@ public final class LogStore implements AutoCloseable {
           LogRecord.decode(bytes, 0, 0)
               .orElseThrow(() -> new DamagedFileException(termFile(), "it holds no term"));
       term = saved.position().term();
+      durableTerm = term;
       vote = UTF_8.decode(saved.payload()).toString();
     }
   }
@@ -114,12 +130,25 @@ public final class LogStore implements AutoCloseable {
           LogFolder.sync(next);
           Files.move(next, termFile(), ATOMIC_MOVE);
           LogFolder.sync(folder.current());
+          durableTerm = newTerm;
         });
   }
 
   /** The last entry that is durable here, in the log or in a snapshot. */
   public LogPosition last() {
     return log.last().max(snapshot);
+  }
+
+  /** Drops the later entries. The mark goes back first, or a crash would look like their loss. */
+  public boolean truncateAfter(long index) {
+    return change(
+        () -> {
+          cutAt = log.read(index).map(LogRecord::position).orElse(snapshot);
+          updateMark();
+          mark.sync();
+          log.truncateAfter(index);
+          cutAt = null;
+        });
   }
 
   public LogPosition snapshot() {
@@ -199,20 +228,27 @@ public final class LogStore implements AutoCloseable {
 
   /** Call once the files are known to hold every promise of this member, and from then on. */
   public void markAsCurrent() throws IOException {
-    if (mark == null) {
+    if (!current) {
       markAsIntact();
-      mark = new WriteMark(markFile());
+      current = true;
       updateMark();
     }
   }
 
+  /** Lets the mark of the last entry outlive a power cut. */
+  public void syncMark() throws IOException {
+    mark.sync();
+  }
+
+  /** A run that is not yet trusted hands on the proof that it found, in case it ends early. */
   private void updateMark() throws IOException {
-    WriteMark current = mark;
-    if (current != null) {
-      // The values are read under the lock, so that an older pair can't overwrite a newer one.
-      synchronized (current) {
-        current.write(run, term, last());
-      }
+    // The values are read under the lock, so that older ones can't overwrite newer ones.
+    synchronized (mark) {
+      LogPosition last = Objects.requireNonNullElseGet(cutAt, this::last);
+      mark.write(
+          current
+              ? new WriteMark.Content(run, 0, durableTerm, last)
+              : new WriteMark.Content(previousRun, laterRuns, durableTerm, last));
     }
   }
 
@@ -233,8 +269,6 @@ public final class LogStore implements AutoCloseable {
       closing.writeLock().unlock();
     }
     log.close();
-    if (mark != null) {
-      mark.close();
-    }
+    mark.close();
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One file of consecutive {@link LogRecord}s. It avoids channels, which close for all their users
@@ -41,6 +42,13 @@ final class Segment {
       added(record.get().size());
     }
     return true;
+  }
+
+  /** Whether a sound record lies somewhere beyond those that {@link #load} could read. */
+  synchronized boolean hasRecordsAfterDamage() throws IOException {
+    byte[] bytes = Files.readAllBytes(path);
+    return IntStream.range(size(), bytes.length)
+        .anyMatch(offset -> LogRecord.startsAt(bytes, offset, nextIndex()));
   }
 
   synchronized long nextIndex() {

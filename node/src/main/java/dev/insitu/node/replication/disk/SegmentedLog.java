@@ -35,7 +35,8 @@ public final class SegmentedLog implements AutoCloseable {
   /**
    * Checks every record, and cuts the log at the first damage. That makes the disk an old copy,
    * which the vote gate allows for. All before the damage is kept, because a power cut may tear the
-   * last write on every member at once.
+   * last write on every member at once. Damage that sound entries follow is no such tear, and the
+   * disk is then no longer intact.
    *
    * @param hasPeers without them, only the last segment may be cut
    */
@@ -59,7 +60,7 @@ public final class SegmentedLog implements AutoCloseable {
         LOG.error(
             "{}. Cutting the log there, with a copy in {}", damage.getMessage(), folder.damaged());
         folder.keepCopy(file);
-        if (!isLast) {
+        if (!isLast || segment.hasRecordsAfterDamage()) {
           new IntactMark(folder, false).remove();
         }
         for (int later = files.size() - 1; later > i; later--) {

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 
 /**
  * A small file by which a restarted member tells the very disk that it last wrote from a copy.
@@ -17,12 +17,27 @@ import java.util.UUID;
  * <p>It is rewritten after each change to the log or the term, and before anybody is told of that
  * change. Besides the term and the last entry it holds three things that a copy can't keep: its own
  * inode, the time of the write, which must match the inode's change time, and the kernel's boot id.
- * It is never synced, since the page cache outlives a process and a reboot voids it anyway.
+ * The page cache outlives a process, and a reboot voids that proof anyway.
+ *
+ * <p>The last entry also shows whether the log has lost its end. For that the mark is synced about
+ * once a second.
  */
 final class WriteMark implements AutoCloseable {
+  /**
+   * What a mark says.
+   *
+   * @param trustedRun the last run whose files were known to be current, or 0 if these may be a
+   *     copy
+   * @param laterRuns how many runs have opened the files since that one
+   * @param last an entry that was durable
+   */
+  record Content(long trustedRun, int laterRuns, long term, LogPosition last) {
+    static final Content NONE = new Content(0, 0, 0, LogPosition.NONE);
+  }
+
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
-  private static final int BYTES = 6 * Long.BYTES;
-  private static final int LAST_ENTRY_OFFSET = 3 * Long.BYTES;
+  private static final int CHECKED_BYTES = 5 * Long.BYTES + Integer.BYTES;
+  private static final int BYTES = CHECKED_BYTES + Integer.BYTES + Long.BYTES;
 
   /**
    * Inodes are stamped by a clock that ticks every 10 ms at worst. The tolerance must be shorter
@@ -36,11 +51,16 @@ final class WriteMark implements AutoCloseable {
   WriteMark(Path path) throws IOException {
     this.file = new RandomAccessFile(path.toFile(), "rw");
     this.identity = identityOf(path);
+    if (file.length() > BYTES) {
+      file.setLength(0);
+    }
   }
 
-  synchronized void write(long run, long term, LogPosition last) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(identity).putLong(run).putLong(term);
-    bytes.putLong(last.term()).putLong(last.index());
+  synchronized void write(Content content) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(identity);
+    bytes.putLong(content.trustedRun()).putInt(content.laterRuns()).putLong(content.term());
+    bytes.putLong(content.last().term()).putLong(content.last().index());
+    bytes.putInt(checksum(bytes));
     // A write that was held up proves nothing, so it gets a second try.
     for (int attempt = 0; attempt < 2; attempt++) {
       long nowMs = System.currentTimeMillis();
@@ -50,6 +70,10 @@ final class WriteMark implements AutoCloseable {
         return;
       }
     }
+  }
+
+  void sync() throws IOException {
+    file.getFD().sync();
   }
 
   /**
@@ -62,36 +86,31 @@ final class WriteMark implements AutoCloseable {
         && changedMs(path) - Files.getLastModifiedTime(path).toMillis() > STAMP_TOLERANCE_MS;
   }
 
-  /** Whether the mark names a later entry than this one, which was therefore once durable. */
-  static boolean isAhead(Path path, LogPosition last) throws IOException {
+  /** A mark that is missing or damaged says nothing. A copy of one names no trusted run. */
+  static Content read(Path path) throws IOException {
     if (!Files.exists(path) || Files.size(path) != BYTES) {
-      return false;
+      return Content.NONE;
     }
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path)).position(LAST_ENTRY_OFFSET);
-    return new LogPosition(bytes.getLong(), bytes.getLong()).compareTo(last) > 0;
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+    long identity = bytes.getLong();
+    long trustedRun = bytes.getLong();
+    int laterRuns = bytes.getInt();
+    long term = bytes.getLong();
+    LogPosition last = new LogPosition(bytes.getLong(), bytes.getLong());
+    if (bytes.getInt() != checksum(bytes)) {
+      return Content.NONE;
+    }
+    boolean original =
+        Files.exists(BOOT_ID)
+            && identity == identityOf(path)
+            && Math.abs(changedMs(path) - bytes.getLong()) <= STAMP_TOLERANCE_MS;
+    return new Content(original ? trustedRun : 0, laterRuns, term, last);
   }
 
-  /**
-   * Deletes the mark. Returns the run that wrote it, if it is no copy and the member's files still
-   * hold all that it names.
-   */
-  static OptionalLong consume(Path path, long term, LogPosition last) throws IOException {
-    try {
-      if (!Files.exists(BOOT_ID) || !Files.exists(path) || Files.size(path) != BYTES) {
-        return OptionalLong.empty();
-      }
-      ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
-      long identity = bytes.getLong();
-      long run = bytes.getLong();
-      return identity == identityOf(path)
-              && bytes.getLong() <= term
-              && new LogPosition(bytes.getLong(), bytes.getLong()).compareTo(last) <= 0
-              && Math.abs(changedMs(path) - bytes.getLong()) <= STAMP_TOLERANCE_MS
-          ? OptionalLong.of(run)
-          : OptionalLong.empty();
-    } finally {
-      Files.deleteIfExists(path);
-    }
+  private static int checksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, CHECKED_BYTES);
+    return (int) checksum.getValue();
   }
 
   private static long changedMs(Path path) throws IOException {

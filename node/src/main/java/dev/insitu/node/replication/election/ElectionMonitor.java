@@ -167,7 +167,8 @@ public final class ElectionMonitor {
         store.isIntact() || gate.trustsDisk(),
         gate.isOpen(),
         role != Role.NOT_STARTED && gate.admitsSomeCandidate(),
-        role == Role.FOLLOWER && mayStand(store.last()));
+        role == Role.FOLLOWER && mayStand(store.last()),
+        store.laterRuns);
   }
 
   public void heardLeader(String leader, long term) {

@@ -9,13 +9,15 @@ import java.nio.ByteBuffer;
  * @param lastEntry the last one that it has made durable, or has sent as a leader
  * @param silentMs since it last led, heard a leader or took part in an election
  * @param run names this run of the member
- * @param previousRun the run that last wrote its files, or 0 if they may be a copy
+ * @param previousRun the last run in which its files were known to be current, or 0 if they may be
+ *     a copy
  * @param vouches whether the receiver's {@code previousRun} is the last run of it that the sender
  *     met before the present one
  * @param intact whether it has ever caught up on these files, and they show no sign of a loss since
  * @param caughtUp whether it has applied an entry that was appended after its start
  * @param votes whether its gate would let some candidate through
  * @param stands whether it could be a candidate itself
+ * @param laterRuns how many runs have opened its files since {@code previousRun}, this one included
  */
 public record MemberStatus(
     long term,
@@ -27,14 +29,31 @@ public record MemberStatus(
     boolean intact,
     boolean caughtUp,
     boolean votes,
-    boolean stands) {
+    boolean stands,
+    int laterRuns) {
+  private static final int BYTES = 6 * Long.BYTES + 5 + Integer.BYTES;
+
+  MemberStatus(
+      long term,
+      LogPosition lastEntry,
+      long silentMs,
+      long run,
+      long previousRun,
+      boolean vouches,
+      boolean intact,
+      boolean caughtUp,
+      boolean votes,
+      boolean stands) {
+    this(term, lastEntry, silentMs, run, previousRun, vouches, intact, caughtUp, votes, stands, 1);
+  }
 
   byte[] encode() {
-    ByteBuffer bytes = ByteBuffer.allocate(6 * Long.BYTES + 5);
+    ByteBuffer bytes = ByteBuffer.allocate(BYTES);
     bytes.putLong(term).putLong(lastEntry.term()).putLong(lastEntry.index()).putLong(silentMs);
     bytes.putLong(run).putLong(previousRun);
     bytes.put(flag(vouches)).put(flag(intact));
-    return bytes.put(flag(caughtUp)).put(flag(votes)).put(flag(stands)).array();
+    bytes.put(flag(caughtUp)).put(flag(votes)).put(flag(stands));
+    return bytes.putInt(laterRuns).array();
   }
 
   /** Ignores further bytes, so that a later release can add fields at the end. */
@@ -50,7 +69,8 @@ public record MemberStatus(
         bytes.get() != 0,
         bytes.get() != 0,
         bytes.get() != 0,
-        bytes.get() != 0);
+        bytes.get() != 0,
+        bytes.getInt());
   }
 
   private static byte flag(boolean value) {

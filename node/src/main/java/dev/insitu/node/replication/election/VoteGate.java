@@ -35,7 +35,7 @@ public class VoteGate {
   private final int members;
   private final int majority;
   private final boolean restorable;
-  private final Map<String, Long> latestRuns = new HashMap<>();
+  private final Map<String, MemberStatus> latestRuns = new HashMap<>();
   private final Map<Long, Boolean> followsLatestRun = new HashMap<>();
   private OptionalLong termFloor = OptionalLong.empty();
   private @Nullable LogPosition bestLog;
@@ -62,9 +62,23 @@ public class VoteGate {
 
   /** Notes another member's run, and tells whether its files come from the last one met before. */
   synchronized boolean witness(String member, MemberStatus status) {
-    return followsLatestRun.computeIfAbsent(
-        status.run(),
-        run -> Long.valueOf(status.previousRun()).equals(latestRuns.put(member, run)));
+    if (!followsLatestRun.containsKey(status.run())) {
+      MemberStatus latest = latestRuns.put(member, status);
+      followsLatestRun.put(status.run(), latest != null && follows(status, latest));
+    }
+    return isVouchedFor(status);
+  }
+
+  /** A run that ended before it learned of its proof has left that proof to the next. */
+  private boolean follows(MemberStatus status, MemberStatus latest) {
+    return status.previousRun() == latest.run()
+        || (isVouchedFor(latest)
+            && status.previousRun() == latest.previousRun()
+            && status.laterRuns() > latest.laterRuns());
+  }
+
+  private boolean isVouchedFor(MemberStatus status) {
+    return followsLatestRun.getOrDefault(status.run(), false);
   }
 
   /**

@@ -127,7 +127,7 @@ final class StorageAdapter extends DefaultJRaftServiceFactory {
 
     @Override
     public boolean truncateSuffix(long lastKept) {
-      return store.change(() -> store.log.truncateAfter(lastKept));
+      return store.truncateAfter(lastKept);
     }
 
     @Override

@@ -68,6 +68,20 @@ class VoteGateTest {
   }
 
   @Test
+  void aProofPassesThroughRunsThatEndedBeforeTheyLearnedOfIt() {
+    VoteGate witness = new VoteGate(3);
+    witness.witness("m1", run(11, 0, false));
+    assertThat(witness.witness("m1", laterRun(13, 1))).isTrue();
+    assertThat(witness.witness("m1", laterRun(15, 3))).isTrue();
+    assertThat(witness.witness("m1", laterRun(17, 3))).as("rolled back").isFalse();
+    assertThat(witness.witness("m1", laterRun(19, 4))).as("after one without proof").isFalse();
+  }
+
+  private static MemberStatus laterRun(long run, int laterRuns) {
+    return new MemberStatus(3, SHORT, 0, run, 11, false, true, true, true, true, laterRuns);
+  }
+
+  @Test
   void aProofTakesAMajorityWithTheMemberItself() {
     VoteGate gate = new VoteGate(5);
     gate.learn(EMPTY, List.of(run(1, 0, true), run(3, 0, false)), 0);

@@ -1,0 +1,32 @@
+# Damage in a site's last log file
+
+## How it showed
+
+Two members held a batch. One came back with an empty disk, and the other with one flipped bit in its last log file. The site went on by itself with 6 of 60
+acknowledged events, used `seq` 6 again, and left no `gap`.
+
+## Cause
+
+A site took any damage in its last file for a write that a power cut had torn, cut the log there, and still called the disk intact. The `WriteMark` names the last durable entry,
+but only coordinators compared it with the log. It was also absent from a member's start until the member had caught up, although entries are confirmed in that time.
+
+## Fix
+
+A disk stops being intact, and so counts as lost, in either of two cases.
+
+- The log ends before the entry that the mark names. That finds a flipped bit, a file that is cut short and a file that is gone. The mark now has a checksum, is written from the
+  start of every run, and is synced once a second. It goes back before Raft cuts the log, so a crash at that moment is no loss.
+- A sound entry follows the damage. That needs no mark.
+
+One such disk is refilled by the leader. Two stop the site until the operator accepts the loss.
+
+Damage to the very end of the log still passes for a torn write if the mark does not reach that far. That takes a power cut within a second of the write, or the loss of the mark as well.
+The files are then the same as after a write that was never confirmed. Only a second sync for every write would close that second.
+
+## Test
+
+`DamagedLogTest`, and `StorageTest.anAcknowledgedEntryThatHasRottedOnEveryMemberStopsTheGroup`. The test of torn writes used to damage an acknowledged entry. It now tears the write after it.
+
+## Cost
+
+One more sync a second on each member. A power cut that leaves a later part of the last write without an earlier one, on two members at once, now stops the site.
