@@ -3,17 +3,36 @@ package dev.insitu.node;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.coordinator.CoordinatorNode;
+import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.site.SiteNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Clock;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One running process of a cluster: a member of a site, or a coordinator. */
+/**
+ * One running process of a cluster: a member of a site, or a coordinator.
+ *
+ * <p>A coordinator whose alert store fails, because its disk is full or a file has rotted, starts
+ * anew within its process. A start rebuilds the store from the log, so no other recovery is needed.
+ */
 public final class Node implements AutoCloseable {
-  private final Chassis chassis;
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long RETRY_MS = 1000;
 
-  private Node(Chassis chassis) {
-    this.chassis = chassis;
+  private final NodeConfig config;
+  private final Clock wall;
+  private final CompletableFuture<Void> end = new CompletableFuture<>();
+
+  /** Absent between two runs, and once the node is closed. */
+  private Optional<Chassis> chassis = Optional.empty();
+
+  private Node(NodeConfig config, Clock wall) {
+    this.config = config;
+    this.wall = wall;
   }
 
   /**
@@ -27,24 +46,92 @@ public final class Node implements AutoCloseable {
 
   /** Starts a node on a machine whose wall clock is this one. */
   public static Node start(NodeConfig config, Clock wall) throws IOException {
+    Node node = new Node(config, wall);
+    node.run();
+    return node;
+  }
+
+  private synchronized void run() throws IOException {
     DataFormat.claim(config.data());
-    Chassis chassis = new Chassis(config, wall);
+    Chassis fresh = new Chassis(config, wall);
     try {
-      chassis.start(config.isCoordinator() ? new CoordinatorNode(chassis) : new SiteNode(chassis));
+      fresh.start(config.isCoordinator() ? new CoordinatorNode(fresh) : new SiteNode(fresh));
     } catch (IOException | RuntimeException failure) {
-      chassis.close();
+      fresh.close();
       throw failure;
     }
-    return new Node(chassis);
+    chassis = Optional.of(fresh);
+    fresh
+        .core()
+        .end()
+        .exceptionally(
+            failure -> {
+              onFailure(failure);
+              return null;
+            });
+  }
+
+  private void onFailure(Throwable failure) {
+    if (config.isCoordinator() && failure instanceof UncheckedIOException) {
+      new Thread(this::recover, config.name() + "-recovery").start();
+    } else {
+      end.completeExceptionally(failure);
+    }
+  }
+
+  private void recover() {
+    try {
+      do {
+        Thread.sleep(RETRY_MS);
+      } while (!end.isDone() && !tryToRunAnew());
+    } catch (InterruptedException | RuntimeException | Error failure) {
+      end.completeExceptionally(failure);
+    }
+  }
+
+  /** Until the disk takes writes, the failed run stays, to tell clients what is wrong. */
+  private synchronized boolean tryToRunAnew() {
+    if (end.isDone() || !isDiskWritable()) {
+      return false;
+    }
+    stop();
+    try {
+      LOG.info("{} starts anew, to rebuild its alert store", config.name());
+      run();
+      return true;
+    } catch (IOException | UncheckedIOException failure) {
+      LOG.error("{} can't start yet: {}", config.name(), failure.getMessage());
+      return false;
+    }
+  }
+
+  private boolean isDiskWritable() {
+    try {
+      new LogFolder(config.data().resolve("alerts")).proveWritable();
+      return true;
+    } catch (IOException full) {
+      return false;
+    }
+  }
+
+  private void stop() {
+    chassis.ifPresent(Chassis::close);
+    chassis = Optional.empty();
+  }
+
+  /** The present run, for tests. */
+  synchronized Optional<Chassis> chassis() {
+    return chassis;
   }
 
   /** Completes once the node is closed. If it fails, the process must end and start anew. */
   public CompletableFuture<Void> end() {
-    return chassis.core().end().copy();
+    return end.copy();
   }
 
   @Override
-  public void close() {
-    chassis.close();
+  public synchronized void close() {
+    stop();
+    end.complete(null);
   }
 }

@@ -1,9 +1,12 @@
 package dev.insitu.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.config.Deployment;
 import dev.insitu.node.config.DeploymentFolder;
 import dev.insitu.node.config.Endpoints;
@@ -17,6 +20,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -297,6 +302,52 @@ class NodeTest {
     JsonNode log = call("z", "GET", "/v1/alerts", "");
     assertThat(log.findValuesAsText("type")).containsExactly("alert", "gap", "alert");
     assertThat(log.at("/records/1/site").asText()).isEqualTo("s0");
+  }
+
+  @Test
+  void aCoordinatorWhoseStoreRotsOrFailsRebuildsItAndRejoins() throws Exception {
+    save("a", "+1,3000,1");
+    JsonNode alert = awaitAlert("+1");
+    Path store = folder.data("z").resolve("alerts");
+    Chassis rotten = nodes.get("z").chassis().orElseThrow();
+    while (Folders.list(folder.data("z").resolve("log/raft/snapshots")).stream()
+        .noneMatch(it -> it.toString().matches(".*snapshot_\\d+"))) {
+      rotten.log().snapshot();
+      Thread.sleep(50);
+    }
+    try (FileChannel table = FileChannel.open(tableFileIn(store.resolve("live")), WRITE)) {
+      table.write(ByteBuffer.wrap("rot".getBytes(UTF_8)), 9);
+    }
+    Chassis rebuilt = awaitNewRun("z", rotten);
+    assertThat(awaitAlert("+1")).isEqualTo(alert);
+
+    // The flush can then write no file, as on a full disk.
+    Files.move(store.resolve("live"), store.resolve("gone"));
+    while (rebuilt.diskFailure().isEmpty()) {
+      rebuilt.log().snapshot();
+      Thread.sleep(50);
+    }
+    assertThat(rebuilt.whyNotReady().orElseThrow()).contains("make room");
+    awaitNewRun("z", rebuilt);
+    save("a", "+2,3000,1");
+    awaitAlert("+2");
+    assertThat(call("z", "GET", "/v1/alerts", "").findValuesAsText("key"))
+        .containsExactly("+1", "+2");
+  }
+
+  private Chassis awaitNewRun(String name, Chassis old) throws InterruptedException {
+    while (nodes.get(name).chassis().orElse(old) == old) {
+      assertThat(nodes.get(name).end()).isNotDone();
+      Thread.sleep(50);
+    }
+    return nodes.get(name).chassis().orElseThrow();
+  }
+
+  private static Path tableFileIn(Path store) throws IOException {
+    return Folders.list(store).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A gap passes every filter, so it may end the first wait. */

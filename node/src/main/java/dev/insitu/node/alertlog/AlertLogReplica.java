@@ -6,6 +6,7 @@ import dev.insitu.node.replication.mirror.EntryTail;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +93,22 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     state.load();
     tail.load(state.appliedIndex());
     listener.onSnapshotLoaded();
+  }
+
+  @Override
+  public void checkSnapshotFile(Path file) throws IOException {
+    try {
+      store.checkFile(file);
+    } catch (IOException damage) {
+      onSnapshotDamaged(damage);
+      throw damage;
+    }
+  }
+
+  /** A snapshot's table files are the store's own. */
+  @Override
+  public void onSnapshotDamaged(IOException damage) {
+    store.fail(damage);
   }
 
   @Override

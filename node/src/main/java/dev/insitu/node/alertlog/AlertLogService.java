@@ -35,10 +35,13 @@ import java.util.function.Supplier;
  * neither evaluation nor liveness waits for the log, and the log waits for neither.
  */
 public final class AlertLogService implements Webhook.Progress {
+  private static final long SCRUB_STEP_MS = 1000;
+
   private final Chassis chassis;
   private final boolean votes;
   private final Path folder;
   private final CoreThread applyThread;
+  private final CoreThread scrubThread;
   private final AlertLogStateMachine state;
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
@@ -65,6 +68,9 @@ public final class AlertLogService implements Webhook.Progress {
         new Retention(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     applyThread = chassis.newThread("alert-log");
+    scrubThread = chassis.newThread("alert-scrub");
+    scrubThread.repeat(SCRUB_STEP_MS, store::scrub);
+    store.failure().thenAccept(failure -> chassis.core().fail(new UncheckedIOException(failure)));
     NodeMetrics metrics = chassis.metrics();
     RecordLog records = state.records();
     metrics.coreCounter("insitu_alert_records_total", "Records ever in the log", records::count);
@@ -164,6 +170,7 @@ public final class AlertLogService implements Webhook.Progress {
   /** Call it once the replicated log is closed. */
   public void close() {
     applyThread.close();
+    scrubThread.close();
     reader.close();
     replica.close();
   }

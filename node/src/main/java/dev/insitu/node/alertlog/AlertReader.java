@@ -8,6 +8,7 @@ import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.node.Timers;
 import dev.insitu.node.http.Problem;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -115,6 +116,8 @@ public final class AlertReader implements AutoCloseable {
     void step(boolean inBulk) {
       try {
         search(inBulk);
+      } catch (UncheckedIOException storeFailure) {
+        result.completeExceptionally(Problem.unavailable("this node's alert store has failed"));
       } catch (RuntimeException failure) {
         result.completeExceptionally(failure);
       }

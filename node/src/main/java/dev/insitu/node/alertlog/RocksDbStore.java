@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.KeyValueStore;
 import dev.insitu.node.Folders;
+import dev.insitu.node.replication.disk.DamagedFileException;
+import dev.insitu.node.replication.disk.FileScrubber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -28,12 +31,14 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksObject;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -49,6 +54,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
   private static final long CACHE_BYTES = 32 << 20;
   private static final long MEMTABLE_BYTES = 16 << 20;
+  private static final int CHECK_OPEN_FILES = 32;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   private interface Call<T> {
@@ -66,6 +72,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final FileScrubber scrubber = new FileScrubber(this::tableFiles, this::checkLiveFile);
+  private final CompletableFuture<IOException> failed = new CompletableFuture<>();
   private @Nullable RocksDB db;
 
   /** Opens the store in a folder of its own, with what it held before or empty. */
@@ -193,14 +201,84 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         db -> {
           Path fresh = folder.resolve("checkpoint");
           Folders.delete(fresh);
+          long lastWrite = db.getLatestSequenceNumber();
           try (Checkpoint checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(fresh.toString());
           }
+          requireOpens(fresh, lastWrite);
           for (Path file : Folders.list(fresh)) {
             Files.move(file, target.resolve(file.getFileName()));
           }
           return true;
         });
+  }
+
+  /** A checkpoint copies the list of table files, which a running database never reads again. */
+  private void requireOpens(Path checkpoint, long lastWrite) throws RocksDBException {
+    List<ColumnFamilyHandle> opened = new ArrayList<>();
+    try (DBOptions frugal = new DBOptions(options).setMaxOpenFiles(CHECK_OPEN_FILES);
+        RocksDB copy = RocksDB.openReadOnly(frugal, checkpoint.toString(), tables, opened)) {
+      opened.forEach(ColumnFamilyHandle::close);
+      if (copy.getLatestSequenceNumber() < lastWrite) {
+        throw new RocksDBException("the list of its files has lost its end");
+      }
+    }
+  }
+
+  /** Checks a table file by its blocks' checksums. The other files are checked by opening them. */
+  void checkFile(Path file) throws IOException {
+    if (!isTable(file)) {
+      return;
+    }
+    try (Options defaults = new Options();
+        SstFileReader reader = new SstFileReader(defaults)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException damage) {
+      throw new DamagedFileException(file, String.valueOf(damage.getMessage()));
+    }
+  }
+
+  /** Rereads the next few table files. Call it once a second, always on the same thread. */
+  void scrub() {
+    try {
+      scrubber.step();
+    } catch (IOException damage) {
+      fail(damage);
+    }
+  }
+
+  /** The folder also has files that are still being written. */
+  private List<Path> tableFiles() {
+    return use(
+        db ->
+            db.getLiveFilesMetaData().stream()
+                .map(table -> Path.of(live + "/" + table.fileName()))
+                .toList());
+  }
+
+  /** A snapshot that was loaded since the file was listed may be writing another of that name. */
+  private void checkLiveFile(Path file) throws IOException {
+    try {
+      checkFile(file);
+    } catch (DamagedFileException suspected) {
+      if (tableFiles().contains(file)) {
+        checkFile(file);
+      }
+    }
+  }
+
+  private static boolean isTable(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
+  /** Completes once the store is damaged or its disk has failed, and it must be made anew. */
+  CompletableFuture<IOException> failure() {
+    return failed.copy();
+  }
+
+  void fail(IOException cause) {
+    failed.complete(cause);
   }
 
   /** Replaces the contents with a snapshot, whose folder may be deleted afterwards. */
@@ -226,7 +304,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   /** RocksDB never changes a table file, so it can share those with the snapshot. */
   private static void linkOrCopy(Path file, Path target) throws IOException {
-    if (file.toString().endsWith(".sst")
+    if (isTable(file)
         && Files.getAttribute(file, "unix:dev")
             .equals(Files.getAttribute(target.resolveSibling("."), "unix:dev"))) {
       Files.createLink(target, file);
@@ -248,7 +326,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       }
       return call.on(db);
     } catch (RocksDBException failure) {
-      throw new UncheckedIOException(explain(failure));
+      IOException explained = explain(failure);
+      fail(explained);
+      throw new UncheckedIOException(explained);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } finally {
@@ -258,9 +338,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   private IOException explain(RocksDBException failure) {
     return new IOException(
-        "the alert store in %s failed: %s. If the disk is full, make room. If files are damaged,"
-                .formatted(folder, failure.getMessage())
-            + " empty this node's data folder, and it will catch up from the others",
+        "the alert store in %s failed: %s. If the disk is full, make room"
+            .formatted(folder, failure.getMessage()),
         failure);
   }
 

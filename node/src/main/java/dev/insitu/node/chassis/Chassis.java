@@ -24,6 +24,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Clock;
 import java.util.List;
@@ -90,7 +91,7 @@ public final class Chassis implements AutoCloseable {
             config.name(),
             certificate,
             wall,
-            () -> log.unavailability().or(role::hindrance),
+            () -> diskFailure().or(() -> log.unavailability()).or(role::hindrance),
             this::warning);
     this.healthCollector =
         new HealthCollector(
@@ -204,9 +205,22 @@ public final class Chassis implements AutoCloseable {
 
   /** Why the log or the core can't serve now, if it can't. */
   public Optional<String> hindrance() {
-    return log.failure()
+    return diskFailure()
+        .or(log::failure)
         .or(watchdog::hindrance)
         .or(() -> log.isCaughtUp() ? Optional.empty() : log.unavailability());
+  }
+
+  /** What has stopped the core, if it was no bug but a file that could not be used. */
+  public Optional<String> diskFailure() {
+    return core.end().isCompletedExceptionally()
+        ? core.end()
+            .handle((closed, failure) -> Optional.ofNullable(failure))
+            .join()
+            .filter(UncheckedIOException.class::isInstance)
+            .map(Throwable::getCause)
+            .map(Throwable::getMessage)
+        : Optional.empty();
   }
 
   /** Also covers a group without a majority, in which a node may still serve some calls. */

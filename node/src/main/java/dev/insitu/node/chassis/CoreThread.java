@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.insitu.node.http.Problem;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -100,6 +101,12 @@ public final class CoreThread implements Executor, AutoCloseable {
 
   /** Stops the node for an exception that a task would otherwise catch. */
   public void fail(Throwable bug) {
+    if (bug instanceof UncheckedIOException diskFailure) {
+      if (end.completeExceptionally(diskFailure)) {
+        LOG.error("This node's files have failed: {}", diskFailure.getMessage());
+      }
+      return;
+    }
     LOG.error("This node met a bug, and stops", bug);
     end.completeExceptionally(
         new IllegalStateException("the node met a bug and stopped; start it again", bug));

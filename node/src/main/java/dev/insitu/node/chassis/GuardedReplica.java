@@ -1,6 +1,7 @@
 package dev.insitu.node.chassis;
 
 import dev.insitu.node.replication.ReplicatedLog;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,16 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   @Override
   public void loadSnapshot(long index, Path folder) {
     run(() -> replica.loadSnapshot(index, folder));
+  }
+
+  @Override
+  public void checkSnapshotFile(Path file) throws IOException {
+    replica.checkSnapshotFile(file);
+  }
+
+  @Override
+  public void onSnapshotDamaged(IOException damage) {
+    replica.onSnapshotDamaged(damage);
   }
 
   private void run(Runnable task) {

@@ -143,6 +143,20 @@ public final class ApplyQueue {
     return replica.restoreEntry(lastIndex);
   }
 
+  public void checkSnapshotFile(Path file) throws IOException {
+    replica.checkSnapshotFile(file);
+  }
+
+  /** A replica that has no state yet shares nothing with the snapshot, and is not told. */
+  void onSnapshotDamaged(IOException damage) {
+    synchronized (this) {
+      if (handedIndex == 0) {
+        return;
+      }
+    }
+    replica.onSnapshotDamaged(damage);
+  }
+
   /** The last entry applied, if others are waiting for the replica. */
   synchronized OptionalLong progress() {
     return queuedEntries == 0 ? OptionalLong.empty() : OptionalLong.of(appliedIndex);

@@ -2,6 +2,7 @@ package dev.insitu.node.replication;
 
 import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.replication.disk.DamagedFileException;
+import dev.insitu.node.replication.disk.FileScrubber;
 import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.disk.LogStore;
@@ -10,12 +11,15 @@ import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.election.ElectionMonitor.Role;
 import dev.insitu.node.replication.election.VoteGate;
 import dev.insitu.node.replication.jraft.CompactFrameCodec;
+import dev.insitu.node.replication.jraft.LatestSnapshot;
 import dev.insitu.node.replication.jraft.RaftNode;
 import dev.insitu.node.replication.jraft.SnapshotFiles;
+import dev.insitu.node.replication.jraft.SnapshotMender;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +49,8 @@ final class Member {
   private final LogStore store;
   private final Peers peers;
   private final Scrubber scrubber;
+  private final LatestSnapshot latestSnapshot;
+  private final FileScrubber snapshotScrubber;
   private final AtomicReference<Throwable> fault = new AtomicReference<>();
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("log-worker", true));
@@ -76,6 +82,8 @@ final class Member {
     barriers = new Barriers(appends, queue);
     scrubber =
         new Scrubber(store.log, () -> raft.map(RaftNode::appliedIndex).orElse(0L), this::fetch);
+    latestSnapshot = new LatestSnapshot(folder);
+    snapshotScrubber = new FileScrubber(latestSnapshot::replicaFiles, latestSnapshot::check);
     try {
       peers.open(this::serve);
     } catch (IOException e) {
@@ -89,7 +97,7 @@ final class Member {
     boolean hasPeers = !settings.others().isEmpty();
     folder.create();
     try {
-      LogPosition snapshot = SnapshotFiles.checkLatest(folder);
+      LogPosition snapshot = checkSnapshot(folder, hasPeers);
       return new LogStore(folder, snapshot, hasPeers, gate.isRestorable(), this::fail);
     } catch (DamagedFileException damage) {
       if (!hasPeers) {
@@ -101,6 +109,18 @@ final class Member {
           folder.damaged());
       folder.setAside();
       return new LogStore(folder, LogPosition.NONE, true, gate.isRestorable(), this::fail);
+    }
+  }
+
+  /**
+   * A restorable group would go on by itself if all its members dropped their files, and its
+   * snapshots hold what nobody else has. So there a damaged one is mended, and nothing is dropped.
+   */
+  private LogPosition checkSnapshot(LogFolder folder, boolean hasPeers) throws IOException {
+    try {
+      return SnapshotFiles.checkLatest(folder);
+    } catch (DamagedFileException damage) {
+      throw hasPeers && gate.isRestorable() ? new DamagedSnapshotException(damage) : damage;
     }
   }
 
@@ -171,6 +191,7 @@ final class Member {
       store.syncMark();
       raft.orElseThrow().trimBefore(trimBefore);
       scrubber.step();
+      snapshotScrubber.step();
     } catch (RuntimeException e) {
       LOG.error("{}: the log could not be trimmed or checked", settings.self(), e);
     } catch (IOException e) {
@@ -192,10 +213,26 @@ final class Member {
       case READ_ENTRY ->
           CompletableFuture.supplyAsync(
               () -> scrubber.copyOf(ByteBuffer.wrap(body).getLong()), workers);
+      case READ_SNAPSHOT -> CompletableFuture.supplyAsync(() -> readSnapshot(body), workers);
       default ->
           raft.map(node -> node.serve(caller, call, body))
               .orElseGet(() -> Peers.refuse("this member has yet to hear from the others"));
     };
+  }
+
+  private byte[] readSnapshot(byte[] request) {
+    try {
+      return SnapshotMender.answer(
+          latestSnapshot,
+          request,
+          this::snapshot,
+          () -> raft.ifPresent(RaftNode::onSnapshotServed));
+    } catch (IOException failure) {
+      if (failure instanceof DamagedFileException) {
+        fail(failure);
+      }
+      throw new UncheckedIOException(failure);
+    }
   }
 
   void snapshot() {

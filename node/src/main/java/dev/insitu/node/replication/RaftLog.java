@@ -4,6 +4,7 @@ import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.election.VoteGate;
+import dev.insitu.node.replication.jraft.SnapshotMender;
 import dev.insitu.node.replication.peers.Peers;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -78,6 +79,9 @@ public final class RaftLog implements ReplicatedLog {
     RaftLog log = new RaftLog(settings, folder, replica, executor, gates);
     try {
       log.startMember();
+    } catch (DamagedSnapshotException damage) {
+      // The keeper finds it too, and mends it.
+      log.failure = damage.getMessage();
     } catch (IOException e) {
       log.lock.close();
       throw new IOException(
@@ -268,14 +272,14 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
-  private void step() throws IOException {
+  private void step() throws IOException, InterruptedException {
     Member running = member;
     try {
       if (running != null) {
         running.tick(trimBefore.get());
       } else {
         folder.proveWritable();
-        startMember();
+        restartMember();
         failure = null;
         LOG.info("{}: the log works again, and is catching up", settings.self());
       }
@@ -287,6 +291,18 @@ public final class RaftLog implements ReplicatedLog {
       }
       failure = report;
       stopMember();
+    }
+  }
+
+  private void restartMember() throws IOException, InterruptedException {
+    try {
+      startMember();
+    } catch (DamagedSnapshotException damage) {
+      failure = damage.getMessage();
+      LOG.error("{}: {}", settings.self(), failure);
+      queue.onSnapshotDamaged(damage);
+      new SnapshotMender(settings, folder, stopping).mend(counters);
+      startMember();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.insitu.node.replication;
 
 import dev.insitu.node.link.LinkCounters;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -117,12 +118,24 @@ public interface ReplicatedLog extends AutoCloseable {
      * Writes the state as of the last applied entry into an empty folder, as plain files without
      * subfolders. The replica must fix that state before it returns, because entries go on being
      * applied, but may write it on another thread. The log syncs the files and sends them to
-     * members that need them. It checksums those of up to a megabyte, and larger ones must carry
-     * their own.
+     * members that need them. It checksums them all. A file may be a link to one in the previous
+     * snapshot, and must then never change.
      */
     default CompletableFuture<Void> saveSnapshot(Path folder) {
       return CompletableFuture.failedFuture(new UnsupportedOperationException("no snapshots"));
     }
+
+    /**
+     * Throws if a file that a snapshot holds is damaged, as far as the file itself shows. Any
+     * thread may call this.
+     */
+    default void checkSnapshotFile(Path file) throws IOException {}
+
+    /**
+     * The latest snapshot is damaged, and so is the state if it shares files with that. Any thread
+     * may call this.
+     */
+    default void onSnapshotDamaged(IOException damage) {}
 
     /**
      * Replaces the state with a snapshot that some member saved after the entry with this index.

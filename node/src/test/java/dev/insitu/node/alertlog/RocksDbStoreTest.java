@@ -122,6 +122,46 @@ class RocksDbStoreTest {
   }
 
   @Test
+  void theScrubFindsARottenTableThatNobodyReads() throws IOException {
+    try (RocksDbStore store = open("a", false)) {
+      putInEveryTable(store, 7);
+      store.saveSnapshot(Files.createDirectory(folder.resolve("snapshot")));
+      store.scrub();
+      assertThat(store.failure()).isNotDone();
+
+      Path table = rot("a/live", ".sst");
+      assertThatThrownBy(
+              () -> store.checkFile(folder.resolve("snapshot").resolve(table.getFileName())))
+          .hasMessageContaining("is damaged");
+      store.scrub();
+      assertThat(store.failure()).isDone();
+    }
+  }
+
+  @Test
+  void noSnapshotIsMadeFromARottenListOfFiles() throws IOException {
+    try (RocksDbStore store = open("a", false)) {
+      putInEveryTable(store, 7);
+      rot("a/live", "MANIFEST");
+      Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+      assertThatThrownBy(() -> store.saveSnapshot(snapshot))
+          .isInstanceOf(UncheckedIOException.class);
+      assertThat(store.failure()).isDone();
+    }
+  }
+
+  private Path rot(String store, String name) throws IOException {
+    Path file =
+        Folders.list(folder.resolve(store)).stream()
+            .filter(it -> it.getFileName().toString().contains(name))
+            .findFirst()
+            .orElseThrow();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[9] ^= 1;
+    return Files.write(file, bytes, StandardOpenOption.WRITE);
+  }
+
+  @Test
   void aClosedStoreRefusesCallsInsteadOfCrashing() throws IOException {
     RocksDbStore store = open("a", false);
     store.close();

@@ -32,6 +32,7 @@ final class Tape implements ReplicatedLog.Replica {
   /** Whether the entry for a restore is one that the log never takes. */
   volatile boolean failsToRecordRestores;
 
+  volatile boolean snapshotDamaged;
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
@@ -95,6 +96,11 @@ final class Tape implements ReplicatedLog.Replica {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public void onSnapshotDamaged(IOException damage) {
+    snapshotDamaged = true;
   }
 
   List<String> texts() {

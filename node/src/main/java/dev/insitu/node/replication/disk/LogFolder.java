@@ -33,6 +33,11 @@ public final class LogFolder {
     return root.resolve("damaged");
   }
 
+  /** Holds another member's snapshot until it is whole, and can replace a damaged one. */
+  public Path mending() {
+    return root.resolve("mending");
+  }
+
   Path forcedMark() {
     return root.resolve("forced");
   }

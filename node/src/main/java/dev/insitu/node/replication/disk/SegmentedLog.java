@@ -41,13 +41,10 @@ public final class SegmentedLog implements AutoCloseable {
    * @param hasPeers without them, only the last segment may be cut
    */
   void load(boolean hasPeers) throws IOException {
-    List<Path> files =
-        LogFolder.list(folder.current()).stream()
-            .filter(path -> path.getFileName().toString().matches(PREFIX + "\\d{18}"))
-            .toList();
+    List<Path> files = filesIn(folder);
     for (int i = 0; i < files.size(); i++) {
       Path file = files.get(i);
-      long first = Long.parseLong(file.getFileName().toString().substring(PREFIX.length()));
+      long first = firstIndexOf(file);
       Segment segment = new Segment(file, first);
       segments.put(first, segment);
       boolean isLast = i == files.size() - 1;
@@ -71,6 +68,21 @@ public final class SegmentedLog implements AutoCloseable {
     }
     // This also syncs whatever a killed process had written but not yet synced.
     truncateAfter(last.index());
+  }
+
+  /** The first index in a log that is not open, unless it is empty. */
+  public static Optional<Long> firstIndexIn(LogFolder folder) throws IOException {
+    return filesIn(folder).stream().findFirst().map(SegmentedLog::firstIndexOf);
+  }
+
+  private static List<Path> filesIn(LogFolder folder) throws IOException {
+    return LogFolder.list(folder.current()).stream()
+        .filter(path -> path.getFileName().toString().matches(PREFIX + "\\d{18}"))
+        .toList();
+  }
+
+  private static long firstIndexOf(Path file) {
+    return Long.parseLong(file.getFileName().toString().substring(PREFIX.length()));
   }
 
   private void loaded(LogRecord record) {

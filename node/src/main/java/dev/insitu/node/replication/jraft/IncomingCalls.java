@@ -15,6 +15,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
+import dev.insitu.node.replication.disk.DamagedFileException;
 import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.peers.Call;
@@ -91,7 +92,10 @@ final class IncomingCalls {
     } else if (request instanceof InstallSnapshotRequest install) {
       return raft.handleInstallSnapshot(install, done);
     } else if (request instanceof GetFileRequest file) {
-      servedSnapshot.set(true);
+      onSnapshotServed();
+      if (file.getOffset() == 0) {
+        checkBeforeSending(file.getFilename());
+      }
       return FileService.getInstance().handleGetFile(file, done);
     } else if (!monitor.mayStand(store.last())) {
       throw new IOException("this member may not stand");
@@ -138,6 +142,21 @@ final class IncomingCalls {
     var request = TimeoutNowRequest.newBuilder().setGroupId("").setServerId("").setPeerId("");
     RpcRequestClosure nobody = new RpcRequestClosure(new Reply(new CompletableFuture<>()));
     inOrder.execute(() -> raft.handleTimeoutNowRequest(request.setTerm(term).build(), nobody));
+  }
+
+  /** The receiver would refuse a damaged file, but this member must learn of the damage too. */
+  private void checkBeforeSending(String name) throws IOException {
+    LatestSnapshot latest = new LatestSnapshot(store.folder);
+    try {
+      latest.check(latest.folder().resolve(name));
+    } catch (DamagedFileException damage) {
+      onFailure.accept(damage);
+      throw damage;
+    }
+  }
+
+  void onSnapshotServed() {
+    servedSnapshot.set(true);
   }
 
   /** Whether another member has fetched part of a snapshot since this was last asked. */

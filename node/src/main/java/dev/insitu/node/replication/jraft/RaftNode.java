@@ -158,6 +158,11 @@ public final class RaftNode {
     }
   }
 
+  /** Another member is fetching the latest snapshot, though not by way of the library. */
+  public void onSnapshotServed() {
+    incoming.onSnapshotServed();
+  }
+
   private void snapshot(long markerIndex) {
     if (savingSnapshot.compareAndSet(false, true)) {
       stateMachine.markerIndex = markerIndex;

@@ -132,7 +132,8 @@ final class StateMachineBridge extends StateMachineAdapter {
 
   private void finish(SnapshotWriter writer, LogPosition position, SaveSnapshotClosure done) {
     try {
-      SnapshotFiles.finish(writer, position);
+      Path previous = new LatestSnapshot(store.folder).folder();
+      SnapshotFiles.finish(writer, position, previous, queue::checkSnapshotFile);
     } catch (IOException e) {
       throw new IllegalStateException(e.getMessage(), e);
     }

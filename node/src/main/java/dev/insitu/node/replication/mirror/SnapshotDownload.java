@@ -85,6 +85,7 @@ final class SnapshotDownload {
       try (FileChannel channel = FileChannel.open(file, WRITE)) {
         channel.force(false);
       }
+      replica.checkSnapshotFile(file);
     }
     // The snapshot itself says how far it reaches.
     replica.loadSnapshot(EntryTail.START, folder);

@@ -23,13 +23,15 @@ import java.util.concurrent.CompletableFuture;
 final class SnapshotUpload {
   static final int PART_BYTES = 256 << 10;
 
-  private record Part(Path file, long position, int length) {}
+  private record Part(Path file, long position, int length, boolean endsFile) {}
 
   private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final Path folder;
+  private final ReplicatedLog.Replica replica;
   private CompletableFuture<List<Part>> parts;
 
   SnapshotUpload(Path parent, ReplicatedLog.Replica replica) {
+    this.replica = replica;
     folder = parent.resolve(Long.toHexString(id));
     try {
       parts = replica.saveSnapshot(Files.createDirectories(folder)).thenApply(saved -> cut());
@@ -44,7 +46,8 @@ final class SnapshotUpload {
       for (Path file : Folders.list(folder)) {
         long size = Files.size(file);
         for (long position = 0; position == 0 || position < size; position += PART_BYTES) {
-          all.add(new Part(file, position, (int) Math.min(PART_BYTES, size - position)));
+          int length = (int) Math.min(PART_BYTES, size - position);
+          all.add(new Part(file, position, length, position + length == size));
         }
       }
     } catch (IOException failure) {
@@ -76,6 +79,10 @@ final class SnapshotUpload {
     try (RandomAccessFile file = new RandomAccessFile(part.file.toFile(), "r")) {
       file.seek(part.position);
       file.readFully(bytes);
+      // Checking a file after its last part was read covers all its parts.
+      if (part.endsFile) {
+        replica.checkSnapshotFile(part.file);
+      }
     } catch (IOException failure) {
       parts = CompletableFuture.failedFuture(failure);
       return Optional.empty();

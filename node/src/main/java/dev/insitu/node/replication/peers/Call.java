@@ -19,7 +19,9 @@ public enum Call {
   /** Fetches a committed entry, to repair a damaged copy. */
   READ_ENTRY,
   /** Tells the caller's log formats. It is the first call on a connection, and may be repeated. */
-  HELLO;
+  HELLO,
+  /** Fetches a part of a snapshot, to replace a damaged one. */
+  READ_SNAPSHOT;
 
   /** Whether such calls, and their answers, come in a steady flow while a leader is at work. */
   boolean isRoutine() {

@@ -17,6 +17,7 @@ import java.util.function.Function;
 
 /** A replica whose state is its entries as texts. Their indexes have gaps, as in a real log. */
 final class ListReplica implements ReplicatedLog.Replica {
+  static final String ROT = "rot";
   static final int TAIL_BYTES = 400_000;
 
   final List<String> entries = new ArrayList<>();
@@ -71,6 +72,13 @@ final class ListReplica implements ReplicatedLog.Replica {
       snapshotsLoaded += Files.size(folder.resolve("empty")) == 0 ? 1 : 0;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public void checkSnapshotFile(Path file) throws IOException {
+    if (Files.readString(file).contains(ROT)) {
+      throw new IOException(file + " is damaged");
     }
   }
 

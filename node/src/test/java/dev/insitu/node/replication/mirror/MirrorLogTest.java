@@ -2,6 +2,7 @@ package dev.insitu.node.replication.mirror;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.insitu.node.Folders;
 import dev.insitu.protocol.Message;
@@ -113,7 +114,7 @@ class MirrorLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"making its folder", "starting", "saving", "reading"})
+  @ValueSource(strings = {"making its folder", "starting", "saving", "checking", "reading"})
   void aFailedSnapshotIsMadeAgainAfterAPauseWhileTheVoterGoesOn(String step) throws IOException {
     commit(30, ListReplica.TAIL_BYTES / 20);
     ListReplica voter = group.replicaOf("a");
@@ -127,6 +128,13 @@ class MirrorLogTest {
                 throw full;
               };
       case "saving" -> voter.afterSave = saved -> CompletableFuture.failedFuture(full);
+      case "checking" ->
+          voter.afterSave =
+              saved -> {
+                assertThatNoException()
+                    .isThrownBy(() -> Files.writeString(saved.resolve("entries"), ListReplica.ROT));
+                return healthy.apply(saved);
+              };
       default ->
           voter.afterSave =
               saved -> {
