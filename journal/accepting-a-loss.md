@@ -26,7 +26,7 @@ Three empty disks are a new site, as far as its members can know. So each site n
 ## Recording
 
 The record must come before the first new batch, whoever is elected and whatever crashes. An entry that the forced member appends could come too late, or never.
-So `force-vote` raises the high half of the Raft term. Every later entry carries that, and every replica sees it change at the same place. A site saves nothing from there until a checkpoint has begun a new incarnation.
+So `force-vote` raises the high bits of the Raft term. Every later entry carries that, and every replica sees it change at the same place. A site saves nothing from there until a checkpoint has begun a new incarnation.
 
 Our first version kept the operator's consent only in memory. A forced member that had to reopen its log while it fetched 60 MB then waited for the command again. It now marks its disk as intact once the new term is on it.
 

@@ -71,7 +71,7 @@ assumption, but does nothing for `kill -9`.
 The two times may differ by 20 ms. We first allowed 100, and the test that restores old content in place failed once. It does so in 110 to 190 ms
 when the machine is busy, so we take it that one run was quicker than the tolerance.
 
-For the rest there is `insitu force-vote`. It counts a majority as everyone, and skips to the next multiple of 2^32 in terms. That leaves behind any which only the absent member knows, and marks the place in the log.
+For the rest there is `insitu force-vote`. It counts a majority as everyone, and skips to the next multiple of 2^44 in terms. That leaves behind any which only the absent member knows, and marks the place in the log.
 
 ## The model
 

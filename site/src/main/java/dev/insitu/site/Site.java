@@ -272,8 +272,20 @@ public final class Site {
    */
   public Optional<byte[]> entryToAcceptLoss() {
     return state != null && isRefused(state)
-        ? Optional.of(EntryCodec.encode(new Entry.AcceptLoss(state.incarnation().sinceMs())))
+        ? Optional.of(entryToAcceptLoss(state.incarnation()))
         : Optional.empty();
+  }
+
+  /** The entry by which an operator gives up whatever this incarnation lacks. */
+  public static byte[] entryToAcceptLoss(Message.Incarnation incarnation) {
+    return EntryCodec.encode(new Entry.AcceptLoss(incarnation.sinceMs()));
+  }
+
+  /** It is empty for a new log that no coordinator has heard, since that can hold no batch. */
+  public Optional<Message.Incarnation> incarnation() {
+    return Optional.ofNullable(state)
+        .filter(known -> known.catalogVersion() > 0 || known.incarnation().followsLoss())
+        .map(SiteState::incarnation);
   }
 
   private boolean isRefused(SiteState state) {

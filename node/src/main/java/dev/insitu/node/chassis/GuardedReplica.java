@@ -1,6 +1,7 @@
 package dev.insitu.node.chassis;
 
 import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.protocol.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -28,6 +29,11 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   @Override
   public void onGeneration(long generation) {
     run(() -> replica.onGeneration(generation));
+  }
+
+  @Override
+  public Optional<Message.Incarnation> incarnation() {
+    return replica.incarnation();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.insitu.node.replication;
 
 import dev.insitu.node.replication.ReplicatedLog.Replica;
 import dev.insitu.node.replication.disk.LogPosition;
+import dev.insitu.protocol.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -155,6 +156,30 @@ public final class ApplyQueue {
       }
     }
     replica.onSnapshotDamaged(damage);
+  }
+
+  Optional<Message.Incarnation> incarnation() {
+    return replica.incarnation();
+  }
+
+  /** Has the replica forget what it was given, since another log follows. Waits until it has. */
+  void forget() {
+    CompletableFuture<Boolean> forgotten = new CompletableFuture<>();
+    synchronized (this) {
+      if (closed || handedIndex == 0) {
+        return;
+      }
+      handedTerm = 0;
+      handedIndex = 0;
+      unanswered.add(forgotten);
+    }
+    call(
+        () -> {
+          generation = 0;
+          replica.reset();
+          finish(0, forgotten, true);
+        });
+    forgotten.join();
   }
 
   /** The last entry applied, if others are waiting for the replica. */

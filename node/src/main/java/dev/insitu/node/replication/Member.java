@@ -4,6 +4,7 @@ import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.replication.disk.DamagedFileException;
 import dev.insitu.node.replication.disk.FileScrubber;
 import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.disk.LogIdentity;
 import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.node.replication.disk.Scrubber;
@@ -58,6 +59,7 @@ final class Member {
   private CompletableFuture<Boolean> caughtUp = CompletableFuture.completedFuture(false);
   private CompletableFuture<Void> scrub = CompletableFuture.completedFuture(null);
   private OptionalLong restoredAt = OptionalLong.empty();
+  private boolean givesWay;
   private long ticks;
 
   Member(
@@ -85,6 +87,7 @@ final class Member {
     latestSnapshot = new LatestSnapshot(folder);
     snapshotScrubber = new FileScrubber(latestSnapshot::replicaFiles, latestSnapshot::check);
     try {
+      peers.setLogId(store.identity().id());
       peers.open(this::serve);
     } catch (IOException e) {
       close();
@@ -98,7 +101,12 @@ final class Member {
     folder.create();
     try {
       LogPosition snapshot = checkSnapshot(folder, hasPeers);
-      return new LogStore(folder, snapshot, hasPeers, gate.isRestorable(), this::fail);
+      LogStore opened = new LogStore(folder, snapshot, hasPeers, gate.isRestorable(), this::fail);
+      if (opened.identity().id() == 0 && !opened.last().equals(LogPosition.NONE)) {
+        opened.close();
+        throw new DamagedFileException(folder.current(), "the log's identity is missing");
+      }
+      return opened;
     } catch (DamagedFileException damage) {
       if (!hasPeers) {
         throw damage;
@@ -129,16 +137,23 @@ final class Member {
     if (fault.get() != null) {
       throw new IOException(fault.get());
     }
+    updateIdentity();
     monitor
         .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED))
         .ifPresent(term -> raft.orElseThrow().stand(term));
+    givesWay = monitor.identities.mustGiveWay(raft.isPresent());
+    if (givesWay) {
+      return;
+    }
     if (raft.isEmpty() && gate.termFloor().isPresent()) {
       startRaft(gate.termFloor().getAsLong());
     } else if (gate.termFloor().orElse(0) > store.term()) {
       // An override has raised the floor since Raft started.
       restoredAt = monitor.restores.restoredAt(true);
       caughtUp = CompletableFuture.completedFuture(false);
-      raft.orElseThrow().stand(gate.termFloor().getAsLong());
+      long term = LogPosition.freshTerm(gate.termFloor().getAsLong(), System.currentTimeMillis());
+      store.saveIdentity(store.identity().restoredIn(term - 1));
+      raft.orElseThrow().stand(term);
     }
     appends.tick();
     if (raft.isPresent() && !gate.isOpen() && caughtUp.isDone()) {
@@ -168,6 +183,21 @@ final class Member {
     }
   }
 
+  private void updateIdentity() throws IOException {
+    LogIdentity known = monitor.identities.identity(gate.isOverridden());
+    store.saveIdentity(
+        queue
+            .incarnation()
+            .map(used -> known.usedSince(used.sinceMs(), used.followsLoss()))
+            .orElse(known));
+    peers.setLogId(known.id());
+  }
+
+  /** Whether the last tick has found that the group goes on with another log than this one. */
+  boolean givesWay() {
+    return givesWay;
+  }
+
   /** Until this is done the member does not serve, and its files show that it is still owed. */
   private CompletableFuture<?> announceRestore() {
     return restoredAt.stream()
@@ -179,9 +209,17 @@ final class Member {
   }
 
   private void startRaft(long termFloor) throws IOException {
-    restoredAt = monitor.restores.restoredAt(store.isForced());
+    restoredAt =
+        monitor.restores.restoredAt(store.isForced() || monitor.identities.hasMetOtherLog());
+    long term =
+        monitor.identities.isGroupRunning() && !gate.isForced()
+            ? termFloor
+            : LogPosition.freshTerm(Math.max(termFloor, store.term()), System.currentTimeMillis());
+    if (restoredAt.isPresent()) {
+      store.saveIdentity(store.identity().restoredIn(term - 1));
+    }
     // A vote for itself stands in for any that this member may have cast in that term.
-    if (termFloor == 0 || termFloor < store.term() || store.saveTerm(termFloor, settings.self())) {
+    if (term == 0 || term < store.term() || store.saveTerm(term, settings.self())) {
       raft = Optional.of(new RaftNode(settings, store, peers, monitor, queue, workers, this::fail));
     }
   }
@@ -245,6 +283,10 @@ final class Member {
 
   int commonFormat() {
     return peers.commonFormat();
+  }
+
+  long logId() {
+    return store.identity().id();
   }
 
   long term() {

@@ -38,6 +38,11 @@ public final class RaftLog implements ReplicatedLog {
 
   private static final String STALLED = "this node's disk or its core has stalled";
 
+  private static final String OTHER_LOG =
+      "this member's disk holds another log than %s, and either may have the only copy of"
+          + " acknowledged data, so empty no disk. Start all members on the disks of one log. To"
+          + " give up the log that only one member has, run 'insitu force-vote' for the others";
+
   private final LogSettings settings;
   private final IntFunction<VoteGate> gates;
   private final LogFolder folder;
@@ -153,6 +158,17 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long logId() {
+    return Optional.ofNullable(member).map(Member::logId).orElse(0L);
+  }
+
+  @Override
+  public boolean knowsOfOtherLog() {
+    Member running = member;
+    return running != null && !running.monitor.identities.withOtherLogs().isEmpty();
+  }
+
+  @Override
   public int format() {
     return Optional.ofNullable(member).map(Member::commonFormat).orElse(Peers.FORMATS.oldest());
   }
@@ -177,6 +193,10 @@ public final class RaftLog implements ReplicatedLog {
     Member running = member;
     if (running == null || failure().isPresent()) {
       return failure().or(() -> Optional.of("the log is closed"));
+    }
+    List<String> strangers = running.monitor.identities.withOtherLogs();
+    if (!strangers.isEmpty() && !running.monitor.hasLeader() && !running.gate.isRestorable()) {
+      return Optional.of(OTHER_LOG.formatted(String.join(" and ", strangers)));
     }
     List<String> lost = running.monitor.hasLeader() ? List.of() : running.monitor.withLostDisks();
     if (!lost.isEmpty() && running.monitor.unreachable().isEmpty()) {
@@ -277,6 +297,9 @@ public final class RaftLog implements ReplicatedLog {
     try {
       if (running != null) {
         running.tick(trimBefore.get());
+        if (running.givesWay()) {
+          giveWay();
+        }
       } else {
         folder.proveWritable();
         restartMember();
@@ -304,6 +327,16 @@ public final class RaftLog implements ReplicatedLog {
       new SnapshotMender(settings, folder, stopping).mend(counters);
       startMember();
     }
+  }
+
+  private void giveWay() throws IOException {
+    stopMember();
+    LOG.warn(
+        "{}: its group goes on with another log than the one on this disk, which is kept in {}",
+        settings.self(),
+        folder.keepSuperseded());
+    queue.forget();
+    startMember();
   }
 
   private void startMember() throws IOException {

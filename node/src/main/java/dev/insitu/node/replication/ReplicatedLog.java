@@ -1,6 +1,7 @@
 package dev.insitu.node.replication;
 
 import dev.insitu.node.link.LinkCounters;
+import dev.insitu.protocol.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -53,6 +54,16 @@ public interface ReplicatedLog extends AutoCloseable {
   /** The totals of this member's own connections to other locations, if it has any. */
   default LinkCounters counters() {
     return new LinkCounters();
+  }
+
+  /** The random number that the log was given at its founding, or 0 if this member has none. */
+  default long logId() {
+    return 0;
+  }
+
+  /** Whether a member stays out because its disk holds another log than this one's. */
+  default boolean knowsOfOtherLog() {
+    return false;
   }
 
   /** Why this member is out of service, if it is. */
@@ -110,6 +121,14 @@ public interface ReplicatedLog extends AutoCloseable {
      * replays that place or starts after it. The number rises with each such event.
      */
     default void onGeneration(long generation) {}
+
+    /**
+     * A site's incarnation, from the time that its log may hold batches. Such a log gives way only
+     * to one that follows an accepted loss. This call comes on any thread.
+     */
+    default Optional<Message.Incarnation> incarnation() {
+      return Optional.empty();
+    }
 
     /** Told true only once every entry of earlier leaders has been applied. */
     void onLeadership(boolean leading);

@@ -75,6 +75,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   // What the HTTP thread needs to know of the core, as of its last poll.
   private volatile boolean begun;
   private volatile Optional<byte[]> entryToAcceptLoss = Optional.empty();
+  private volatile Optional<Message.Incarnation> incarnation = Optional.empty();
   private volatile boolean startedWithEvents;
   private volatile Message.Catalog catalog = Message.Catalog.NONE;
   private volatile Map<Schema, NegativeSums> negativeSums = Map.of();
@@ -133,7 +134,14 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public void reset() {
     begun = false;
+    entryToAcceptLoss = Optional.empty();
+    incarnation = Optional.empty();
     site.reset();
+  }
+
+  @Override
+  public Optional<Message.Incarnation> incarnation() {
+    return incarnation;
   }
 
   @Override
@@ -183,6 +191,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
           site, leading, monotonicMs(), System.currentTimeMillis() - chassis.nowMs());
       chassis.log().trimBefore(site.trimIndex());
       compileSumChecks();
+      incarnation = site.incarnation();
       catalog = site.catalog();
       chassis.rulesFileCheck().compareWith(catalog);
       startedWithEvents |= !begun && site.savedEvents() > 0;
@@ -220,12 +229,15 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void forceVote(String node) {
-    Optional<byte[]> entry = entryToAcceptLoss;
+    boolean leavesOtherLog = chassis.log().knowsOfOtherLog() && chassis.log().leader().isPresent();
+    Optional<byte[]> entry =
+        entryToAcceptLoss.or(
+            () -> incarnation.filter(own -> leavesOtherLog).map(Site::entryToAcceptLoss));
     if (entry.isEmpty() || !node.equals(chassis.config().name())) {
       chassis.forceVote(node);
       return;
     }
-    LOG.warn("The operator accepts the loss of all that this site had saved");
+    LOG.warn("The operator accepts the loss of all that this site had saved and its log lacks");
     chassis
         .log()
         .append(entry.get())

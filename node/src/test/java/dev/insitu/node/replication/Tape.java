@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.protocol.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,7 @@ final class Tape implements ReplicatedLog.Replica {
   final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
   final AtomicInteger resets = new AtomicInteger();
   final AtomicInteger loads = new AtomicInteger();
+  final AtomicInteger askedForIncarnation = new AtomicInteger();
 
   /** For each generation but the first, the texts that came before it. */
   final List<List<String>> beforeGenerations = new CopyOnWriteArrayList<>();
@@ -33,6 +35,10 @@ final class Tape implements ReplicatedLog.Replica {
   volatile boolean failsToRecordRestores;
 
   volatile boolean snapshotDamaged;
+
+  /** What it says of itself as a site does. */
+  volatile Optional<Message.Incarnation> incarnation = Optional.empty();
+
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
@@ -64,6 +70,12 @@ final class Tape implements ReplicatedLog.Replica {
   @Override
   public void onGeneration(long generation) {
     beforeGenerations.add(texts());
+  }
+
+  @Override
+  public Optional<Message.Incarnation> incarnation() {
+    askedForIncarnation.incrementAndGet();
+    return incarnation;
   }
 
   @Override

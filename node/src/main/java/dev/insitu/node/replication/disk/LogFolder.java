@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
-/** A member's directory: the files in use under {@code raft}, and the latest damaged ones. */
+/** A member's directory: the files in use under {@code raft}, and those that were set aside. */
 public final class LogFolder {
   private final Path root;
 
@@ -74,6 +74,19 @@ public final class LogFolder {
     FileUtils.deleteDirectory(damaged().toFile());
     Files.move(current(), damaged());
     create();
+  }
+
+  /** Keeps all files, which are of a log that the group has left, in a folder of their own. */
+  public Path keepSuperseded() throws IOException {
+    Path parent = Files.createDirectories(root.resolve("superseded"));
+    int number = 1;
+    while (Files.exists(parent.resolve(Integer.toString(number)))) {
+      number++;
+    }
+    Path kept = Files.move(current(), parent.resolve(Integer.toString(number)));
+    sync(parent);
+    create();
+    return kept;
   }
 
   /** Copies one file to {@link #damaged}, in place of what was there. */

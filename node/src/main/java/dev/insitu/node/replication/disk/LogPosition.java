@@ -2,7 +2,7 @@ package dev.insitu.node.replication.disk;
 
 /** The term and index of an entry, ordered as Raft orders logs by their last entries. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
-  private static final int GENERATION_SHIFT = 32;
+  private static final int GENERATION_SHIFT = 44;
 
   /** The end of an empty log. Terms and indexes count from 1. */
   public static final LogPosition NONE = new LogPosition(0, 0);
@@ -18,8 +18,19 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
   }
 
   /**
-   * A term's high half. It rises only when an operator has let the group go on without entries that
-   * may have been acknowledged, so those were lost just before the first entry of a generation.
+   * Lets a term's low bits go on from the wall clock. Disks that were put back would otherwise
+   * count through the same terms again, and Raft would take the two histories for one.
+   */
+  public static long freshTerm(long term, long wallMs) {
+    long mostMs = 1L << (GENERATION_SHIFT - 1);
+    long first = generation(term) << GENERATION_SHIFT;
+    return Math.max(term, first + Math.max(0, Math.min(wallMs, mostMs)));
+  }
+
+  /**
+   * A term's high bits. This rises only when an operator has let the group go on without entries
+   * that may have been acknowledged, so those were lost just before the first entry of a
+   * generation.
    */
   public static long generation(long term) {
     return term >> GENERATION_SHIFT;

@@ -49,6 +49,7 @@ public final class LogStore implements AutoCloseable {
   private volatile LogPosition snapshot;
   private final IntactMark intactMark;
   private volatile boolean intact;
+  private volatile LogIdentity identity = LogIdentity.NONE;
   private volatile long term;
   private volatile long durableTerm;
   private volatile String vote = "";
@@ -82,6 +83,7 @@ public final class LogStore implements AutoCloseable {
             folder.current(), "the entries before " + log.firstIndex() + " are missing");
       }
       loadTerm();
+      identity = identityIn(folder);
       WriteMark.Content left = WriteMark.read(markFile());
       boolean lostEntries = left.last().compareTo(last()) > 0;
       if (lostEntries || WriteMark.wasPutBack(markFile())) {
@@ -100,13 +102,42 @@ public final class LogStore implements AutoCloseable {
 
   private void loadTerm() throws IOException {
     if (Files.exists(termFile()) || !last().equals(LogPosition.NONE)) {
-      byte[] bytes = Files.exists(termFile()) ? Files.readAllBytes(termFile()) : new byte[0];
-      LogRecord saved =
-          LogRecord.decode(bytes, 0, 0)
-              .orElseThrow(() -> new DamagedFileException(termFile(), "it holds no term"));
+      LogRecord saved = load(termFile());
       term = saved.position().term();
       durableTerm = term;
       vote = UTF_8.decode(saved.payload()).toString();
+    }
+  }
+
+  private static LogRecord load(Path file) throws IOException {
+    byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    return LogRecord.decode(bytes, 0, 0)
+        .orElseThrow(() -> new DamagedFileException(file, "it holds no sound record"));
+  }
+
+  private void save(Path file, LogRecord record) throws IOException {
+    Path next = Files.write(file.resolveSibling(file.getFileName() + ".next"), record.encode());
+    LogFolder.sync(next);
+    Files.move(next, file, ATOMIC_MOVE);
+    LogFolder.sync(folder.current());
+  }
+
+  /** Which log these files are of. They need not be open. */
+  public static LogIdentity identityIn(LogFolder folder) throws IOException {
+    Path file = identityFile(folder);
+    return Files.exists(file) ? LogIdentity.readFrom(load(file).payload()) : LogIdentity.NONE;
+  }
+
+  public LogIdentity identity() {
+    return identity;
+  }
+
+  /** Only one thread may call it. */
+  public void saveIdentity(LogIdentity later) throws IOException {
+    if (!later.equals(identity)) {
+      ByteBuffer bytes = later.writeTo(ByteBuffer.allocate(LogIdentity.BYTES)).flip();
+      save(identityFile(folder), new LogRecord(LogPosition.NONE, false, bytes));
+      identity = later;
     }
   }
 
@@ -126,10 +157,7 @@ public final class LogStore implements AutoCloseable {
         new LogRecord(new LogPosition(term, 0), false, ByteBuffer.wrap(vote.getBytes(UTF_8)));
     return change(
         () -> {
-          Path next = Files.write(folder.current().resolve("term.next"), record.encode());
-          LogFolder.sync(next);
-          Files.move(next, termFile(), ATOMIC_MOVE);
-          LogFolder.sync(folder.current());
+          save(termFile(), record);
           durableTerm = newTerm;
         });
   }
@@ -254,6 +282,10 @@ public final class LogStore implements AutoCloseable {
 
   private Path termFile() {
     return folder.current().resolve("term");
+  }
+
+  private static Path identityFile(LogFolder folder) {
+    return folder.current().resolve("identity");
   }
 
   private Path markFile() {

@@ -40,6 +40,7 @@ public final class ElectionMonitor {
   private record Contact(String leader, long term, long atMs) {}
 
   public final RestoreDetector restores;
+  public final IdentityCheck identities;
   private final LogSettings settings;
   private final LogStore store;
   private final Peers peers;
@@ -71,6 +72,7 @@ public final class ElectionMonitor {
     this.replicaProgress = replicaProgress;
     this.disk = new StallDetector(settings.profile().stallLimitMs);
     this.restores = new RestoreDetector(settings.majority(), store.isIntact(), store.last());
+    this.identities = new IdentityCheck(settings, store, () -> status(false));
     this.poll = new StatusPoll(settings.others(), clock);
     this.succession =
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
@@ -94,13 +96,13 @@ public final class ElectionMonitor {
       poll.ask(this::askStatus, nowMs);
     }
     long sinceMs = freshSinceMs();
-    Map<String, MemberStatus> answers = poll.answersSince(sinceMs);
-    if (!gate.isOpen()) {
+    Map<String, MemberStatus> answers = answersSince(sinceMs);
+    if (!gate.isOpen() && store.identity().id() != 0) {
       // A leader that has crashed may have committed an entry, which it never wrote itself, after
       // its follower answered. So all answers must be newer than the last restart of any member.
       long settledMs = Math.max(sinceMs, poll.newestRunMetAtMs() + 1);
       boolean allReachable = poll.awaitedSince(settledMs).isEmpty();
-      Collection<MemberStatus> settled = poll.answersSince(settledMs).values();
+      Collection<MemberStatus> settled = answersSince(settledMs).values();
       gate.learn(status(false), settled, settledMs);
       // The mark comes before any vote, so that no crash can skip the record of the loss.
       if (allReachable && gate.mayCarryOutOverride(settled) && store.markAsForced()) {
@@ -117,6 +119,12 @@ public final class ElectionMonitor {
       voted();
     }
     return OptionalLong.of(Math.max(term, store.term()));
+  }
+
+  private Map<String, MemberStatus> answersSince(long sinceMs) {
+    Map<String, MemberStatus> answers = poll.answersSince(sinceMs);
+    answers.replaceAll((name, answer) -> answer.seenFrom(store.identity()));
+    return answers;
   }
 
   private long freshSinceMs() {
@@ -151,7 +159,9 @@ public final class ElectionMonitor {
     return status(witness(caller, MemberStatus.decode(callersStatus))).encode();
   }
 
-  private boolean witness(String member, MemberStatus status) {
+  private boolean witness(String member, MemberStatus told) {
+    identities.meet(member, told);
+    MemberStatus status = told.seenFrom(store.identity());
     restores.meet(member, status);
     return gate.witness(member, status);
   }
@@ -168,7 +178,8 @@ public final class ElectionMonitor {
         gate.isOpen(),
         role != Role.NOT_STARTED && gate.admitsSomeCandidate(),
         role == Role.FOLLOWER && mayStand(store.last()),
-        store.laterRuns);
+        store.laterRuns,
+        store.identity());
   }
 
   public void heardLeader(String leader, long term) {
@@ -223,13 +234,13 @@ public final class ElectionMonitor {
 
   /** The other members that do not answer. It is known only while there is no leader. */
   public List<String> unreachable() {
-    Map<String, MemberStatus> answers = poll.answersSince(freshSinceMs());
+    Map<String, MemberStatus> answers = answersSince(freshSinceMs());
     return settings.others().stream().filter(name -> !answers.containsKey(name)).toList();
   }
 
   /** The members without an intact disk, if they are so many that they wait for the operator. */
   public List<String> withLostDisks() {
-    Map<String, MemberStatus> statuses = new TreeMap<>(poll.answersSince(freshSinceMs()));
+    Map<String, MemberStatus> statuses = new TreeMap<>(answersSince(freshSinceMs()));
     if (!gate.needsOperator(status(false), statuses.values())) {
       return List.of();
     }
@@ -240,7 +251,7 @@ public final class ElectionMonitor {
 
   /** The other members that answer, but that their gates keep from voting. */
   public List<String> gated() {
-    return poll.answersSince(freshSinceMs()).entrySet().stream()
+    return answersSince(freshSinceMs()).entrySet().stream()
         .filter(answer -> !answer.getValue().votes())
         .map(Map.Entry::getKey)
         .sorted()

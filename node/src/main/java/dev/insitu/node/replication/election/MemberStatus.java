@@ -1,7 +1,9 @@
 package dev.insitu.node.replication.election;
 
+import dev.insitu.node.replication.disk.LogIdentity;
 import dev.insitu.node.replication.disk.LogPosition;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * What two members tell each other when one has just started, or misses the leader.
@@ -18,6 +20,7 @@ import java.nio.ByteBuffer;
  * @param votes whether its gate would let some candidate through
  * @param stands whether it could be a candidate itself
  * @param laterRuns how many runs have opened its files since {@code previousRun}, this one included
+ * @param log the log that its files are of
  */
 public record MemberStatus(
     long term,
@@ -30,8 +33,9 @@ public record MemberStatus(
     boolean caughtUp,
     boolean votes,
     boolean stands,
-    int laterRuns) {
-  private static final int BYTES = 6 * Long.BYTES + 5 + Integer.BYTES;
+    int laterRuns,
+    LogIdentity log) {
+  private static final int BYTES = 6 * Long.BYTES + 5 + Integer.BYTES + LogIdentity.BYTES;
 
   MemberStatus(
       long term,
@@ -44,7 +48,26 @@ public record MemberStatus(
       boolean caughtUp,
       boolean votes,
       boolean stands) {
-    this(term, lastEntry, silentMs, run, previousRun, vouches, intact, caughtUp, votes, stands, 1);
+    this(
+        term,
+        lastEntry,
+        silentMs,
+        run,
+        previousRun,
+        vouches,
+        intact,
+        caughtUp,
+        votes,
+        stands,
+        1,
+        LogIdentity.NONE);
+  }
+
+  /** To the members of this log, a disk with another log is as good as an empty one. */
+  MemberStatus seenFrom(LogIdentity own) {
+    return log.isOtherThan(own)
+        ? new MemberStatus(0, LogPosition.NONE, 0, run, 0, false, false, false, false, false)
+        : this;
   }
 
   byte[] encode() {
@@ -53,12 +76,12 @@ public record MemberStatus(
     bytes.putLong(run).putLong(previousRun);
     bytes.put(flag(vouches)).put(flag(intact));
     bytes.put(flag(caughtUp)).put(flag(votes)).put(flag(stands));
-    return bytes.putInt(laterRuns).array();
+    return log.writeTo(bytes.putInt(laterRuns)).array();
   }
 
-  /** Ignores further bytes, so that a later release can add fields at the end. */
+  /** Ignores further bytes and takes missing ones for 0, so that fields can be added at the end. */
   public static MemberStatus decode(byte[] encoded) {
-    ByteBuffer bytes = ByteBuffer.wrap(encoded);
+    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(encoded, BYTES));
     return new MemberStatus(
         bytes.getLong(),
         new LogPosition(bytes.getLong(), bytes.getLong()),
@@ -70,7 +93,8 @@ public record MemberStatus(
         bytes.get() != 0,
         bytes.get() != 0,
         bytes.get() != 0,
-        bytes.getInt());
+        bytes.getInt(),
+        LogIdentity.readFrom(bytes));
   }
 
   private static byte flag(boolean value) {

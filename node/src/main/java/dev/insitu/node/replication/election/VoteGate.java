@@ -152,6 +152,10 @@ public class VoteGate {
     overridden = true;
   }
 
+  public synchronized boolean isOverridden() {
+    return overridden;
+  }
+
   /** Whether an override has taken effect. */
   public synchronized boolean isForced() {
     return forced;

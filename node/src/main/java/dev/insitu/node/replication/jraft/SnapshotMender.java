@@ -8,6 +8,7 @@ import dev.insitu.node.Folders;
 import dev.insitu.node.link.LinkCounters;
 import dev.insitu.node.replication.LogSettings;
 import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.node.replication.disk.SegmentedLog;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
@@ -85,6 +86,7 @@ public final class SnapshotMender {
       throws IOException, InterruptedException {
     try (Peers peers =
         new Peers(settings, ForkJoinPool.commonPool(), CompactFrameCodec::new, counters)) {
+      peers.setLogId(LogStore.identityIn(folder).id());
       peers.open((caller, call, body) -> Peers.refuse("this member's snapshot is damaged"));
       while (!stopping.await(RETRY_MS, TimeUnit.MILLISECONDS)) {
         for (String other : settings.others()) {

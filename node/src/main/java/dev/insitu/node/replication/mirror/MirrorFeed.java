@@ -97,7 +97,11 @@ public final class MirrorFeed implements Mirroring {
   }
 
   private void follow(String mirror, Follower follower, Message.Follow follow) {
-    if (follow.rewind() || !follower.matched || follow.applied() > follower.sentIndex) {
+    if (follow.rewind()
+        || !follower.matched
+        || follow.applied() > follower.sentIndex
+        || (follow.applied() >= tail.firstIndex()
+            && !tail.has(follow.applied(), follow.checksum()))) {
       match(follower, follow);
     }
     follower.unacknowledged.removeIf(index -> index <= follow.applied());

@@ -34,6 +34,9 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   private long followedMs = Time.MIN_TIME;
   private boolean rewind = true;
 
+  /** Until a voter has answered, it may be feeding the disk that this node last ran on. */
+  private boolean checked;
+
   // The voter had this entry at this time, so the mirror is level as of then once it has it too.
   private long targetIndex;
   private long targetMs = Time.MIN_TIME;
@@ -100,7 +103,7 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   }
 
   private void take(Message.Entries entries) {
-    if (entries.after() > tail.lastIndex()) {
+    if (!checked || entries.after() > tail.lastIndex()) {
       rewind = true;
       return;
     }
@@ -113,6 +116,7 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   }
 
   private void take(Message.VoterStatus status) {
+    checked |= status.sent() != Message.VoterStatus.UNMATCHED;
     voterTrouble = status.trouble();
     rewind |= status.sent() > tail.lastIndex();
     calls.failUpTo(status.finishedCall());

@@ -18,7 +18,9 @@ public enum Call {
   FORWARD,
   /** Fetches a committed entry, to repair a damaged copy. */
   READ_ENTRY,
-  /** Tells the caller's log formats. It is the first call on a connection, and may be repeated. */
+  /**
+   * Tells the caller's log and formats. It is the first call on a connection, and may be repeated.
+   */
   HELLO,
   /** Fetches a part of a snapshot, to replace a damaged one. */
   READ_SNAPSHOT;

@@ -13,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -22,12 +23,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One end of a TLS connection that carries calls and their answers. */
 final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   /** An answer may take this much longer than the round trip before it is overdue. */
   private static final long ANSWER_SLACK_MS = 50;
 
+  private static final int FORMATS_BYTES = Peers.FORMATS.encode().length;
   private static final Call[] CALLS = Call.values();
 
   private final Channel channel;
@@ -36,9 +39,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private final BiPredicate<String, PeerConnection> admits;
   private final Map<Integer, CompletableFuture<byte[]>> pending = new ConcurrentHashMap<>();
   private final Consumer<String> onMismatch;
+  private final LongSupplier logId;
   private final AtomicInteger numbers = new AtomicInteger();
 
   private volatile String peer = "";
+  private volatile long peerLogId;
   private volatile boolean ready;
   private volatile int commonFormat = Peers.FORMATS.oldest();
   private volatile long waitingSinceNanos = System.nanoTime();
@@ -56,7 +61,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
       Framing framing,
       Peers.Service service,
       BiPredicate<String, PeerConnection> admits,
-      Consumer<String> onMismatch) {
+      Consumer<String> onMismatch,
+      LongSupplier logId) {
+    this.logId = logId;
     this.onMismatch = onMismatch;
     this.channel = channel;
     this.service = service;
@@ -76,7 +83,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void hello() {
-    greeting = call(Call.HELLO, Peers.FORMATS.encode());
+    ByteBuffer body = ByteBuffer.allocate(FORMATS_BYTES + Long.BYTES).put(Peers.FORMATS.encode());
+    greeting = call(Call.HELLO, body.putLong(logId.getAsLong()).array());
   }
 
   private void onHello(int number, VersionRange theirs) {
@@ -181,6 +189,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     int number = frame.number();
     byte[] body = frame.body();
     if (type == Call.HELLO.ordinal()) {
+      peerLogId = ByteBuffer.wrap(body).getLong(FORMATS_BYTES);
       onHello(number, VersionRange.decode(body));
       return;
     } else if (frame.isCall()) {
@@ -196,10 +205,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void serve(int type, int number, byte[] body) {
-    CompletableFuture<byte[]> answer =
-        type < CALLS.length
-            ? service.serve(peer, CALLS[type], body)
-            : CompletableFuture.failedFuture(new IOException("this release has no such call"));
+    CompletableFuture<byte[]> answer = answerTo(type, body);
     boolean routine = type < CALLS.length && CALLS[type].isRoutine();
     answer.whenComplete(
         (result, failure) -> {
@@ -211,6 +217,16 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
             send(new Frame(Frame.REFUSAL, number, reason), false);
           }
         });
+  }
+
+  /** A member that names no log has not started Raft, and so asks for nothing but statuses. */
+  private CompletableFuture<byte[]> answerTo(int type, byte[] body) {
+    if (type >= CALLS.length) {
+      return Peers.refuse("this release has no such call");
+    } else if (CALLS[type] != Call.STATUS && peerLogId != 0 && peerLogId != logId.getAsLong()) {
+      return Peers.refuse("this member has another log");
+    }
+    return service.serve(peer, CALLS[type], body);
   }
 
   @Override

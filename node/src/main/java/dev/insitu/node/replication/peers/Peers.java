@@ -62,6 +62,7 @@ public final class Peers implements AutoCloseable {
   private final Set<String> complaints = ConcurrentHashMap.newKeySet();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
   private Optional<Channel> listener = Optional.empty();
+  private volatile long logId;
   private volatile Service service = (caller, call, body) -> refuse("it is starting");
 
   /**
@@ -113,8 +114,28 @@ public final class Peers implements AutoCloseable {
     // The caller may have restarted. If its machine lost power, only using our own connection to
     // it shows that the connection is dead.
     keepConnected(name);
-    call(name, Call.HELLO, FORMATS.encode());
+    greet(name);
     return true;
+  }
+
+  private void greet(String name) {
+    Dialled dialled = outgoing.get(name);
+    if (dialled != null && dialled.connection().isReady()) {
+      dialled.connection().hello();
+    }
+  }
+
+  /** Names this member's log ahead of all later calls. Those of another log are refused. */
+  public void setLogId(long id) {
+    if (id != logId) {
+      Runnable tell =
+          () -> {
+            logId = id;
+            settings.others().forEach(this::greet);
+            incoming.values().forEach(PeerConnection::hello);
+          };
+      thread.submit(tell).syncUninterruptibly();
+    }
   }
 
   private void keepConnected(String name) {
@@ -165,7 +186,8 @@ public final class Peers implements AutoCloseable {
                     : new PlainFraming(channel),
                 service,
                 admits,
-                Peers.this::complain);
+                Peers.this::complain,
+                () -> logId);
         channel.pipeline().addLast(connection);
         made.accept(connection);
       }

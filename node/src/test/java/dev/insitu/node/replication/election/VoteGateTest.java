@@ -2,6 +2,7 @@ package dev.insitu.node.replication.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.node.replication.disk.LogIdentity;
 import dev.insitu.node.replication.disk.LogPosition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,8 @@ class VoteGateTest {
   }
 
   private static MemberStatus laterRun(long run, int laterRuns) {
-    return new MemberStatus(3, SHORT, 0, run, 11, false, true, true, true, true, laterRuns);
+    return new MemberStatus(
+        3, SHORT, 0, run, 11, false, true, true, true, true, laterRuns, LogIdentity.NONE);
   }
 
   @Test

@@ -194,6 +194,21 @@ class MirrorLogTest {
   }
 
   @Test
+  void aMirrorThatRestartsOnADiskOfAnotherLogIsNotFedWhereItsLastRunLeftOff() {
+    commit(5, 1);
+    group.mirrored = new ListReplica();
+    IntStream.range(0, 7).forEach(i -> group.mirrored.add("other " + i));
+    group.restartMirror(true);
+    group.lossShare = 1;
+    group.pass(10);
+    group.lossShare = 0;
+    IntStream.range(0, 5).forEach(i -> group.committed.add("later " + i));
+    awaitService();
+
+    assertThat(group.mirrored.entries).isEqualTo(group.committed);
+  }
+
+  @Test
   void aChangeOfVoterFailsCallsAtOnceAndInterruptsNoService() {
     group.lossShare = 1;
     CompletableFuture<byte[]> lost = group.mirror.append(new byte[] {1});

@@ -1,0 +1,38 @@
+# Two histories of one log
+
+## How it showed
+
+A site started once without its volumes. The operator put the disks back one by one, as `/ready` advised, and the site then served 30 of 90 acknowledged events, with no `gap`.
+Coordinators were restored on empty disks, and one returned with its earlier disk. It was ready, and served other records than its peers.
+
+## Cause
+
+Raft takes two entries with the same term and index for the same. A log that is founded anew, or goes on from copies, counts through the same terms again, so the leader's entries were appended to another history.
+
+## Fix
+
+**Each log has an id.** Once all members have answered that they have none, the first by name draws one, and the others take it before Raft starts. Every connection names it, and a
+member refuses Raft's calls from another log. In the vote gate a member with another log counts as an empty disk. `LogChoice` decides who gives way:
+
+| the member's log | it gives way to |
+| --- | --- |
+| a site's, which has had streams from the coordinators and so may hold batches | only a log in which an operator has since accepted a loss |
+| a site's, which never had any | any log that has |
+| any other, such as the coordinators' | the log that serves, or else the one on most disks |
+
+So when the first of a site's real disks returns, the two members of the empty log give it up, and the site waits as it does for any two lost disks. `force-vote` would then go on from the real disk.
+A member that gives way moves its files to `log/superseded/`, and never deletes them. Voters that have met another log as they started record a restore.
+
+**Terms go on from the wall clock** whenever a group starts and none of its members is running. Copies of one log have the same id, but now never write different entries in the same term, and Raft cuts off what differs.
+It can't take back a snapshot, so the members also note the term of each restore. One that returns with a snapshot and no later entry gives way.
+
+**A mirror** already showed a checksum of its last entry, but only in its first message. If that was lost after a quick restart, the voter fed it where its last run had left off. The voter now checks every message, and the mirror takes nothing before an answer.
+
+## Test
+
+`TwoLogsTest`, and `MirrorLogTest.aMirrorThatRestartsOnADiskOfAnotherLogIsNotFedWhereItsLastRunLeftOff`. The Spin model has only one log.
+
+## Cost
+
+A new file, `log/raft/identity`, 25 more bytes in a status and 8 in a greeting. Founding a log takes one more exchange. `insitu_log_term` jumps at each cold start, and a generation now has 2^44 terms.
+Superseded logs take up the disk until an operator deletes them. A voter whose Raft was already running on a log that must give way stops its process, and rejoins when it is started again.

@@ -1,0 +1,95 @@
+package dev.insitu.node.replication.election;
+
+import dev.insitu.node.replication.LogSettings;
+import dev.insitu.node.replication.Uptime;
+import dev.insitu.node.replication.disk.LogIdentity;
+import dev.insitu.node.replication.disk.LogPosition;
+import dev.insitu.node.replication.disk.LogStore;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Keeps track of the log that each member has, and puts the {@link LogChoice} to this one. It also
+ * counts the statuses that come with others' questions, since a member with a leader asks nobody.
+ * Safe for concurrent use.
+ */
+public final class IdentityCheck {
+  private record Heard(MemberStatus status, long atMs) {}
+
+  private final LogSettings settings;
+  private final LogStore store;
+  private final Supplier<MemberStatus> own;
+  private final Uptime clock = new Uptime();
+  private final Map<String, Heard> heard = new HashMap<>();
+  private volatile boolean metOtherLog;
+
+  IdentityCheck(LogSettings settings, LogStore store, Supplier<MemberStatus> own) {
+    this.settings = settings;
+    this.store = store;
+    this.own = own;
+  }
+
+  synchronized void meet(String member, MemberStatus status) {
+    heard.put(member, new Heard(status, clock.nowMs()));
+    if (status.log().isOtherThan(store.identity())) {
+      metOtherLog |= !status.lastEntry().equals(LogPosition.NONE);
+    }
+  }
+
+  /**
+   * What this member should store. If nobody has a log, the member whose name comes first founds
+   * one once all have answered, or any member that the operator has let go on without them.
+   */
+  public LogIdentity identity(boolean overridden) {
+    Map<String, MemberStatus> others = recent();
+    LogIdentity known = choice(others).identity();
+    boolean founds =
+        others.size() == settings.others().size()
+            ? others.keySet().stream().allMatch(name -> settings.self().compareTo(name) < 0)
+            : overridden && others.size() >= settings.majority() - 1;
+    return known.id() == 0 && founds ? LogIdentity.of(new SecureRandom().nextLong() | 1) : known;
+  }
+
+  /** Whether this member's files must be set aside. It is asked before Raft starts, and after. */
+  public boolean mustGiveWay(boolean started) {
+    LogChoice choice = choice(recent());
+    return choice.mustGiveWay()
+        || (!started && !store.snapshot().equals(LogPosition.NONE) && choice.mayHaveDiverged());
+  }
+
+  /** The members in contact whose disks hold another log than this one's. */
+  public List<String> withOtherLogs() {
+    Map<String, MemberStatus> others = recent();
+    others.values().removeIf(status -> !status.log().isOtherThan(store.identity()));
+    return List.copyOf(others.keySet());
+  }
+
+  /** Whether some member has shown entries of another log, which may have been the later one. */
+  public boolean hasMetOtherLog() {
+    return metOtherLog;
+  }
+
+  /** Whether another member of this log has started Raft. */
+  public boolean isGroupRunning() {
+    return recent().values().stream().anyMatch(it -> it.seenFrom(store.identity()).votes());
+  }
+
+  private LogChoice choice(Map<String, MemberStatus> others) {
+    return new LogChoice(own.get(), others.values(), settings.members().size());
+  }
+
+  private synchronized Map<String, MemberStatus> recent() {
+    Map<String, MemberStatus> statuses = new TreeMap<>();
+    heard.forEach(
+        (name, last) -> {
+          if (clock.nowMs() - last.atMs() < LogSettings.ELECTION_TIMEOUT_MS) {
+            statuses.put(name, last.status());
+          }
+        });
+    return statuses;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.insitu.node.replication.election;
+
+import dev.insitu.node.replication.disk.LogIdentity;
+import dev.insitu.node.replication.disk.LogPosition;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Decides which log a member belongs to, when the disks of its group hold different ones. That
+ * happens once a group has started on empty disks, and a disk from before comes back.
+ *
+ * <p>A site's log that may hold batches gives way only to one for which an operator has since
+ * accepted their loss. Among other logs the one that serves wins, and then the one on most disks.
+ *
+ * @param others the latest statuses of the other members that are in contact
+ * @param members the size of the group
+ */
+record LogChoice(MemberStatus own, Collection<MemberStatus> others, int members) {
+  private record Candidate(LogIdentity log, long serving, long holders) {}
+
+  private static final Comparator<Candidate> RANK =
+      Comparator.<Candidate, Boolean>comparing(it -> it.log().isUsed())
+          .thenComparingLong(it -> it.log().followsLoss() ? it.log().usedSinceMs() : 0)
+          .thenComparingLong(Candidate::serving)
+          .thenComparingLong(Candidate::holders)
+          .thenComparingLong(it -> it.log().id());
+
+  /** This member's log as all its members know it, or the one to join if it has none. */
+  LogIdentity identity() {
+    return own.log().id() == 0 ? best().log() : candidate(own.log()).log();
+  }
+
+  /** Whether this member must set its log aside, and join another with an empty disk. */
+  boolean mustGiveWay() {
+    Candidate best = best();
+    LogIdentity log = identity();
+    boolean settled = others.size() == members - 1 || best.holders() > members / 2;
+    return best.log().isOtherThan(log)
+        && (best.log().supersedes(log) || (!log.isUsed() && settled));
+  }
+
+  /**
+   * Whether this member's log is from before a restore, after which the others have gone on without
+   * it, or from a history whose terms they have never had. Raft can cut off the entries that the
+   * others lack, but it can't take back a snapshot.
+   */
+  boolean mayHaveDiverged() {
+    long term = own.lastEntry().term();
+    long restoredTerm = identity().restoredTerm();
+    List<MemberStatus> same =
+        others.stream().filter(it -> it.log().id() == own.log().id()).toList();
+    return (term <= restoredTerm
+            && same.stream().anyMatch(it -> it.lastEntry().term() > restoredTerm))
+        || same.stream().filter(it -> it.caughtUp() && it.term() < term).count() > members / 2;
+  }
+
+  private Candidate best() {
+    return all()
+        .map(MemberStatus::log)
+        .filter(log -> log.id() != 0)
+        .map(this::candidate)
+        .max(RANK)
+        .orElse(new Candidate(LogIdentity.NONE, 0, 0));
+  }
+
+  private Candidate candidate(LogIdentity log) {
+    List<MemberStatus> same = all().filter(it -> it.log().id() == log.id()).toList();
+    return new Candidate(
+        same.stream().map(MemberStatus::log).reduce(log, LogIdentity::and),
+        same.stream().filter(MemberStatus::caughtUp).count(),
+        same.stream().filter(it -> !it.lastEntry().equals(LogPosition.NONE)).count());
+  }
+
+  private Stream<MemberStatus> all() {
+    return Stream.concat(Stream.of(own), others.stream());
+  }
+}

@@ -1,0 +1,124 @@
+package dev.insitu.node.replication;
+
+import static dev.insitu.node.replication.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.election.VoteGate;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Time;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group goes on from empty or old disks, and then a disk from before comes back. */
+class TwoLogsTest {
+  @TempDir Path root;
+
+  @Test
+  void aLogThatWasNeverUsedGivesWayToTheDisksThatArePutBack() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      List<String> saved = saveAndStartWithoutVolumes(group);
+      group.writeSeries("m0", "no batch", 10, 100);
+
+      putBack(group, "m0");
+      group.awaitLostDisks(List.of("m1", "m2"));
+      putBack(group, "m1");
+      group.assertAllHold(saved);
+      assertThat(group.tape("m2").texts()).doesNotContain("no batch9");
+    }
+  }
+
+  @Test
+  void aUsedLogGivesWayOnlyOnceItsLossIsAccepted() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      List<String> saved = saveAndStartWithoutVolumes(group);
+      use(group, new Message.Incarnation(2, Time.MAX_TIME));
+      List<String> later = group.writeSeries("m0", "later", 10, 100);
+
+      putBack(group, "m0");
+      await(
+          "the reason", () -> group.log("m0").unavailability().orElse("").contains("another log"));
+      group.write("m1", "meanwhile");
+      assertThat(group.tape("m0").texts()).isEmpty();
+      await("the others to know", () -> group.log("m1").knowsOfOtherLog());
+
+      group.tape("m1").incarnation = Optional.of(new Message.Incarnation(3, 0));
+      group.assertAllHold(later);
+      assertThat(group.tape("m0").texts()).doesNotContainAnyElementsOf(saved);
+      assertThat(root.resolve("m0/superseded/1/segment-000000000000000001")).isNotEmptyFile();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterWithADiskFromBeforeARestoreGetsTheLogOfTheOthers(boolean fromCopies) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.gates = members -> new VoteGate(members, true);
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "early", 1, 100));
+      group.stopAll();
+      for (String name : group.names) {
+        group.copyDisk(name, name + ".copy");
+      }
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "lost", 5, 100));
+      LogFolder files = new LogFolder(root.resolve("m2"));
+      await(
+          "a snapshot",
+          () -> {
+            group.log("m2").snapshot();
+            return LogFolder.list(files.snapshots()).toString().contains("snapshot_");
+          });
+      unplugAll(group);
+      for (String name : fromCopies ? group.names : List.<String>of()) {
+        group.copyDisk(name + ".copy", name);
+      }
+      group.startAll();
+      List<String> later = group.writeSeries("m0", "later", 20, 100);
+
+      putBack(group, "m2");
+      group.assertAllHold(later);
+      assertThat(group.tape("m2").texts()).isEqualTo(group.tape("m0").texts());
+    }
+  }
+
+  private List<String> saveAndStartWithoutVolumes(Group group) throws Exception {
+    group.startAll();
+    use(group, new Message.Incarnation(1, Time.MAX_TIME));
+    List<String> saved = group.writeSeries("m0", "saved", 5, 100);
+    group.assertAllHold(saved);
+    unplugAll(group);
+    group.startAll();
+    return saved;
+  }
+
+  private void use(Group group, Message.Incarnation incarnation) throws Exception {
+    for (String name : group.names) {
+      Tape tape = group.tape(name);
+      tape.incarnation = Optional.of(incarnation);
+      int asked = tape.askedForIncarnation.get();
+      await(name + " to note it", () -> tape.askedForIncarnation.get() > asked + 1);
+    }
+  }
+
+  private void unplugAll(Group group) throws IOException {
+    group.stopAll();
+    for (String name : group.names) {
+      Files.move(root.resolve(name), root.resolve(name + ".volume"));
+    }
+  }
+
+  private void putBack(Group group, String name) throws IOException {
+    group.stop(name);
+    group.wipeDisk(name);
+    Files.move(root.resolve(name + ".volume"), root.resolve(name));
+    group.start(name);
+  }
+}
