@@ -1,9 +1,11 @@
 package dev.insitu.protocol;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -142,7 +144,12 @@ public sealed interface Command {
   record Register(String site, Message.Incarnation incarnation, long atMs) implements Command {}
 
   /** An event of an unreachable site that keeps some of a key's windows pending. */
-  record Known(int lane, String key, Event event, Projection columns) implements Command {}
+  record Known(int lane, String key, Event event, Projection columns) implements Command {
+    @Override
+    public int hashCode() {
+      return Objects.hash(lane, KeyedHash.of(key), event, columns);
+    }
+  }
 
   /**
    * Where the next owner of some shards starts. Every window that is undecided belongs to a listed

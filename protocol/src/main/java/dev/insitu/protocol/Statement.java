@@ -1,7 +1,9 @@
 package dev.insitu.protocol;
 
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Value;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,11 @@ public sealed interface Statement {
     /** An event's first push, with the columns that have values. */
     public Push(int lane, String key, long timeMs, long savedBeat, long seq, List<Value> values) {
       this(lane, key, timeMs, savedBeat, seq, values, Projection.of(values), null);
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(lane, KeyedHash.of(key), KeyedHash.of(timeMs), savedBeat, seq, values);
     }
   }
 

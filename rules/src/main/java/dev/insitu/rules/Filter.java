@@ -1,7 +1,7 @@
 package dev.insitu.rules;
 
 import dev.insitu.rules.filters.Filters;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ public interface Filter {
   /** What these relevant events of one site weigh together. */
   default double weight(List<Event> events) {
     double alone = 0;
-    Map<Object, Double> groups = new HashMap<>();
+    Map<Object, Double> groups = new LinkedHashMap<>();
     for (Event event : events) {
       Object group = group(event);
       if (group == null) {

@@ -144,7 +144,7 @@ final class EntryCodec {
   }
 
   private static Charge readCharge(ByteReader in) {
-    return new Charge((int) in.readSignedLong(), new Load(in.readVarLong(), in.readVarLong()));
+    return new Charge(in.readSignedLong(), new Load(in.readVarLong(), in.readVarLong()));
   }
 
   private static void writeNote(ByteWriter out, Note note) {

@@ -4,6 +4,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.RowLayout;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -52,6 +53,11 @@ final class EventStore {
   private record IdempotencyKey(long high, long low) {
     IdempotencyKey(Batch.Identity identity) {
       this(identity.keyHigh(), identity.keyLow());
+    }
+
+    @Override
+    public int hashCode() {
+      return (int) KeyedHash.of(high ^ low);
     }
   }
 

@@ -5,9 +5,9 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
-import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
-import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tells which keys of a lane flood this site. The new events of such a key stay here until they are
@@ -28,7 +28,7 @@ final class FloodingKeys {
   private final boolean enabled;
 
   /** The instant at which each bucket will be empty. */
-  private final Object2DoubleMap<String> emptyAtMs = new Object2DoubleOpenHashMap<>();
+  private final Map<String, Double> emptyAtMs = new HashMap<>();
 
   private long nowMs;
 
@@ -78,7 +78,7 @@ final class FloodingKeys {
 
   void advanceTo(long laterMs) {
     nowMs = laterMs;
-    emptyAtMs.values().removeIf((double atMs) -> atMs <= nowMs);
+    emptyAtMs.values().removeIf(atMs -> atMs <= nowMs);
   }
 
   private void add(String key) {
@@ -88,6 +88,6 @@ final class FloodingKeys {
   private double level(String key) {
     return emptyAtMs.isEmpty()
         ? 0
-        : Math.max(0, emptyAtMs.getOrDefault(key, nowMs) - nowMs) * burst / LEAK_MS;
+        : Math.max(0, emptyAtMs.getOrDefault(key, (double) nowMs) - nowMs) * burst / LEAK_MS;
   }
 }

@@ -5,9 +5,11 @@ import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.KeyedHash;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +37,19 @@ final class KeyHistories {
   /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
   static final int SLOTS_PER_BUCKET = 4096;
 
+  private static final Hash.Strategy<String> KEYED =
+      new Hash.Strategy<>() {
+        @Override
+        public int hashCode(String key) {
+          return (int) KeyedHash.of(key);
+        }
+
+        @Override
+        public boolean equals(@Nullable String one, @Nullable String other) {
+          return Objects.equals(one, other);
+        }
+      };
+
   /** Knowing when its keys were last mentioned lets a scan for mentions pass over most buckets. */
   private static final class Bucket {
     final List<KeyHistory> histories = new ArrayList<>(2);
@@ -42,7 +57,7 @@ final class KeyHistories {
   }
 
   private final EventStore store;
-  private final Map<String, KeyHistory> histories = new Object2ObjectOpenHashMap<>();
+  private final Map<String, KeyHistory> histories = new Object2ObjectOpenCustomHashMap<>(KEYED);
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();

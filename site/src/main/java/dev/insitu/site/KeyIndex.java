@@ -1,7 +1,7 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Time;
-import it.unimi.dsi.fastutil.HashCommon;
+import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ final class KeyIndex {
   /** Events must come in the order of their numbers. */
   void add(String key, SavedEvent saved, double weight) {
     tableFor(saved).cover(saved.seq(), saved.event().time());
-    hashes[unlinked] = hash(key);
+    hashes[unlinked] = KeyedHash.of(key);
     seqs[unlinked] = saved.seq();
     weights[unlinked] = weight;
     if (++unlinked == MOST_UNLINKED) {
@@ -99,7 +99,7 @@ final class KeyIndex {
 
   Weight weightAround(String key, long timeMs, long withinMs) {
     link();
-    long hash = hash(key);
+    long hash = KeyedHash.of(key);
     double total = 0;
     long firstSeq = Long.MAX_VALUE;
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= timeMs - withinMs; i--) {
@@ -112,7 +112,7 @@ final class KeyIndex {
   /** The numbers of the key's events from an instant on, among others: so many of the highest. */
   LongList newest(String key, long fromMs, int most) {
     link();
-    long hash = hash(key);
+    long hash = KeyedHash.of(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
       tables.get(i).collect(hash, 0, most, found);
@@ -123,7 +123,7 @@ final class KeyIndex {
   /** The numbers of all the key's events in a range, among others, the highest first. */
   LongList numbered(String key, long fromSeq, long untilSeq) {
     link();
-    long hash = hash(key);
+    long hash = KeyedHash.of(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).lastSeq >= fromSeq; i--) {
       if (tables.get(i).firstSeq < untilSeq) {
@@ -209,9 +209,5 @@ final class KeyIndex {
     tables.add(table);
     tableEnded = false;
     return table;
-  }
-
-  private static long hash(String key) {
-    return HashCommon.murmurHash3((long) key.hashCode());
   }
 }

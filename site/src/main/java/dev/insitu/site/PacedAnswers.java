@@ -5,11 +5,13 @@ import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,12 @@ final class PacedAnswers {
    */
   record Slice(Request.Pull pull, List<SavedEvent> events, long fromMs, long untilMs) {}
 
-  private record Subject(int lane, String key, int rule) {}
+  private record Subject(int lane, String key, int rule) {
+    @Override
+    public int hashCode() {
+      return Objects.hash(lane, KeyedHash.of(key), rule);
+    }
+  }
 
   private static final class Transfer {
     final RuleState rule;

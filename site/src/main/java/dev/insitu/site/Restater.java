@@ -3,6 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
+import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -28,7 +29,12 @@ final class Restater {
   /** Further scans are dropped, and their senders ask again. */
   private static final int MOST_SCANS = 1024;
 
-  private record LaneKey(int lane, String key) {}
+  private record LaneKey(int lane, String key) {
+    @Override
+    public int hashCode() {
+      return 31 * lane + (int) KeyedHash.of(key);
+    }
+  }
 
   private final SiteState state;
   private final Map<LaneKey, Request.Fetch> fetches = new LinkedHashMap<>();

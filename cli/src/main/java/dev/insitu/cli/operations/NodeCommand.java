@@ -4,9 +4,11 @@ import dev.insitu.node.Node;
 import dev.insitu.node.Redactor;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.RuleException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -31,10 +33,18 @@ public final class NodeCommand implements Callable<Integer> {
   /** A node survives being killed at any moment, so a signal needs no orderly way out. */
   @Override
   public Integer call() throws IOException {
+    drawHashSecret();
     NodeConfig config = NodeConfig.read(file);
     System.setErr(Redactor.around(System.err, config.secrets()));
     start(config).end().join();
     return 0;
+  }
+
+  private static void drawHashSecret() {
+    SecureRandom random = new SecureRandom();
+    if (!KeyedHash.useSecret(random.nextLong(), random.nextLong())) {
+      System.err.println("This process has done other work, so its hash tables have no secret");
+    }
   }
 
   private Node start(NodeConfig config) throws IOException {

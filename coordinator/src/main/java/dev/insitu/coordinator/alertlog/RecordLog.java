@@ -9,6 +9,7 @@ import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.KeyedHash;
 import java.util.Arrays;
 import java.util.List;
 
@@ -206,11 +207,11 @@ public final class RecordLog {
   // A term is a hash, so that long keys cost no more than short ones. A search checks each record.
 
   static long ruleTerm(String rule) {
-    return 2L * rule.hashCode();
+    return 2 * KeyedHash.shared(rule);
   }
 
   static long keyTerm(String key) {
-    return 2L * key.hashCode() + 1;
+    return 2 * KeyedHash.shared(key) + 1;
   }
 
   /** The row for an offset under a term, in the segment that holds another offset. */

@@ -7,11 +7,11 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Topology;
+import dev.insitu.rules.KeyedHash;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,6 +20,15 @@ import java.util.function.Supplier;
 
 /** Finds the way for what sites say and are told: to this coordinator, or on through it. */
 public final class SiteRouter {
+  /** A request's own hash is made from {@link String#hashCode}, which callers can make collide. */
+  private record Gathered(Request request) {
+    @Override
+    public int hashCode() {
+      return request.hashCode()
+          + (request instanceof Request.OfKey ofKey ? (int) KeyedHash.of(ofKey.key()) : 0);
+    }
+  }
+
   private final String node;
   private final Topology topology;
   private final SiteIds sites;
@@ -28,7 +37,7 @@ public final class SiteRouter {
   private final Predicate<String> isNeighbour;
 
   private final Map<SiteId, Integer> positions = new HashMap<>();
-  private final Map<SiteId, Set<Request>> requests = new LinkedHashMap<>();
+  private final Map<SiteId, Set<Gathered>> requests = new LinkedHashMap<>();
   private final Set<SiteId> urgent = new HashSet<>();
 
   private final SiteGateway gateway;
@@ -86,7 +95,7 @@ public final class SiteRouter {
 
   /** Gathers a request for the next {@link #flush}. */
   public void request(SiteId site, Request request, boolean isUrgent) {
-    requests.computeIfAbsent(site, unused -> new LinkedHashSet<>()).add(request);
+    requests.computeIfAbsent(site, unused -> new LinkedHashSet<>()).add(new Gathered(request));
     if (isUrgent) {
       urgent.add(site);
     }
@@ -95,7 +104,10 @@ public final class SiteRouter {
   public void flush() {
     requests.forEach(
         (site, gathered) ->
-            send(site, new Message.Requests(urgent.contains(site), List.copyOf(gathered))));
+            send(
+                site,
+                new Message.Requests(
+                    urgent.contains(site), gathered.stream().map(Gathered::request).toList())));
     requests.clear();
     urgent.clear();
     gateway.flush();

@@ -15,6 +15,7 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,12 @@ final class RecoveredEvents {
   /** Beyond so many events of a key, one in every few seconds will do to hold its windows back. */
   private static final int MOST_RECORDED = 1024;
 
-  private record Subject(String rule, int version, String key) {}
+  private record Subject(String rule, int version, String key) {
+    @Override
+    public int hashCode() {
+      return Objects.hash(rule, version, KeyedHash.of(key));
+    }
+  }
 
   /** The evidence at unheard sites in a key's alerts before an offset of the log. */
   private static final class Shown {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -27,7 +28,7 @@ public final class PackedKeys {
       new Hash.Strategy<>() {
         @Override
         public int hashCode(byte[] packed) {
-          return hash(packed);
+          return (int) KeyedHash.of(packed, KeyStateCodec.prefixLength(packed));
         }
 
         @Override
@@ -98,6 +99,7 @@ public final class PackedKeys {
         KeyStateCodec.firstSeatOf(packed), sign * (long) (OVERHEAD_BYTES + packed.length));
   }
 
+  /** All coordinators compute it alike. It only chooses the part. */
   private static int hash(byte[] packed) {
     int hash = 0;
     for (int i = KeyStateCodec.prefixLength(packed) - 1; i > 0; i--) {

@@ -3,6 +3,7 @@ package dev.insitu.site.admission;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class AdmissionControl {
   private static final Load LARGEST = new Load((long) (0.6 * UNITS_PER_SECOND), 40_000);
 
   /** The source that rescans for lower allowances are charged to. */
-  private static final int RESCANS = 0;
+  private static final long RESCANS = 0;
 
   /** A source that has sent nothing for so long is taken to be gone. */
   private static final long SOURCE_IDLE_MS = 10_000;
@@ -53,7 +54,7 @@ public final class AdmissionControl {
   private double mostRulePace = FEWEST_SITE_PUSHES;
   private boolean hasRoomForRules = true;
   private boolean strained;
-  private int lastSource;
+  private long lastSource;
 
   /** When another source than the last was last charged. */
   private long mixedMs = Time.MIN_TIME;
@@ -80,7 +81,7 @@ public final class AdmissionControl {
 
   /** Charges the load to the source, if it can be admitted. */
   public Verdict admit(String source, Load load) {
-    Charge charge = new Charge(source.hashCode(), load);
+    Charge charge = new Charge(KeyedHash.shared(source), load);
     if (!filter.admits(charge.source(), load.filterUnits())) {
       return Verdict.FILTER_IS_BUSY;
     }

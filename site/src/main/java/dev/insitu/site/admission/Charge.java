@@ -6,4 +6,4 @@ package dev.insitu.site.admission;
  *
  * @param source a hash of the source's name
  */
-public record Charge(int source, Load load) {}
+public record Charge(long source, Load load) {}

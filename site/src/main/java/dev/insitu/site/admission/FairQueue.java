@@ -28,12 +28,12 @@ final class FairQueue {
   private static final double SMALLEST_LIMIT = 1.0 / 8;
 
   /** A source's backlog ends when every busy source has been served this much. */
-  private record Backlog(int source, double end) {}
+  private record Backlog(long source, double end) {}
 
   private final double usualRate;
-  private final Map<Integer, Backlog> bySource = new HashMap<>();
+  private final Map<Long, Backlog> bySource = new HashMap<>();
   private final NavigableSet<Backlog> shortestFirst =
-      new TreeSet<>(Comparator.comparingDouble(Backlog::end).thenComparingInt(Backlog::source));
+      new TreeSet<>(Comparator.comparingDouble(Backlog::end).thenComparingLong(Backlog::source));
 
   private double rate;
   private double served;
@@ -57,7 +57,7 @@ final class FairQueue {
    * Whether at most a second's work is ahead of this load. The source's own backlog counts twice,
    * so one source alone fills only half of the queue, and leaves room for another's large batch.
    */
-  boolean admits(int source, double load) {
+  boolean admits(long source, double load) {
     double limit = Math.max(rate, SMALLEST_LIMIT * usualRate);
     double own = backlogOf(source);
     double ahead = own;
@@ -73,7 +73,7 @@ final class FairQueue {
     return ahead + longer * (own + load) <= limit;
   }
 
-  void add(int source, double load) {
+  void add(long source, double load) {
     if (load > 0) {
       Backlog longer = new Backlog(source, served + backlogOf(source) + load);
       Backlog earlier = bySource.put(source, longer);
@@ -138,7 +138,7 @@ final class FairQueue {
     }
   }
 
-  private double backlogOf(int source) {
+  private double backlogOf(long source) {
     Backlog backlog = bySource.get(source);
     return backlog == null ? 0 : backlog.end() - served;
   }

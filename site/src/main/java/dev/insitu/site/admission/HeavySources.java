@@ -23,18 +23,18 @@ final class HeavySources {
   /** A shortage that is not confirmed ends after this. That outlasts a takeover. */
   private static final long LEASE_MS = 10_000;
 
-  private final Map<Integer, Double> buckets = new HashMap<>();
+  private final Map<Long, Double> buckets = new HashMap<>();
   private long leaseLeftMs;
 
   void onShortage() {
     leaseLeftMs = LEASE_MS;
   }
 
-  boolean refuses(int source) {
+  boolean refuses(long source) {
     return leaseLeftMs > 0 && buckets.getOrDefault(source, 0.0) > BURST;
   }
 
-  void add(int source, long pushes) {
+  void add(long source, long pushes) {
     if (pushes > 0) {
       buckets.put(source, Math.min(CAPACITY, buckets.getOrDefault(source, 0.0) + pushes));
     }

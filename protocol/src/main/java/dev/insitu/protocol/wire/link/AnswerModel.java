@@ -7,6 +7,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.wire.coding.Coder;
 import dev.insitu.protocol.wire.coding.FlagModel;
 import dev.insitu.protocol.wire.coding.NumberModel;
+import dev.insitu.rules.KeyedHash;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,12 @@ final class AnswerModel {
   private static final int LIMIT = 1;
   private static final int DROPPED = 2;
 
-  private record Subject(int lane, String key) {}
+  private record Subject(int lane, String key) {
+    @Override
+    public int hashCode() {
+      return 31 * lane + (int) KeyedHash.of(key);
+    }
+  }
 
   private final List<Request.OfKey> requests;
   private final FlagModel refers;

@@ -3,6 +3,7 @@ package dev.insitu.protocol.wire.link;
 import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Statement.Push;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +31,12 @@ final class RecentPushes {
   /** A message's statements, parted into those that are coded in full and the repeats. */
   record Parts(List<Statement> full, List<Repeat> repeats) {}
 
-  private record Subject(int lane, String key) {}
+  private record Subject(int lane, String key) {
+    @Override
+    public int hashCode() {
+      return 31 * lane + (int) KeyedHash.of(key);
+    }
+  }
 
   private record Candidate(Push push, List<Integer> lanes) {}
 

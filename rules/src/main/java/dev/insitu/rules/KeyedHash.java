@@ -1,0 +1,119 @@
+package dev.insitu.rules;
+
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Hashes what a caller can choose, such as keys and values. Texts with one {@link String#hashCode}
+ * are easy to find, and a few thousand of them make a hash table as slow as a list.
+ *
+ * <p>This is SipHash-2-4 (Aumasson and Bernstein, 2012). A node draws a secret for it when it
+ * starts, so nothing that nodes must agree on may depend on these hashes or their order, but for
+ * those from {@link #shared}. Without a secret, as in a simulation, every run hashes alike.
+ */
+public final class KeyedHash {
+  private static long drawnLow;
+  private static long drawnHigh;
+  private static boolean isFixed;
+
+  /** It is fixed by the first hash, since the tables that exist would not survive a change. */
+  private record Secret(long low, long high) {
+    static final Secret OF_PROCESS = fixSecret();
+  }
+
+  private long v0;
+  private long v1;
+  private long v2;
+  private long v3;
+
+  private KeyedHash(long low, long high) {
+    v0 = low ^ 0x736f6d6570736575L;
+    v1 = high ^ 0x646f72616e646f6dL;
+    v2 = low ^ 0x6c7967656e657261L;
+    v3 = high ^ 0x7465646279746573L;
+  }
+
+  /** Returns false, and changes nothing, if this process has already hashed something. */
+  public static synchronized boolean useSecret(long low, long high) {
+    drawnLow = low;
+    drawnHigh = high;
+    return !isFixed;
+  }
+
+  private static synchronized Secret fixSecret() {
+    isFixed = true;
+    return new Secret(drawnLow, drawnHigh);
+  }
+
+  public static long of(String text) {
+    return of(text, Secret.OF_PROCESS.low, Secret.OF_PROCESS.high);
+  }
+
+  public static long of(long number) {
+    KeyedHash hash = withSecret();
+    hash.add(number);
+    return hash.finish(0, Long.BYTES);
+  }
+
+  /** Of the array's first bytes. */
+  public static long of(byte[] bytes, int count) {
+    return withSecret().digest(count, Byte.BYTES, i -> bytes[i] & 0xFF);
+  }
+
+  /**
+   * A hash that every node computes alike, and that may be stored. All its 64 bits are needed to
+   * keep chosen texts apart.
+   */
+  public static long shared(String text) {
+    return of(text, 0, 0);
+  }
+
+  static long of(String text, long low, long high) {
+    return new KeyedHash(low, high).digest(text.length(), Character.BYTES, text::charAt);
+  }
+
+  private static KeyedHash withSecret() {
+    return new KeyedHash(Secret.OF_PROCESS.low, Secret.OF_PROCESS.high);
+  }
+
+  private long digest(int count, int bytesEach, IntUnaryOperator items) {
+    long word = 0;
+    int bits = 0;
+    for (int i = 0; i < count; i++) {
+      word |= (long) items.applyAsInt(i) << bits;
+      bits += Byte.SIZE * bytesEach;
+      if (bits == Long.SIZE) {
+        add(word);
+        word = 0;
+        bits = 0;
+      }
+    }
+    return finish(word, count * bytesEach);
+  }
+
+  private void add(long word) {
+    v3 ^= word;
+    mix(2);
+    v0 ^= word;
+  }
+
+  private long finish(long rest, int bytes) {
+    add(rest | (long) bytes << 56);
+    v2 ^= 0xFF;
+    mix(4);
+    return v0 ^ v1 ^ v2 ^ v3;
+  }
+
+  private void mix(int times) {
+    for (int i = 0; i < times; i++) {
+      v0 += v1;
+      v2 += v3;
+      v1 = Long.rotateLeft(v1, 13) ^ v0;
+      v3 = Long.rotateLeft(v3, 16) ^ v2;
+      v0 = Long.rotateLeft(v0, 32) + v3;
+      v2 += v1;
+      v1 = Long.rotateLeft(v1, 17) ^ v2;
+      v3 = Long.rotateLeft(v3, 21) ^ v0;
+      v2 = Long.rotateLeft(v2, 32);
+    }
+  }
+}
