@@ -12,6 +12,9 @@ import dev.insitu.node.config.DeploymentFolder;
 import dev.insitu.node.config.Endpoints;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.config.PortBlocks;
+import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.disk.LogPosition;
+import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
@@ -333,6 +336,25 @@ class NodeTest {
     awaitAlert("+2");
     assertThat(call("z", "GET", "/v1/alerts", "").findValuesAsText("key"))
         .containsExactly("+1", "+2");
+  }
+
+  /** All that is left of the vote is the term that the others learned from the forced voter. */
+  @Test
+  void aForcedVoteLeavesAGapThatNeedsNothingOfTheForcedVoter() throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    coordinators.forEach(name -> nodes.remove(name).close());
+    Folders.delete(folder.data("z"));
+    for (String name : List.of("x", "y")) {
+      LogFolder files = new LogFolder(folder.data(name).resolve("log"));
+      try (LogStore store = new LogStore(files, LogPosition.NONE, true, true, failure -> {})) {
+        store.saveTerm(LogPosition.nextGeneration(store.term()), "");
+      }
+    }
+    startAll(coordinators);
+    save("a", "+1,3000,1");
+    awaitAlert("+1");
+    assertThat(call("z", "GET", "/v1/alerts", "").findValuesAsText("type"))
+        .containsExactly("gap", "alert");
   }
 
   private Chassis awaitNewRun(String name, Chassis old) throws InterruptedException {

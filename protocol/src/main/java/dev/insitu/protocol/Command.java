@@ -102,8 +102,14 @@ public sealed interface Command {
   /**
    * Most voters have started on disks that may be copies, so the log may have lost the entries
    * after this index. Several voters may say so of one restore.
+   *
+   * @param generation rises with each forced vote, which may lose entries whatever the index
    */
-  record Restored(long lastIndex, long atMs) implements Command {}
+  record Restored(long lastIndex, long generation, long atMs) implements Command {
+    public Restored(long lastIndex, long atMs) {
+      this(lastIndex, 0, atMs);
+    }
+  }
 
   /**
    * Begins to prepare a new version of a rule, while the version in force stays. The text that is

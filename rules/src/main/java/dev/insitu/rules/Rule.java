@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,6 +31,8 @@ public record Rule(
 
   /** A window is a hit if its probability falls short of the threshold by no more than this. */
   public static final double TOLERANCE = 1e-12;
+
+  public static final Duration LONGEST_QUIET = Duration.ofDays(365);
 
   /** A rule that {@link #retunes} another keeps at least this share of each of its demands. */
   private static final double RETUNED = 0.75;

@@ -245,6 +245,15 @@ public final class AlertLogStateMachine {
     return last == null ? OptionalLong.empty() : OptionalLong.of(last.raisedAtMs());
   }
 
+  /** The latest generation of the replicated log whose loss has been recorded. */
+  public long recordedGeneration() {
+    return lastRestored().generation();
+  }
+
+  private Command.Restored lastRestored() {
+    return Objects.requireNonNullElseGet(restored.get(LATEST), () -> new Command.Restored(-1, 0));
+  }
+
   /** The log's own idea of the time, which is a minute or two behind. */
   long settledMs() {
     return topology.timeOf(lastSettled().beat());
@@ -373,9 +382,19 @@ public final class AlertLogStateMachine {
 
   /** A log that was not yet founded has lost nothing, or else the sites will show that it has. */
   private void noteRestore(Batch batch, Command.Restored restore) {
-    Command.Restored last = restored.get(LATEST);
-    if (isFounded() && (last == null || restore.lastIndex() > last.lastIndex())) {
-      restored.put(batch, LATEST, restore);
+    Command.Restored last = lastRestored();
+    if (restore.lastIndex() <= last.lastIndex() && restore.generation() <= last.generation()) {
+      return;
+    }
+    // This gap stands for every loss that was found before it was written.
+    restored.put(
+        batch,
+        LATEST,
+        new Command.Restored(
+            Math.max(restore.lastIndex(), appliedIndex),
+            Math.max(restore.generation(), last.generation()),
+            restore.atMs()));
+    if (isFounded()) {
       long beat =
           lastSettled().laggards().values().stream().reduce(lastSettled().beat(), Math::min);
       publishLoss(batch, Math.max(0, topology.timeOf(beat) - Time.EVALUATED_MS), restore.atMs());

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
@@ -16,7 +17,8 @@ import java.util.function.ToLongFunction;
  * cause a duplicate.
  *
  * <p>A key's latest end is in a head row, so that the usual question is one point lookup, which a
- * Bloom filter answers for a key without alerts. Each earlier end has a row of its own.
+ * Bloom filter answers for a key without alerts. Each earlier end has a row of its own. The head
+ * stays for the longest {@code QUIET} that any later version of the rule may have.
  */
 final class AlertedEndsIndex {
   private static final long HEAD = Long.MAX_VALUE;
@@ -86,8 +88,9 @@ final class AlertedEndsIndex {
             return false;
           }
           String rule = new String(key, Integer.BYTES, ByteBuffer.wrap(key).getInt(), UTF_8);
-          long endMs = Rows.number(Rows.number(key, 1) == HEAD ? value : key, 1);
-          long reachMs = reachMsOfRule.applyAsLong(rule);
+          boolean latest = Rows.number(key, 1) == HEAD;
+          long endMs = Rows.number(latest ? value : key, 1);
+          long reachMs = latest ? Rule.LONGEST_QUIET.toMillis() : reachMsOfRule.applyAsLong(rule);
           if (reachMs < horizonMs - endMs) {
             batch.delete(ALERTED_ENDS, key);
             completeFromMs = Math.max(completeFromMs, endMs + reachMs);

@@ -65,6 +65,19 @@ class LostRecordsTest {
   }
 
   @Test
+  void eachGenerationLeavesOneGapWhoeverTellsOfItFirst() {
+    long end = log.state.appliedIndex();
+    assertThat(log.apply(new Command.Restored(0, 1, RESTORED_MS + 1))).isTrue();
+    assertThat(log.apply(new Command.Restored(end, 1, RESTORED_MS + 2))).isFalse();
+
+    end = log.state.appliedIndex();
+    assertThat(log.apply(new Command.Restored(end, 2, RESTORED_MS + 3))).isTrue();
+    log.state.load();
+    assertThat(log.apply(new Command.Restored(0, 2, RESTORED_MS + 4))).isFalse();
+    assertThat(log.state.recordedGeneration()).isEqualTo(2);
+  }
+
+  @Test
   void retentionWorksAcrossTheJump() {
     assertThat(records.firstToKeep(RESTORED_MS + 5, Long.MAX_VALUE)).isEqualTo(GAP_OFFSET + 6);
     long bytes = records.bytes();

@@ -84,7 +84,10 @@ class RetentionTest {
       log.apply(alert("each", "+1", i));
     }
     log.apply(settled(DAY_MS));
+    assertThat(log.state.alertedEnds("each", "+1").higher(-1)).isEqualTo(4);
+    assertThat(log.apply(alert("each", "+1", 3))).isFalse();
 
+    log.apply(settled(366 * DAY_MS));
     assertThat(log.state.alertedEnds("each", "+1").isEmpty()).isTrue();
     assertThat(log.apply(alert("each", "+1", 4))).isFalse();
   }

@@ -17,6 +17,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All coordinators lose the end of their log, or all of it, while the sites remember. */
 class RestoredLogTest {
@@ -66,6 +67,27 @@ class RestoredLogTest {
     stage.pass(10_000);
     assertThat(matches()).containsExactly("busy +1");
     assertThat(stage.gaps()).hasSize(1);
+  }
+
+  /**
+   * A known issue: see journal/quiet-after-a-restore.md. Only the lost log and the cut-off site
+   * knew of the first hit, and the second is a match as far as anyone else can tell.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void quietHoldsAcrossEmptiedDisksWhileTheSiteOfTheFirstHitIsCutOff() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 10 MINUTES;"));
+    stage.call("s2", 2, 0.9);
+    stage.pass(3_000);
+    List<String> before = ids();
+    stage.cut("s2");
+    stage.restoreLog(0);
+    stage.pass(10_000);
+    match("+1");
+    stage.heal("s2");
+    stage.pass(10_000);
+
+    assertThat(ids()).isSubsetOf(before);
   }
 
   @Test

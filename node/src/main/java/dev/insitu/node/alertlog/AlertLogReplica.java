@@ -47,6 +47,7 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   private final ExecutorService snapshotThread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("alert-snapshot", true));
   private long bytesSinceSnapshot;
+  private volatile long generation;
 
   AlertLogReplica(
       RocksDbStore store, AlertLogStateMachine state, Listener listener, LongSupplier nowMs) {
@@ -117,9 +118,25 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   }
 
   @Override
-  public Optional<byte[]> restoreEntry(long lastIndex) {
+  public Optional<byte[]> restoreEntry(long lastIndex, long generation) {
     return Optional.of(
-        CommandCodec.encode(List.of(new Command.Restored(lastIndex, nowMs.getAsLong()))));
+        CommandCodec.encode(
+            List.of(new Command.Restored(lastIndex, generation, nowMs.getAsLong()))));
+  }
+
+  @Override
+  public void onGeneration(long later) {
+    generation = later;
+  }
+
+  /**
+   * The record of a forced vote, if the log lacks it. The voter that was forced appends one, but it
+   * may lose its disk first, so every voter looks.
+   */
+  Optional<Command> missingRestore() {
+    return generation > state.recordedGeneration()
+        ? Optional.of(new Command.Restored(0, generation, nowMs.getAsLong()))
+        : Optional.empty();
   }
 
   /** Which team evaluates has nothing to do with who leads the log. */

@@ -48,6 +48,8 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertReader reader;
   private final Retention retention;
 
+  private Optional<AlertProposer.Ticket> restoreTicket = Optional.empty();
+
   /** Absent only while the log is being opened. */
   private volatile Optional<Mirroring> mirroring = Optional.empty();
 
@@ -120,6 +122,16 @@ public final class AlertLogService implements Webhook.Progress {
     mirroring = Optional.of(end);
     applyThread.repeat(Chassis.POLL_MS, end::poll);
     return log;
+  }
+
+  /** Records the losses that have come to light. Call it on the core thread. */
+  public void poll() {
+    if (!chassis.log().isCaughtUp() || !chassis.clock().isSet()) {
+      return;
+    }
+    if (restoreTicket.map(AlertProposer.Ticket::isDone).orElse(true)) {
+      restoreTicket = replica.missingRestore().map(proposer::propose);
+    }
   }
 
   /** Takes a message between a voter and a mirror, on any thread. */

@@ -22,8 +22,8 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
-  public Optional<byte[]> restoreEntry(long lastIndex) {
-    return call(() -> replica.restoreEntry(lastIndex));
+  public Optional<byte[]> restoreEntry(long lastIndex, long generation) {
+    return call(() -> replica.restoreEntry(lastIndex, generation));
   }
 
   @Override

@@ -236,6 +236,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
       chassis.links().repeat(Chassis.POLL_MS, () -> livenessThread.execute(poll));
     }
+    logService.poll();
     coordinator.poll(chassis.nowMs());
     if (caughtUp) {
       noteRules(logService.state().ruleSet());

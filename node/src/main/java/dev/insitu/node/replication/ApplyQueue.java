@@ -140,8 +140,8 @@ public final class ApplyQueue {
     return waiters.computeIfAbsent(index, key -> new CompletableFuture<>());
   }
 
-  Optional<byte[]> restoreEntry(long lastIndex) {
-    return replica.restoreEntry(lastIndex);
+  Optional<byte[]> restoreEntry(long lastIndex, long term) {
+    return replica.restoreEntry(lastIndex, LogPosition.generation(term));
   }
 
   public void checkSnapshotFile(Path file) throws IOException {

@@ -201,7 +201,7 @@ final class Member {
   /** Until this is done the member does not serve, and its files show that it is still owed. */
   private CompletableFuture<?> announceRestore() {
     return restoredAt.stream()
-        .mapToObj(queue::restoreEntry)
+        .mapToObj(lastIndex -> queue.restoreEntry(lastIndex, store.term()))
         .flatMap(Optional::stream)
         .map(appends::append)
         .findAny()

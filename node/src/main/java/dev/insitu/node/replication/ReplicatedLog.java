@@ -115,6 +115,11 @@ public interface ReplicatedLog extends AutoCloseable {
       return Optional.empty();
     }
 
+    /** The same, for a replica that also records the losses that {@link #onGeneration} shows. */
+    default Optional<byte[]> restoreEntry(long lastIndex, long generation) {
+      return restoreEntry(lastIndex);
+    }
+
     /**
      * The entries that follow were written after a {@link #forceVote}, and acknowledged ones may be
      * missing before them. Every member is told at the same place in the log, and again when it

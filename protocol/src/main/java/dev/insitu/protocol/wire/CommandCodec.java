@@ -103,6 +103,7 @@ public final class CommandCodec {
       } else if (command instanceof Command.Restored restored) {
         out.writeByte(RESTORED);
         out.writeVarLong(restored.lastIndex());
+        out.writeVarLong(restored.generation());
         time(restored.atMs());
       } else if (command instanceof Command.PutRule put) {
         out.writeByte(PUT_RULE);
@@ -259,7 +260,7 @@ public final class CommandCodec {
                 time());
         case PUT_STREAM -> new Command.PutStream(Plain.parseStream(in.readString()), time());
         case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
-        case RESTORED -> new Command.Restored(in.readVarLong(), time());
+        case RESTORED -> new Command.Restored(in.readVarLong(), in.readVarLong(), time());
         case PUT_RULE -> new Command.PutRule(in.readString(), time());
         case ACTIVATE_RULE -> new Command.ActivateRule(name(), in.readVarInt(), time());
         case REFUSE_RULE ->

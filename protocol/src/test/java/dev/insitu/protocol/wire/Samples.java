@@ -261,7 +261,7 @@ final class Samples {
               number(),
               laggards(),
               few(() -> new Command.Checkpoint.OpenKey(lane(), text(), time(), number())));
-      case 12 -> new Command.Restored(random.nextInt(1 << 30), time());
+      case 12 -> new Command.Restored(random.nextInt(1 << 30), 3, time());
       case 10 -> new Command.PutStream(stream(), time());
       case 11 -> new Command.Recover(catalog(), time(), time());
       case 0 -> new Command.Gap(text(), time(), time(), time(), text());

@@ -18,7 +18,6 @@ import java.util.List;
 /** Checks the clauses that every rule has. */
 final class RuleReader {
   private static final Duration LONGEST_WINDOW = Duration.ofHours(24);
-  private static final Duration LONGEST_QUIET = Duration.ofDays(365);
 
   /** A thousand times the tolerance, and the precision that an alert's probability is given to. */
   private static final double LOWEST_THRESHOLD = 1e-9;
@@ -139,9 +138,11 @@ final class RuleReader {
 
   private static long quietMs(DurationContext duration) {
     long quietMs = Literals.milliseconds(duration);
-    if (quietMs > LONGEST_QUIET.toMillis()) {
+    if (quietMs > Rule.LONGEST_QUIET.toMillis()) {
       throw Mistakes.at(
-          duration, "QUIET is over a year", "use at most " + LONGEST_QUIET.toHours() + " HOURS");
+          duration,
+          "QUIET is over a year",
+          "use at most " + Rule.LONGEST_QUIET.toHours() + " HOURS");
     }
     return Math.max(1, quietMs);
   }
