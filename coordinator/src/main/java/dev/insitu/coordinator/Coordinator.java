@@ -349,6 +349,7 @@ public final class Coordinator {
       receiver.reset();
       gaps.clear();
     }
+    gaps.onAcquired(assignment.owned() & ~dispatcher.owned(), nowMs);
     recovery.assign(assignment.owned(), nowMs);
   }
 

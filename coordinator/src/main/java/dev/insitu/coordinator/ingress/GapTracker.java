@@ -6,12 +6,16 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +74,25 @@ public final class GapTracker {
     note(site, stream.heard ? fromMs : Math.max(fromMs, nowMs - Time.EVALUATED_MS));
     Debt debt = Objects.requireNonNull(debts.get(stream));
     debt.pendingFromMs = Math.min(debt.pendingFromMs, fromMs);
+  }
+
+  /**
+   * Notes the keys that the checkpoints of these shards list, and whose windows have expired since.
+   * Their events may be settled, so no scan tells of them, and it is not known which sites took
+   * part. A checkpoint that waits for a site has that site's gap to stand for them.
+   */
+  public void onAcquired(long shards, long nowMs) {
+    for (Command.Checkpoint start : checkpointsOf(shards)) {
+      for (Command.Checkpoint.OpenKey key : start.openKeys()) {
+        long listedMs = topology.timeOf(start.beat());
+        long firstMs = Math.max(key.fromMs(), listedMs - Time.EVALUATED_MS);
+        // Ends that begin at the horizon were opened from the beginning of time, not by an event.
+        long eventMs = key.fromMs() == firstMs ? firstMs : listedMs - Time.LATEST_MS;
+        if (start.laggards().isEmpty() && isTooOld(eventMs, nowMs)) {
+          streams.all().forEach(stream -> note(stream.site, firstMs));
+        }
+      }
+    }
   }
 
   private void note(SiteId site, long fromMs) {
@@ -142,26 +165,42 @@ public final class GapTracker {
 
   /**
    * Whatever is open half a minute after its beat was closed waits for an unheard site. A site is
-   * settled no further than its lagging rules, so that a new owner finds what they have let expire.
+   * settled no further than its lagging rules and the checkpoints of all shards, whoever owns them,
+   * so that a new owner finds what they have let expire.
    */
   private void settle(ShardDispatcher shards, long nowMs) {
     long beat = topology.beatOf(nowMs - MINUTE_MS / 2);
     Map<String, Long> laggards = new TreeMap<>();
     List<EvaluationContext> contexts = shards.contexts(nowMs);
+    List<Command.Checkpoint> checkpoints = checkpointsOf(Shards.ALL);
+    long checkpointedBeat =
+        checkpoints.stream().mapToLong(Command.Checkpoint::beat).min().orElseThrow();
+    Set<String> awaited = new HashSet<>();
+    checkpoints.forEach(checkpoint -> awaited.addAll(checkpoint.laggards().keySet()));
     for (SiteStream stream : streams.all()) {
       long settledBeat = alertLog.settledBeat(stream.site.name());
       long laggingBeat = laggingBeat(contexts, stream.site);
+      long reachedBeat =
+          laggingBeat < topology.beatOf(nowMs)
+              ? Math.min(checkpointedBeat, beat - (topology.beatOf(nowMs) - laggingBeat))
+              : checkpointedBeat;
       if (isAway(stream)
+          || awaited.contains(stream.site.name())
           || stream.closedBeat < beat
           || debts.containsKey(stream)
           || settledBeat < beat && nowMs - stream.changedMs < MINUTE_MS / 2) {
         laggards.put(stream.site.name(), settledBeat);
-      } else if (laggingBeat < topology.beatOf(nowMs)) {
-        long behind = topology.beatOf(nowMs) - laggingBeat;
-        laggards.put(stream.site.name(), Math.max(settledBeat, beat - behind));
+      } else if (reachedBeat < beat) {
+        laggards.put(stream.site.name(), Math.max(settledBeat, reachedBeat));
       }
     }
     proposer.propose(new Command.Settled(beat, laggards));
+  }
+
+  private List<Command.Checkpoint> checkpointsOf(long shards) {
+    List<Command.Checkpoint> checkpoints = new ArrayList<>();
+    Shards.forEach(shards, shard -> checkpoints.add(alertLog.checkpointOf(shard)));
+    return checkpoints;
   }
 
   /**
@@ -196,10 +235,10 @@ public final class GapTracker {
     } else if (!isTooOld(debt.fromMs, nowMs)) {
       return true;
     } else {
-      debt.gap =
-          Objects.requireNonNullElse(
-              debt.gap,
-              new Command.Gap(site, debt.fromMs, minute * MINUTE_MS - Time.LATEST_MS, nowMs));
+      // Further windows expire while a gap waits for the log.
+      if (debt.gap == null || isTooOld(debt.gap.untilMs(), nowMs)) {
+        debt.gap = new Command.Gap(site, debt.fromMs, minute * MINUTE_MS - Time.LATEST_MS, nowMs);
+      }
       if (alertLog.hasGap(site, debt.gap.fromMs(), debt.gap.untilMs())) {
         return true;
       }
