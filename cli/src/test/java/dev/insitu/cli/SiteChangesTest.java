@@ -101,8 +101,12 @@ class SiteChangesTest {
     saved.put("s2", any(members("s2")).events());
     assertThat(saved.values().stream().mapToInt(List::size).sum()).isEqualTo(calls.made());
     List<Match> matches = Calls.matches(saved);
-    await(() -> any(coordinators).alerts().size() >= matches.size());
-    Calls.assertAlertedOnce(matches, any(coordinators).alerts());
+    await(() -> any(coordinators).alerts().size() > matches.size());
+    Map<Boolean, List<JsonNode>> byIsGap =
+        any(coordinators).alerts().stream()
+            .collect(Collectors.partitioningBy(it -> it.get("type").asText().equals("gap")));
+    Calls.assertAlertedOnce(matches, byIsGap.get(false));
+    assertThat(byIsGap.get(true)).map(gap -> gap.get("site").asText()).containsExactly("s0");
     assertThat(any(coordinators).get("/v1/rules")).doesNotContain("s0");
     System.err.printf("%d events, %d alerts%n", calls.made(), matches.size());
   }

@@ -15,6 +15,7 @@ import dev.insitu.coordinator.ingress.RulePauser;
 import dev.insitu.coordinator.ingress.RuleSupervisor;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteGateway;
+import dev.insitu.coordinator.ingress.SiteListing;
 import dev.insitu.coordinator.ingress.SiteRouter;
 import dev.insitu.coordinator.ingress.SiteStreams;
 import dev.insitu.coordinator.liveness.Assignment;
@@ -36,6 +37,7 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
@@ -72,26 +74,34 @@ public final class Coordinator {
   private final AlertLogStateMachine alertLog;
   private final AlertProposer proposer;
   private final MemoryBudget memory;
-  private final Queue<ShardOutput> outputs = new ConcurrentLinkedQueue<>();
+  private final Workers workers;
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
-
-  private final SiteIds sites;
   private final LivenessTracker liveness;
-  private final SiteStreams streams;
-  private final ShardDispatcher dispatcher;
-  private final GapTracker gaps;
-  private final FilterPlanner planner;
-  private final RuleSupervisor supervisor;
-  private final ReportReceiver receiver;
+  private final SiteListing listing;
   private final CatalogBootstrap bootstrap;
-  private final SiteGateway gateway;
-  private final SiteRouter router;
-  private final OverloadDetector overload;
-  private final RulePauser pauser;
-  private final RecoveryScheduler recovery;
-  private final Checkpointer checkpointer;
   private final QueryClient queryClient;
-  private final QueryServer queryServer;
+
+  // These are made anew when a site is added or removed.
+  private Queue<ShardOutput> outputs;
+  private SiteIds sites;
+  private SiteStreams streams;
+  private ShardDispatcher dispatcher;
+  private GapTracker gaps;
+  private FilterPlanner planner;
+  private RuleSupervisor supervisor;
+  private ReportReceiver receiver;
+  private SiteGateway gateway;
+  private SiteRouter router;
+  private OverloadDetector overload;
+  private RulePauser pauser;
+  private RecoveryScheduler recovery;
+  private Checkpointer checkpointer;
+  private QueryServer queryServer;
+
+  private SiteList siteList;
+
+  /** Whether the sites have changed, and the parts have yet to be made for them. */
+  private boolean relisted;
 
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
@@ -115,9 +125,19 @@ public final class Coordinator {
     this.alertLog = alertLog;
     this.proposer = proposer;
     this.memory = memory;
-    sites = new SiteIds(topology);
+    this.workers = workers;
     liveness = new LivenessTracker(node, topology, network);
+    siteList = topology.siteList();
+    listing = new SiteListing(siteList, alertLog, proposer);
+    bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
+    queryClient = new QueryClient(this::send);
     view = liveness.view();
+    makeParts(topology);
+  }
+
+  private void makeParts(Topology topology) {
+    outputs = new ConcurrentLinkedQueue<>();
+    sites = new SiteIds(topology);
     streams = new SiteStreams(sites);
     dispatcher =
         new ShardDispatcher(
@@ -134,7 +154,6 @@ public final class Coordinator {
     receiver =
         new ReportReceiver(
             topology, alertLog, streams, dispatcher, recovery, gaps, planner, overload);
-    bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
     gateway =
         new SiteGateway(
             node,
@@ -150,7 +169,6 @@ public final class Coordinator {
     router =
         new SiteRouter(
             node, topology, sites, network, () -> view.assignment(), near, gateway, receiver);
-    queryClient = new QueryClient(this::send);
     queryServer = new QueryServer(dispatcher, this::send);
   }
 
@@ -161,6 +179,11 @@ public final class Coordinator {
 
   public AlertLogStateMachine alertLog() {
     return alertLog;
+  }
+
+  /** The sites as they are now. It is the same object for as long as they do not change. */
+  public SiteList siteList() {
+    return siteList;
   }
 
   // Clients.
@@ -276,6 +299,7 @@ public final class Coordinator {
 
   /** Lets cluster time pass. Call it every few milliseconds. */
   public void poll(long nowMs) {
+    followSites(nowMs);
     receiver.setTime(nowMs);
     dispatcher.followCatalog();
     followView(nowMs);
@@ -300,6 +324,7 @@ public final class Coordinator {
       take(output, nowMs);
     }
     if (liveness.isFit()) {
+      listing.poll(nowMs);
       bootstrap.poll(nowMs);
     }
     router.flush();
@@ -320,9 +345,33 @@ public final class Coordinator {
     }
   }
 
+  private void followSites(long nowMs) {
+    SiteList latest = listing.current();
+    if (latest != siteList) {
+      siteList = latest;
+      liveness.relist(latest);
+      relisted = true;
+    }
+    if (relisted) {
+      liveness.idleView().ifPresent(idle -> startAnew(idle, nowMs));
+    }
+  }
+
+  /** Drops all shards, and takes them over again from their checkpoints with the new sites. */
+  private void startAnew(ClusterView idle, long nowMs) {
+    queryServer.clear();
+    dispatcher.retain(Shards.NONE, false);
+    relisted = false;
+    view = idle;
+    makeParts(liveness.topology());
+    gateway.follow(idle);
+    receiver.setTime(nowMs);
+    receiver.updateHeard(gateway.unreachable(), idle.unheard());
+  }
+
   private void followView(long nowMs) {
     ClusterView latest = liveness.view();
-    if (latest == view) {
+    if (latest == view || relisted) {
       return;
     }
     Assignment before = view.assignment();

@@ -149,6 +149,12 @@ public sealed interface Command {
   /** A site's first incarnation, or one after a loss. That leaves a gap and reopens all lanes. */
   record Register(String site, Message.Incarnation incarnation, long atMs) implements Command {}
 
+  /**
+   * The sites in a coordinator's deployment file. The log takes over the additions and removals that
+   * are new to it, and leaves a gap for each site that is removed.
+   */
+  record ListSites(SiteList list, long atMs) implements Command {}
+
   /** An event of an unreachable site that keeps some of a key's windows pending. */
   record Known(int lane, String key, Event event, Projection columns) implements Command {
     @Override

@@ -27,6 +27,16 @@ public record Topology(
     this(sites, teams, beatMs, Roster.of(sites, 0));
   }
 
+  public SiteList siteList() {
+    return new SiteList(sites, roster.seats());
+  }
+
+  /** The same coordinators with other sites. */
+  public Topology with(SiteList list) {
+    return new Topology(
+        list.sites(), teams, beatMs, new Roster(list.seats(), roster.shares()), membership);
+  }
+
   /**
    * The two members of a team that keep links to the site at this position. The first is normally
    * its gateway, and the second takes its place at once.

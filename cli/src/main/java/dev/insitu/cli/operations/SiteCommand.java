@@ -29,8 +29,8 @@ public final class SiteCommand {
     }
     folder.save(after);
     System.err.printf(
-        "Give every machine the new %s, start these nodes, and restart the coordinators one at a"
-            + " time.%nSend %s no events until the last of them is ready.%n",
+        "Give every machine the new %s, start these nodes, and restart one coordinator.%n"
+            + "Send %s events once 'insitu status' finds all well.%n",
         folder.deploymentFile(), site);
     if (!after.topology().roster().hasShare(site)) {
       System.err.printf("No spare share was left for %s, so it will send more than most.%n", site);
@@ -43,8 +43,8 @@ public final class SiteCommand {
     DeploymentFolder folder = where.folder();
     folder.save(Deployment.read(folder.deploymentFile()).withoutSite(site));
     System.err.printf(
-        "Give every machine the new %s, and restart the coordinators one at a time.%n"
-            + "Stop the nodes of %s when the last of them is ready.%n",
+        "Give every machine the new %s, and restart one coordinator.%n"
+            + "Stop the nodes of %s when it is ready.%n",
         folder.deploymentFile(), site);
   }
 }

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
@@ -69,6 +70,7 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
   private final CommandMap<Command.Register> sites = map("sites", Command.Register.class);
+  private final CommandMap<Command.ListSites> listed = map("site list", Command.ListSites.class);
   private final CommandMap<Command.RuleProgress> ruleProgress =
       map("rule progress", Command.RuleProgress.class);
   private final KnownEvents knownEvents = new KnownEvents(map("known", Command.Known.class));
@@ -202,6 +204,12 @@ public final class AlertLogStateMachine {
   public long settledBeat(String site) {
     Command.Settled last = lastSettled();
     return last.laggards().getOrDefault(site, last.beat());
+  }
+
+  /** The sites, after all the changes that any coordinator's deployment file has told of. */
+  public SiteList siteList() {
+    Command.ListSites last = listed.get(LATEST);
+    return last == null ? SiteList.NONE : last.list();
   }
 
   /** The history of the site's log that its reports must come from, once it has reported. */
@@ -355,6 +363,8 @@ public final class AlertLogStateMachine {
       }
     } else if (command instanceof Command.Register register) {
       register(batch, register);
+    } else if (command instanceof Command.ListSites file) {
+      listSites(batch, file);
     } else if (command instanceof Command.Known known) {
       knownEvents.add(batch, known);
     } else if (command instanceof Command.Checkpoint checkpoint) {
@@ -420,22 +430,37 @@ public final class AlertLogStateMachine {
     if (next.followsLoss()) {
       // What was never settled may be part of an earlier loss, of which the site could not tell.
       long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settledBeat(site)));
-      long withinMs =
-          ruleSet.named().values().stream()
-              .flatMap(rule -> rule.running().stream())
-              .mapToLong(it -> it.rule().withinMs())
-              .max()
-              .orElse(0);
-      publish(
-          batch,
-          new Command.Gap(
-              site,
-              Math.max(0, savedFromMs - Time.EVALUATED_MS),
-              next.sinceMs() + Time.EARLIEST_MS + withinMs,
-              register.atMs()));
+      publish(batch, gapForEvents(site, savedFromMs, next.sinceMs(), register.atMs()));
       changeRules(batch, register);
     }
     sites.put(batch, site, register);
+  }
+
+  /** From now on, verdicts leave a removed site's events out without naming it. */
+  private void listSites(Batch batch, Command.ListSites file) {
+    SiteList later = siteList().merge(file.list());
+    List<String> leaving = new ArrayList<>(siteList().names());
+    leaving.removeAll(later.names());
+    for (String site : leaving) {
+      long savedFromMs = Math.min(topology.timeOf(settledBeat(site)), file.atMs());
+      publish(batch, gapForEvents(site, savedFromMs, file.atMs(), file.atMs()));
+    }
+    listed.put(batch, LATEST, new Command.ListSites(later, file.atMs()));
+  }
+
+  /** Covers every window that could hold an event which the site saved in this span. */
+  private Command.Gap gapForEvents(String site, long savedFromMs, long savedUntilMs, long atMs) {
+    long withinMs =
+        ruleSet.named().values().stream()
+            .flatMap(rule -> rule.running().stream())
+            .mapToLong(it -> it.rule().withinMs())
+            .max()
+            .orElse(0);
+    return new Command.Gap(
+        site,
+        Math.max(0, savedFromMs - Time.EVALUATED_MS),
+        savedUntilMs + Time.EARLIEST_MS + withinMs,
+        atMs);
   }
 
   private void changeRules(Batch batch, Command command) {

@@ -12,7 +12,9 @@ import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -106,7 +108,7 @@ public final class RecoveryScheduler {
     List<Command.Checkpoint> starts = new ArrayList<>();
     long acquired = owned & ~dispatcher.owned();
     Shards.forEach(acquired, shard -> starts.add(alertLog.checkpointOf(shard)));
-    starts.forEach(start -> replay(start.shards(), start.beat()));
+    starts.forEach(start -> replay(start.shards(), replayBeatOf(start)));
     for (SiteStream stream : streams.all()) {
       stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs - RECENT_MS));
       stream.snapshot.add(acquired, Scan.Scope.SNAPSHOT, 0);
@@ -115,6 +117,13 @@ public final class RecoveryScheduler {
       window.restart();
     }
     dispatcher.acquire(starts, nowMs);
+  }
+
+  /** A site that has been removed will not return, so what waited for it is replayed at once. */
+  private long replayBeatOf(Command.Checkpoint start) {
+    Map<String, Long> removed = new TreeMap<>(start.laggards());
+    streams.all().forEach(stream -> removed.remove(stream.site.name()));
+    return removed.values().stream().reduce(start.beat(), Math::min);
   }
 
   /** Reopens the keys that any site has mentioned since this beat. */

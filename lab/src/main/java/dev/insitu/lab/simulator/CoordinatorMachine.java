@@ -64,6 +64,11 @@ final class CoordinatorMachine extends Machine implements Workers {
   }
 
   @Override
+  boolean mayLink(String node) {
+    return coordinator.liveness().topology().mayLink(name, node);
+  }
+
+  @Override
   void handle(String from, Message message) {
     if (LivenessTracker.handles(message)) {
       coordinator.liveness().receive(from, message);

@@ -176,9 +176,13 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   @Override
   public void send(String node, Message message) {
     Machine other = world.machine(node);
-    if (topology.mayLink(name, node) && other.topology.mayLink(node, name)) {
+    if (mayLink(node) && other.mayLink(name)) {
       world.fabric.send(this, other, message);
     }
+  }
+
+  boolean mayLink(String node) {
+    return topology.mayLink(name, node);
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.insitu.node.replication.RaftLog;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import java.io.IOException;
@@ -63,6 +64,7 @@ public final class Chassis implements AutoCloseable {
   private final RulesFileCheck rulesFileCheck;
   private final MembershipWatcher membership;
   private final CoreThread configThread = newThread("config");
+  private volatile Topology topology;
   private volatile Role role;
   private volatile ReplicatedLog log;
   private volatile HttpServer http;
@@ -70,6 +72,7 @@ public final class Chassis implements AutoCloseable {
 
   public Chassis(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
+    this.topology = config.topology();
     this.script = FoundingScript.read(config.rules());
     this.rulesFileCheck = new RulesFileCheck(config.rules(), script, metrics);
     this.machine = new MachineClocks(wall);
@@ -96,7 +99,7 @@ public final class Chassis implements AutoCloseable {
     this.healthCollector =
         new HealthCollector(
             config.name(),
-            membership::topology,
+            this::topology,
             links,
             () -> health.status().withNote(role.note()));
     metrics.describe(health, certificate);
@@ -180,9 +183,21 @@ public final class Chassis implements AutoCloseable {
   }
 
   private void reconfigure(Topology later) {
-    clock.reconfigure(later);
-    role.reconfigure(later);
-    links.reconfigure(later);
+    topology = later.with(topology.siteList());
+    clock.reconfigure(topology);
+    role.reconfigure(topology);
+    links.reconfigure(topology);
+  }
+
+  /** Follows a change of the sites. Call it on the core thread. */
+  public void relist(SiteList sites) {
+    topology = topology.with(sites);
+    links.reconfigure(topology);
+  }
+
+  /** The sites that this node's deployment file lists now. Any thread may ask. */
+  public SiteList sitesInFile() {
+    return membership.sitesInFile();
   }
 
   private Optional<String> warning() {
@@ -278,9 +293,9 @@ public final class Chassis implements AutoCloseable {
     return config;
   }
 
-  /** That of the config, with the coordinators as they are now. Any thread may ask. */
+  /** That of the config, with the coordinators and sites as they are now. Any thread may ask. */
   public Topology topology() {
-    return membership.topology();
+    return topology;
   }
 
   public RulesFileCheck rulesFileCheck() {

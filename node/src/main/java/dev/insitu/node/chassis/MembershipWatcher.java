@@ -1,6 +1,7 @@
 package dev.insitu.node.chassis;
 
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the coordinators that the deployment file lists, while the node runs. The sites, the
- * locations and the voters stay as they were at its start.
+ * Follows the coordinators that the deployment file lists, while the node runs. The locations and the
+ * voters stay as they were at its start, and the alert log has the sites.
  */
 final class MembershipWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipWatcher.class);
@@ -17,8 +18,8 @@ final class MembershipWatcher {
   private final NodeConfig config;
   private final Consumer<Topology> onChange;
   private final Consumer<Throwable> onRemoved;
-  private Topology listed;
-  private volatile Topology current;
+  private volatile Topology listed;
+  private Topology current;
 
   MembershipWatcher(NodeConfig config, Consumer<Topology> onChange, Consumer<Throwable> onRemoved) {
     this.config = config;
@@ -29,8 +30,8 @@ final class MembershipWatcher {
   }
 
   /** Any thread may ask. */
-  Topology topology() {
-    return current;
+  SiteList sitesInFile() {
+    return listed.siteList();
   }
 
   /** It may read a file, so it needs a thread that can wait. */

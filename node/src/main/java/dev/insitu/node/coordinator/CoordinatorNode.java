@@ -35,6 +35,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -74,6 +75,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final Coordinator coordinator;
   private final LagMonitor lags;
   private OptionalLong lossFoundMs = OptionalLong.empty();
+  private SiteList sites;
   private boolean tracking;
   private boolean active;
   private long shards;
@@ -95,6 +97,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
             chassis.core()::fail);
     livenessThread = chassis.newThread("liveness");
     coordinator = newCoordinator();
+    sites = coordinator.siteList();
     ruleChanges = new RuleChanges(chassis, this::alertLog);
     CostMonitor costs =
         new CostMonitor(chassis.config().name(), chassis.metrics().registry(), LOG::warn);
@@ -238,6 +241,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     }
     logService.poll();
     coordinator.poll(chassis.nowMs());
+    noteSites(coordinator.siteList());
     if (caughtUp) {
       noteRules(logService.state().ruleSet());
     }
@@ -246,6 +250,14 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     ready = caughtUp && chassis.clock().isSet() && coordinator.isReady();
     begun |= ready;
     overviews.poll(chassis.nowMs());
+  }
+
+  private void noteSites(SiteList sitesNow) {
+    if (sites != sitesNow) {
+      sites = sitesNow;
+      chassis.relist(sites);
+      LOG.info("The sites are now {}", sites.names());
+    }
   }
 
   private void noteRules(RuleSet rules) {
@@ -318,7 +330,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> warning() {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
-        : lags.warning();
+        : lags.warning().or(this::whyFileIsBehind);
+  }
+
+  private Optional<String> whyFileIsBehind() {
+    SiteList file = chassis.sitesInFile();
+    return file.merge(sites).equals(file)
+        ? Optional.empty()
+        : Optional.of(
+            "its deployment file is behind, as it lists the sites %s and the cluster has %s: copy the latest one to it"
+                .formatted(file.names(), sites.names()));
   }
 
   @Override
@@ -422,7 +443,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Explanation explain(Rule rule) {
     ruleChanges.checkSites(rule);
     NodeConfig config = chassis.config();
-    return Explanation.of(rule, List.of(rule), config.plan(), config.topology().roster());
+    return Explanation.of(rule, List.of(rule), config.plan(), chassis.topology().roster());
   }
 
   private <T> CompletableFuture<T> askActiveLocation(Supplier<CompletableFuture<T>> question) {

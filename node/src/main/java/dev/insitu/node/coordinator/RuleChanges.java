@@ -59,8 +59,7 @@ final class RuleChanges {
 
   /** Refuses a rule that names a site which the cluster lacks. */
   void checkSites(Rule rule) {
-    List<String> sites =
-        chassis.config().topology().sites().stream().map(Topology.Group::name).toList();
+    List<String> sites = chassis.topology().siteList().names();
     for (String site : rule.sites()) {
       if (!sites.contains(site)) {
         throw Problem.badRequest(

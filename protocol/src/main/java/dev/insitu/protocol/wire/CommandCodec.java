@@ -5,6 +5,8 @@ import static dev.insitu.protocol.wire.WireException.require;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.SiteList;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ public final class CommandCodec {
   private static final int RULE_PROGRESS = 13;
   private static final int REGISTER = 15;
   private static final int CHECKPOINT = 16;
+  private static final int LIST_SITES = 18;
   private static final int TRIM = 20;
   private static final int PUT_STREAM = 30;
   private static final int RECOVER = 31;
@@ -147,6 +150,11 @@ public final class CommandCodec {
         time(register.incarnation().sinceMs());
         time(register.incarnation().lostFromMs());
         time(register.atMs());
+      } else if (command instanceof Command.ListSites listed) {
+        out.writeByte(LIST_SITES);
+        out.writeList(listed.list().sites(), this::group);
+        out.writeList(listed.list().seats(), this::name);
+        time(listed.atMs());
       } else if (command instanceof Command.Known known) {
         out.writeByte(KNOWN);
         out.writeVarLong(known.lane());
@@ -197,6 +205,11 @@ public final class CommandCodec {
       others.remove(key);
       out.writeList(others, out::writeValue);
       out.writeSignedLong(keyColumn);
+    }
+
+    private void group(Topology.Group group) {
+      name(group.name());
+      out.writeList(group.members(), out::writeString);
     }
 
     private void checkpoint(Command.Checkpoint checkpoint) {
@@ -278,6 +291,9 @@ public final class CommandCodec {
         case OWED -> new Command.Owed(name(), time());
         case REGISTER ->
             new Command.Register(name(), new Message.Incarnation(time(), time()), time());
+        case LIST_SITES ->
+            new Command.ListSites(
+                new SiteList(in.readList(this::group), in.readList(this::name)), time());
         case KNOWN -> known();
         default -> throw new WireException("unknown kind of command");
       };
@@ -300,6 +316,10 @@ public final class CommandCodec {
           time(),
           in.readList(this::name),
           in.readList(() -> new Command.Exhibit(in.readSignedLong(), event(key))));
+    }
+
+    private Topology.Group group() {
+      return new Topology.Group(name(), in.readList(in::readString));
     }
 
     private Command.Known known() {

@@ -14,11 +14,13 @@ import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Seat;
+import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.SlotSet;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -286,7 +288,11 @@ final class Samples {
           flag()
               ? new Command.Owed(text(), time())
               : new Command.Register(text(), new Message.Incarnation(time(), time()), time());
-      case 5 -> new Command.Settled(number(), laggards());
+      case 5 ->
+          flag()
+              ? new Command.Settled(number(), laggards())
+              : new Command.ListSites(
+                  new SiteList(few(() -> new Topology.Group(text(), texts())), texts()), time());
 
       case 7 ->
           new Command.Known(

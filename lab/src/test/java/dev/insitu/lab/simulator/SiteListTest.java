@@ -1,0 +1,137 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.SiteList;
+import dev.insitu.protocol.Topology;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The site s2 is added or removed, and only some coordinators have the new deployment file. */
+class SiteListTest {
+  private static final int TEAM_SIZE = 2;
+  private static final Topology WITH =
+      World.topology(List.of("s0", "s1", "s2"), 3 * TEAM_SIZE, Topology.DEFAULT_BEAT_MS);
+  private static final Topology BEFORE =
+      WITH.with(new SiteList(WITH.sites().subList(0, 2), List.of("s0", "s1")));
+  private static final Topology AFTER =
+      WITH.with(new SiteList(BEFORE.sites(), WITH.roster().seats()));
+
+  private static final String WAITING_RULES = Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;");
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSiteThatOneActiveMemberAddsCountsInAllShards(int member) {
+    Stage stage = start(Stage.RULES, BEFORE);
+    restart(stage, activeMember(stage, member), WITH);
+
+    assertThat(alertsOnTime(stage, "s0", "s2")).isEqualTo(100);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSiteThatOneActiveMemberRemovesStallsNoShard(int member) {
+    Stage stage = start(WAITING_RULES, WITH);
+    restart(stage, activeMember(stage, member), AFTER);
+
+    assertThat(alertsOnTime(stage, "s0", "s1")).isEqualTo(100);
+    assertThat(stage.gaps()).map(Command.Gap::site).containsExactly("s2");
+  }
+
+  @Test
+  void anOldFileRemovesNoSite() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.world.coordinators.forEach(machine -> machine.topology = BEFORE);
+    stage.restartCoordinators();
+    stage.pass(5_000);
+
+    assertThat(alertsOnTime(stage, "s0", "s2")).isEqualTo(100);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void anOldFileBringsNoSiteBack() {
+    Stage stage = start(WAITING_RULES, WITH);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    restart(stage, stage.active(), AFTER);
+    stage.world.coordinators.forEach(machine -> machine.topology = WITH);
+    stage.restartCoordinators();
+    stage.pass(5_000);
+
+    assertThat(alertsOnTime(stage, "s0", "s1")).isEqualTo(100);
+  }
+
+  @Test
+  void anAbsentSiteThatOneLocationAddsStopsNoAlertsWhenThatTakesOver() {
+    Stage stage = start(Stage.RULES, BEFORE);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    int active = Topology.indexOf(WITH.teams(), stage.active().name);
+    for (String name : WITH.teams().get((active + 1) % 3).members()) {
+      restart(stage, stage.world.machine(name), WITH);
+    }
+    WITH.teams().get(active).members().forEach(name -> stage.world.machine(name).kill());
+    stage.pass(5_000);
+
+    assertThat(alertsOnTime(stage, "s0", "s1")).isEqualTo(100);
+    assertThat(stage.alerts()).allMatch(alert -> alert.unheard().equals(List.of("s2")));
+  }
+
+  /** There are more keys than the checkpoints can list. */
+  @Test
+  void removingADeadSiteReleasesAllAlertsThatWaitedForIt() {
+    Stage stage = start(WAITING_RULES, WITH);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    stage.pass(5_000);
+    long endMs = stage.active().nowMs();
+    stage.save("s0", phones(5_000), 1, endMs);
+    stage.save("s1", phones(5_000), 1, endMs);
+    stage.pass(25_000);
+    assertThat(stage.alerts()).isEmpty();
+
+    stage.world.coordinators.forEach(machine -> machine.topology = AFTER);
+    stage.restartCoordinators();
+    stage.pass(20_000);
+
+    assertThat(stage.alerts().size()).isEqualTo(5_000);
+    assertThat(stage.gaps())
+        .singleElement()
+        .matches(gap -> gap.site().equals("s2") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  private static Stage start(String rules, Topology file) {
+    Stage stage =
+        new Stage(rules, TEAM_SIZE, world -> world.coordinators.forEach(it -> it.topology = file));
+    stage.pass(5_000);
+    return stage;
+  }
+
+  private static Machine activeMember(Stage stage, int member) {
+    return stage.world.machine(WITH.teamOf(stage.active().name).members().get(member));
+  }
+
+  private static void restart(Stage stage, Machine coordinator, Topology file) {
+    coordinator.kill();
+    coordinator.topology = file;
+    coordinator.start();
+    stage.pass(5_000);
+  }
+
+  /** A hundred phones call once at each of two sites. */
+  private static int alertsOnTime(Stage stage, String site, String other) {
+    long nowMs = stage.active().nowMs();
+    stage.save(site, phones(100), 1, nowMs);
+    stage.save(other, phones(100), 1, nowMs);
+    stage.pass(Timeouts.ALERT_DEADLINE_MS);
+    return stage.alerts().size();
+  }
+
+  private static List<String> phones(int count) {
+    return IntStream.range(0, count).mapToObj(i -> "+3859112" + (10_000 + i)).toList();
+  }
+}
