@@ -24,6 +24,7 @@ final class FileAddressBook implements AddressBook {
   private final Map<String, Endpoints> addresses = new HashMap<>();
   private Topology topology;
   private FileTime readVersion;
+  private String loggedTrouble = "";
 
   /** The node's own file may give other addresses for some peers, and is read again too. */
   FileAddressBook(Path file, FileTime version, Deployment deployment, Path nodeFile)
@@ -59,20 +60,29 @@ final class FileAddressBook implements AddressBook {
     addresses.putAll(later);
   }
 
+  /** It tries until it succeeds, since a cure such as {@code chown} leaves the version as it is. */
   private void refresh() {
     try {
       FileTime version = Files.getLastModifiedTime(file);
       if (!version.equals(readVersion)) {
-        readVersion = version;
         Deployment deployment = Deployment.read(file);
         readAddresses(deployment);
         topology = deployment.topology();
+        readVersion = version;
         LOG.info("Read the addresses in {} again", file);
       }
+      loggedTrouble = "";
     } catch (ConfigException mistake) {
-      LOG.warn("Keeping the known addresses: {}", mistake.getMessage());
+      logOnce(String.valueOf(mistake.getMessage()));
     } catch (IOException unreadable) {
-      LOG.debug("Keeping the known addresses, as {} can't be read", file);
+      logOnce(file + " or " + nodeFile + " can't be read: " + unreadable);
+    }
+  }
+
+  private void logOnce(String trouble) {
+    if (!trouble.equals(loggedTrouble)) {
+      loggedTrouble = trouble;
+      LOG.warn("Keeping the known addresses: {}", trouble);
     }
   }
 }

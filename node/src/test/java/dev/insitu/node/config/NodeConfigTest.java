@@ -66,6 +66,22 @@ class NodeConfigTest {
     assertThat(config.peers().of("s0a")).isEqualTo(Endpoints.startingAt("d", 7403));
   }
 
+  /** A folder in its place can't be read even by the superuser. */
+  @Test
+  void aFileThatCouldNotBeReadIsReadLaterAlthoughItsTimeIsTheSame() throws IOException {
+    NodeConfig config = NodeConfig.read(folder.nodeFile("s0b"));
+    Path file = folder.deploymentFile();
+    Deployment later = Deployment.read(file).replacing("a", "d");
+    Files.delete(file);
+    Files.setLastModifiedTime(Files.createDirectory(file), FileTime.fromMillis(1000));
+    assertThat(config.peers().of("s0a")).isEqualTo(Endpoints.startingAt("a", 7400));
+
+    Files.delete(file);
+    folder.save(later);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    assertThat(config.peers().of("s0a")).isEqualTo(Endpoints.startingAt("d", 7403));
+  }
+
   @Test
   void sitesComeAndGoWithoutChangingTheShareOrGatewayOfAnother() throws IOException {
     Deployment before = Deployment.read(folder.deploymentFile());
