@@ -20,7 +20,7 @@ A coordinator whose file lacks a change says so in `status`, which then fails.
 
 ## Test
 
-`SiteListTest`, whose cases all fail without the fix. `SiteChangesTest` also checks the warning.
+`SiteListTest`, whose cases all fail without the fix. `SiteRemovalTest` checks the warning on real nodes.
 
 ## Cost
 

@@ -150,8 +150,8 @@ public sealed interface Command {
   record Register(String site, Message.Incarnation incarnation, long atMs) implements Command {}
 
   /**
-   * The sites in a coordinator's deployment file. The log takes over the additions and removals that
-   * are new to it, and leaves a gap for each site that is removed.
+   * The sites in a coordinator's deployment file. The log takes over the additions and removals
+   * that are new to it, and leaves a gap for each site that is removed.
    */
   record ListSites(SiteList list, long atMs) implements Command {}
 

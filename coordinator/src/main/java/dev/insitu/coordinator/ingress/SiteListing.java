@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which sites there are. The alert log keeps the list, and each coordinator adds to it the
- * changes that its own deployment file knows of, so that all go by the newest file that any has had.
+ * changes that its own deployment file knows of, so that all go by the newest file that any has
+ * had.
  */
 public final class SiteListing {
   private final SiteList file;
@@ -28,8 +29,8 @@ public final class SiteListing {
 
   /**
    * The log's list as it will be once it has the file's changes. They count at once, since a log
-   * that was restored from a copy may lack a site that is running. It is the same object for as long
-   * as it does not change.
+   * that was restored from a copy may lack a site that is running. It is the same object for as
+   * long as it does not change.
    */
   public SiteList current() {
     SiteList latest = alertLog.siteList();

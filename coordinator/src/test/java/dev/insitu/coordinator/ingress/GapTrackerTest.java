@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The lead of a team hears its one site without a break, and owns none of the shards in question. */
+/**
+ * The lead of a team hears its one site without a break, and owns none of the shards in question.
+ */
 class GapTrackerTest implements Workers {
   private static final long MINUTE_MS = 60_000;
   private static final long START_MS = 600 * MINUTE_MS;

@@ -22,7 +22,8 @@ class SiteListTest {
   private static final Topology AFTER =
       WITH.with(new SiteList(BEFORE.sites(), WITH.roster().seats()));
 
-  private static final String WAITING_RULES = Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;");
+  private static final String WAITING_RULES =
+      Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;");
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

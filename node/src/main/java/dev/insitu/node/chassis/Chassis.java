@@ -94,14 +94,12 @@ public final class Chassis implements AutoCloseable {
             config.name(),
             certificate,
             wall,
-            () -> diskFailure().or(() -> log.unavailability()).or(role::hindrance),
+            () ->
+                diskFailure().or(this::removal).or(() -> log.unavailability()).or(role::hindrance),
             this::warning);
     this.healthCollector =
         new HealthCollector(
-            config.name(),
-            this::topology,
-            links,
-            () -> health.status().withNote(role.note()));
+            config.name(), this::topology, links, () -> health.status().withNote(role.note()));
     metrics.describe(health, certificate);
     metrics.gauge(
         "insitu_longest_task_seconds",
@@ -235,6 +233,15 @@ public final class Chassis implements AutoCloseable {
             .filter(UncheckedIOException.class::isInstance)
             .map(Throwable::getCause)
             .map(Throwable::getMessage)
+        : Optional.empty();
+  }
+
+  /** Why this node's site must save no more events, if it has been removed. Any thread may ask. */
+  public Optional<String> removal() {
+    String site = config.group().name();
+    return links.isSiteRemoved() || sitesInFile().removed().contains(site)
+        ? Optional.of(
+            "the site " + site + " has been removed from the cluster, and saves no events")
         : Optional.empty();
   }
 

@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the coordinators that the deployment file lists, while the node runs. The locations and the
- * voters stay as they were at its start, and the alert log has the sites.
+ * Follows the coordinators that the deployment file lists, while the node runs. The locations and
+ * the voters stay as they were at its start, and the alert log has the sites.
  */
 final class MembershipWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipWatcher.class);

@@ -11,7 +11,6 @@ import dev.insitu.node.api.CoordinatorApi.Deletion;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;

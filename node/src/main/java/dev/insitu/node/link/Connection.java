@@ -6,6 +6,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.wire.link.LinkContext;
 import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.protocol.wire.link.LinkEncoder;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -41,6 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Executor codecThreads;
   private final CodecQueue codec;
   private final BiFunction<String, TrafficClass, @Nullable Peer> welcome;
+  private final RemovedSites removedSites;
   private final Inbox inbox;
   private final Datagrams datagrams;
   private final int beatMs;
@@ -73,6 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   Connection(
       Channel channel,
       BiFunction<String, TrafficClass, @Nullable Peer> welcome,
+      RemovedSites removedSites,
       @Nullable Peer dialed,
       Inbox inbox,
       Datagrams datagrams,
@@ -85,6 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.beatMs = beatMs;
     this.channel = channel;
     this.welcome = welcome;
+    this.removedSites = removedSites;
     this.dialed = dialed;
     this.inbox = inbox;
     channel.closeFuture().addListener(closed -> onClosed());
@@ -157,6 +161,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       transport().receive(greeting);
       peer.onLive(this);
       endDial();
+    } else if (frame instanceof Signal.Refusal refusal) {
+      removedSites.onTold(peer.name, refusal.removedSites());
+      drop();
     } else if (frame instanceof Signal.Farewell) {
       peer.onGone(this);
       codec.afterSending(
@@ -186,7 +193,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 LinkSecurity.serverName(channel.pipeline().get(SslHandler.class)));
     Peer named = welcome.apply(name, trafficClass);
     if (named == null || dialed != null && dialed != named) {
-      refuse("its certificate names " + name);
+      turnAway("its certificate names " + name);
       return;
     }
     peer = named;
@@ -204,6 +211,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this::requireGreeting,
         LinkTimeouts.HANDSHAKE_MS,
         TimeUnit.MILLISECONDS);
+  }
+
+  /** The other end gets a moment to read why, since closing now could discard that. */
+  private void turnAway(String reason) {
+    List<String> removed = removedSites.toTell();
+    if (dialed != null || removed.isEmpty()) {
+      refuse(reason);
+      return;
+    }
+    LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), reason);
+    ByteBuf out = channel.alloc().buffer().writeBytes(Frames.VERSIONS.encode());
+    Frames.write(new Signal.Refusal(removed), out);
+    channel.writeAndFlush(out);
+    Timers.schedule(
+        channel.eventLoop(), this::drop, LinkTimeouts.SILENCE_MS, TimeUnit.MILLISECONDS);
   }
 
   int version() {

@@ -43,6 +43,7 @@ public final class Links implements Network, AutoCloseable {
   private final BiConsumer<String, Message> receiver;
   private final BiPredicate<String, Message> interceptor;
   private final LinkSecurity security;
+  private final RemovedSites removedSites;
   private final LinkCounters near = new LinkCounters();
   private final LinkCounters distant = new LinkCounters();
   private final Map<PeerId, Peer> peers = new ConcurrentHashMap<>();
@@ -83,6 +84,7 @@ public final class Links implements Network, AutoCloseable {
     thread = Sockets.newThread("links");
     loop = thread.next();
     topology = config.topology();
+    removedSites = new RemovedSites(config, () -> topology);
   }
 
   /** Listens, and dials the usual peers, so that spare links are warm before they are needed. */
@@ -102,7 +104,7 @@ public final class Links implements Network, AutoCloseable {
     reconfigure(topology);
   }
 
-  /** Follows a change of the coordinators. */
+  /** Follows a change of the coordinators or the sites. */
   public void reconfigure(Topology later) {
     topology = later;
     Set<String> usual = Set.copyOf(later.peersOf(config.name()));
@@ -145,6 +147,11 @@ public final class Links implements Network, AutoCloseable {
    */
   public void repeat(long periodMs, Runnable task) {
     Timers.repeat(loop, task, 0, periodMs);
+  }
+
+  /** Whether a coordinator has said that this node's site has been removed. */
+  public boolean isSiteRemoved() {
+    return removedSites.includeOwn();
   }
 
   /** The totals for links within this node's site or location. */
@@ -240,6 +247,7 @@ public final class Links implements Network, AutoCloseable {
             new Connection(
                 channel,
                 Links.this::peer,
+                removedSites,
                 dialed,
                 inbox,
                 datagrams,

@@ -3,6 +3,7 @@ package dev.insitu.node.link;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.List;
 
 /** What the two ends of a connection tell each other about the connection itself. */
 public sealed interface Signal {
@@ -24,6 +25,9 @@ public sealed interface Signal {
   /** This one is awaited: later messages have come, or datagrams have stopped. */
   record Missing(long number) implements Signal {}
 
+  /** The sender refuses the receiver, and these sites have been removed from the cluster. */
+  record Refusal(List<String> removedSites) implements Signal {}
+
   static byte[] encode(Signal signal) {
     ByteWriter out = new ByteWriter();
     if (signal instanceof Offer offer) {
@@ -39,6 +43,9 @@ public sealed interface Signal {
     } else if (signal instanceof Missing missing) {
       out.writeByte('M');
       out.writeVarLong(missing.number());
+    } else if (signal instanceof Refusal refusal) {
+      out.writeByte('R');
+      out.writeList(refusal.removedSites(), out::writeString);
     } else {
       out.writeByte('F');
     }
@@ -52,6 +59,7 @@ public sealed interface Signal {
       case 'J' -> new Jump(in.readVarLong());
       case 'C' -> new Confirmation(in.readVarLong());
       case 'M' -> new Missing(in.readVarLong());
+      case 'R' -> new Refusal(in.readList(in::readString));
       case 'F' -> new Farewell();
       default -> throw new CorruptedFrameException("unknown kind of signal");
     };

@@ -285,6 +285,10 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded, String source) {
     if (batch.identity() == null || site.receiptFor(batch.identity()).isEmpty()) {
+      Optional<String> removal = chassis.removal();
+      if (removal.isPresent()) {
+        throw Problem.unavailable(removal.get());
+      }
       gate.admit(batch, encoded.length, source);
     }
     return saves.save(encoded, batch.identity() != null);
