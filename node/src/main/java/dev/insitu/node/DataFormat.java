@@ -1,5 +1,10 @@
 package dev.insitu.node;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Set;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -18,11 +23,15 @@ import java.nio.file.Path;
  * writes there, so a folder of another version is left exactly as it was.
  */
 final class DataFormat {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFormat.class);
+
   /** Raise this with any change to a stored form that an earlier release could misread. */
   private static final String CURRENT = "5";
 
   /** The first format had no marker. */
   private static final String UNMARKED = "1";
+
+  private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
   private DataFormat() {}
 
@@ -40,6 +49,18 @@ final class DataFormat {
       try (FileChannel entries = FileChannel.open(folder, READ)) {
         entries.force(true);
       }
+    }
+    closeToOthers(folder);
+  }
+
+  /** The files hold events, so only the node's user may reach them, whatever its umask is. */
+  private static void closeToOthers(Path folder) {
+    try {
+      if (!OWNER_ONLY.containsAll(Files.getPosixFilePermissions(folder))) {
+        Files.setPosixFilePermissions(folder, OWNER_ONLY);
+      }
+    } catch (IOException | UnsupportedOperationException notOurs) {
+      LOG.warn("Other users may be able to read {}, as this one can't change its mode", folder);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.node;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,16 @@ class DataFormatTest {
     DataFormat.claim(data);
     Files.createDirectory(data.resolve("log"));
     DataFormat.claim(data);
+  }
+
+  @Test
+  void onlyItsOwnerCanEnterANewFolderOrAnOldOne(@TempDir Path root) throws IOException {
+    Path data = root.resolve("data");
+    for (int start = 0; start < 2; start++) {
+      DataFormat.claim(data);
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data))).isEqualTo("rwx------");
+      Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
   }
 
   @Test
