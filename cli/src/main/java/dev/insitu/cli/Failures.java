@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import java.nio.charset.CharacterCodingException;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.rules.RuleException;
 import java.io.PrintWriter;
@@ -44,15 +45,18 @@ public final class Failures {
     if (System.getenv("INSITU_DEBUG") != null) {
       thrown.printStackTrace(err);
     }
-    boolean badInput =
-        failure instanceof ConfigException
-            || failure instanceof RuleException
-            || failure instanceof IllegalArgumentException
-            || failure instanceof NoSuchFileException;
-    return badInput ? BAD_INPUT : FAILED;
+    return isBadInput(failure) ? BAD_INPUT : FAILED;
   }
 
-  private static Throwable unwrap(Throwable failure) {
+  public static boolean isBadInput(Throwable failure) {
+    return failure instanceof ConfigException
+            || failure instanceof RuleException
+            || failure instanceof IllegalArgumentException
+            || failure instanceof CharacterCodingException
+            || failure instanceof NoSuchFileException;
+  }
+
+  public static Throwable unwrap(Throwable failure) {
     boolean wrapper =
         failure instanceof UncheckedIOException
             || failure instanceof CompletionException
@@ -61,7 +65,7 @@ public final class Failures {
     return wrapper && failure.getCause() != null ? unwrap(failure.getCause()) : failure;
   }
 
-  private static String describe(Throwable failure) {
+  public static String describe(Throwable failure) {
     if (failure instanceof OutOfMemoryError) {
       return OUT_OF_MEMORY;
     }

@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import java.io.PrintWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.insitu.cli.client.AlertsCommand;
 import dev.insitu.cli.client.CostsCommand;
 import dev.insitu.cli.client.ExplainCommand;
@@ -66,8 +68,16 @@ public final class Insitu {
   private Insitu() {}
 
   public static void main(String[] arguments) {
+    // Java puts this character for bytes that the locale can't read, which would make another key.
+    if (String.join("", arguments).contains("\ufffd")) {
+      System.err.println("insitu: an argument is not text in this locale; try LC_ALL=C.UTF-8");
+      System.exit(Failures.BAD_INPUT);
+    }
+    PrintWriter out = new PrintWriter(System.out, true, UTF_8);
     try {
-      System.exit(commandLine().execute(arguments));
+      int exitCode = commandLine().setOut(out).execute(arguments);
+      out.flush();
+      System.exit(exitCode);
     } catch (OutOfMemoryError full) {
       System.err.println("insitu: " + Failures.OUT_OF_MEMORY);
       System.exit(Failures.FAILED);

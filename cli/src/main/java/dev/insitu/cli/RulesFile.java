@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.node.ingest.TextFile;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
@@ -66,7 +67,7 @@ public final class RulesFile {
 
   private static <T> T parse(Path file, Function<String, T> parser) throws IOException {
     try {
-      return parser.apply(Files.readString(file));
+      return parser.apply(TextFile.readWhole(file));
     } catch (RuleException mistake) {
       throw new ConfigException(file, mistake);
     }

@@ -1,5 +1,7 @@
 package dev.insitu.cli.client;
 
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,6 +33,9 @@ public final class Nodes {
   private static final Duration CALL_LIMIT = Duration.ofMillis(LONG_POLL_MS + 3_000);
   private static final Duration GIVE_UP = Duration.ofSeconds(10);
   private static final long RETRY_PAUSE_MS = 200;
+
+  /** A DECIMAL may have more digits than a double. */
+  private static final ObjectReader EXACT_JSON = Output.JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /** A node has answered that the call is at fault, with this problem document. */
   static final class Refused extends IllegalArgumentException {
@@ -133,7 +138,7 @@ public final class Nodes {
 
   private JsonNode send(HttpRequest request) throws IOException, InterruptedException {
     HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
-    JsonNode answer = Output.JSON.readTree(response.body());
+    JsonNode answer = EXACT_JSON.readTree(response.body());
     if (response.statusCode() == 200) {
       return answer;
     }

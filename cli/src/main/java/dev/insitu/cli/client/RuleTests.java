@@ -1,5 +1,6 @@
 package dev.insitu.cli.client;
 
+import dev.insitu.node.ingest.TextFile;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -79,7 +80,7 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
       RuleTests suite =
           new YAMLMapper()
               .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-              .readValue(Files.readString(file), RuleTests.class);
+              .readValue(TextFile.readWhole(file), RuleTests.class);
       if (suite == null
           || suite.rules == null
           || suite.tests == null

@@ -1,5 +1,7 @@
 package dev.insitu.cli.client;
 
+import dev.insitu.cli.Failures;
+import dev.insitu.node.ingest.TextFile;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -63,10 +65,7 @@ public final class SendCommand implements Callable<Integer> {
     if (site != null && onlySite != null) {
       throw new IllegalArgumentException("give --site or --only-site, but not both");
     }
-    Schema stream = stream();
-    Shipment shipment =
-        file.toString().matches(".*\\.(ndjson|jsonl)") ? sendLines(stream) : sendRows(stream);
-    Map<String, Long> saved = shipment.finish();
+    Map<String, Long> saved = send(stream());
     if (saved.isEmpty()) {
       throw new IllegalArgumentException(
           file + " holds no events" + (onlySite == null ? "" : " of the site " + onlySite));
@@ -75,6 +74,30 @@ public final class SendCommand implements Callable<Integer> {
     saved.forEach((name, count) -> rows.add(List.of(name, "%,d".formatted(count))));
     output.result(Map.of("saved", saved), () -> output.table(rows));
     return 0;
+  }
+
+  /** Whatever stops it, the user learns what is saved already, as a second run saves that again. */
+  private Map<String, Long> send(Schema stream) throws IOException, InterruptedException {
+    boolean isJson = file.toString().matches(".*\\.(ndjson|jsonl)");
+    Shipment shipment =
+        isJson
+            ? new Shipment(file, target, stream.name(), BatchFormat.NDJSON, "")
+            : new Shipment(file, target, stream.name(), BatchFormat.CSV, line(header(stream)));
+    try {
+      if (isJson) {
+        sendLines(shipment);
+      } else {
+        sendRows(stream, shipment);
+      }
+      return shipment.finish();
+    } catch (IOException | RuntimeException thrown) {
+      Throwable failure = Failures.unwrap(thrown);
+      String message = Failures.describe(failure) + shipment.savedSoFar();
+      if (Failures.isBadInput(failure)) {
+        throw new IllegalArgumentException(message, thrown);
+      }
+      throw new IOException(message, thrown);
+    }
   }
 
   private Schema stream() throws IOException, InterruptedException {
@@ -88,13 +111,12 @@ public final class SendCommand implements Callable<Integer> {
     return meant.get(0);
   }
 
-  private Shipment sendLines(Schema stream) throws IOException, InterruptedException {
+  private void sendLines(Shipment shipment) throws IOException, InterruptedException {
     if (endNow || timeUnit.isGiven() || onlySite != null || (site == null && target.isLocal())) {
       throw new IllegalArgumentException(
           "JSON is sent as it is, to one site: give --site, and no --end-now, --time-unit or --only-site");
     }
-    Shipment shipment = new Shipment(file, target, stream.name(), BatchFormat.NDJSON, "");
-    try (BufferedReader lines = Files.newBufferedReader(file)) {
+    try (BufferedReader lines = new BufferedReader(new TextFile(file))) {
       long number = 0;
       for (String line; (line = lines.readLine()) != null; ) {
         number++;
@@ -103,15 +125,18 @@ public final class SendCommand implements Callable<Integer> {
         }
       }
     }
-    return shipment;
   }
 
   /** Only the stream's columns are sent, so a file may have others. */
-  private Shipment sendRows(Schema stream) throws IOException, InterruptedException {
+  private static List<String> header(Schema stream) {
     List<String> header = new ArrayList<>(List.of("time"));
     stream.columns().forEach(column -> header.add(column.name()));
+    return header;
+  }
+
+  private void sendRows(Schema stream, Shipment shipment) throws IOException, InterruptedException {
+    List<String> header = header(stream);
     long shiftMs = endNow ? System.currentTimeMillis() - latestMs() : 0;
-    Shipment shipment = new Shipment(file, target, stream.name(), BatchFormat.CSV, line(header));
     TimeColumn times = timeUnit.newColumn();
     try (Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
       eachRow(
@@ -130,7 +155,6 @@ public final class SendCommand implements Callable<Integer> {
             progress.reach(shipment.characters() >> 20);
           });
     }
-    return shipment;
   }
 
   /** A misspelt time or site would be replaced by a default, and no error would show it. */
@@ -176,7 +200,7 @@ public final class SendCommand implements Callable<Integer> {
   private void eachRow(RowAction action) throws IOException, InterruptedException {
     long line = 1;
     try (CsvReader<CsvRow> rows =
-        CsvRow.reader().detectBomHeader(true).build(CsvRow.parser(), file)) {
+        CsvRow.reader().build(CsvRow.parser(), new TextFile(file))) {
       for (NamedRow row : NamedRow.afterHeader(rows.iterator())) {
         line = row.line();
         action.accept(row);

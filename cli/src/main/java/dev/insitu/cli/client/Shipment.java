@@ -38,6 +38,7 @@ final class Shipment {
   private long characters;
   private long sentCharacters;
   private int heldRows;
+  private boolean inDoubt;
 
   private record Row(long fileLine, String text) {}
 
@@ -57,8 +58,7 @@ final class Shipment {
         throw new Rejected(
             ("%s, line %d: the rows are of %s and of %s, but --url reaches one site;"
                         + " send each site's rows to it with --only-site")
-                    .formatted(file, fileLine, batches.keySet().iterator().next(), site)
-                + savedSoFar());
+                    .formatted(file, fileLine, batches.keySet().iterator().next(), site));
       }
       batches.put(site, new Batch(site, target.nodesOf(site), new ArrayList<>()));
     }
@@ -102,18 +102,19 @@ final class Shipment {
       JsonNode receipt = batch.members.call("POST", path + query, body, headers);
       saved.merge(receipt.get("site").asText(), receipt.get("count").asLong(), Long::sum);
     } catch (Nodes.Refused refused) {
-      throw new Rejected(describe(refused.problem, batch) + savedSoFar());
+      throw new Rejected(describe(refused.problem, batch));
     } catch (Nodes.Overloaded tooCostly) {
       int count = batch.rows.size();
       if (tooCostly.maxEvents >= count) {
-        throw new Rejected(tooCostly.getMessage() + savedSoFar());
+        throw new Rejected(tooCostly.getMessage());
       }
       for (int from = 0; from < count; from += tooCostly.maxEvents) {
         List<Row> part = batch.rows.subList(from, Math.min(count, from + tooCostly.maxEvents));
         send(new Batch(batch.site, batch.members, part));
       }
     } catch (IOException unconfirmed) {
-      throw new IOException(unconfirmed.getMessage() + savedSoFar() + ", and one batch may be");
+      inDoubt = true;
+      throw unconfirmed;
     }
   }
 
@@ -126,7 +127,9 @@ final class Shipment {
         : "%s, line %d: %s".formatted(file, fileLines.get(index), problem.path("reason").asText());
   }
 
-  private String savedSoFar() {
-    return "%n  %,d events were saved".formatted(saved.values().stream().mapToLong(n -> n).sum());
+  /** A line for whoever must decide what to send again. */
+  String savedSoFar() {
+    return "%n  %,d events were saved".formatted(saved.values().stream().mapToLong(n -> n).sum())
+        + (inDoubt ? ", and one batch may be" : "");
   }
 }

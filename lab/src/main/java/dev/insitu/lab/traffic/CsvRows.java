@@ -1,5 +1,6 @@
 package dev.insitu.lab.traffic;
 
+import dev.insitu.node.ingest.TextFile;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import dev.insitu.node.ingest.CsvRow;
@@ -24,7 +25,7 @@ final class CsvRows implements Closeable {
 
   CsvRows(Path file) throws IOException {
     this.file = file;
-    this.reader = CsvRow.reader().detectBomHeader(true).build(CsvRow.parser(), file);
+    this.reader = CsvRow.reader().build(CsvRow.parser(), new TextFile(file));
     this.rows = reader.iterator();
     read();
     header = row.names().stream().map(String::strip).toList();

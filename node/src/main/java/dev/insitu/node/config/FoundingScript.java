@@ -1,5 +1,6 @@
 package dev.insitu.node.config;
 
+import dev.insitu.node.ingest.TextFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.HeldRules;
@@ -16,7 +17,7 @@ public final class FoundingScript {
 
   /** Refuses a file that is too large for the logs, which could then never found the cluster. */
   public static Script read(Path file) throws IOException {
-    Script script = Script.parse(Files.readString(file));
+    Script script = Script.parse(TextFile.readWhole(file));
     long bytes =
         HeldRules.textBytes(script.rules().stream())
             + script.streams().stream()
