@@ -1,10 +1,10 @@
 package dev.insitu.cli;
 
-import java.nio.charset.CharacterCodingException;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.rules.RuleException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
@@ -50,10 +50,10 @@ public final class Failures {
 
   public static boolean isBadInput(Throwable failure) {
     return failure instanceof ConfigException
-            || failure instanceof RuleException
-            || failure instanceof IllegalArgumentException
-            || failure instanceof CharacterCodingException
-            || failure instanceof NoSuchFileException;
+        || failure instanceof RuleException
+        || failure instanceof IllegalArgumentException
+        || failure instanceof CharacterCodingException
+        || failure instanceof NoSuchFileException;
   }
 
   public static Throwable unwrap(Throwable failure) {

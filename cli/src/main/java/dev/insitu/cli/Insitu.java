@@ -1,7 +1,7 @@
 package dev.insitu.cli;
 
-import java.io.PrintWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.insitu.cli.client.AlertsCommand;
 import dev.insitu.cli.client.CostsCommand;
 import dev.insitu.cli.client.ExplainCommand;
@@ -26,6 +26,7 @@ import dev.insitu.cli.operations.DeployCommand;
 import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
 import dev.insitu.cli.operations.SiteCommand;
+import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;

@@ -1,7 +1,7 @@
 package dev.insitu.cli;
 
-import dev.insitu.node.ingest.TextFile;
 import dev.insitu.node.config.ConfigException;
+import dev.insitu.node.ingest.TextFile;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;

@@ -80,7 +80,8 @@ class FaithfulTextTest {
             trace.toString());
     command.redirectError(ProcessBuilder.Redirect.DISCARD).environment().put("LC_ALL", "C");
 
-    assertThat(new String(command.start().getInputStream().readAllBytes(), UTF_8)).contains("Müller");
+    assertThat(new String(command.start().getInputStream().readAllBytes(), UTF_8))
+        .contains("Müller");
   }
 
   @ParameterizedTest

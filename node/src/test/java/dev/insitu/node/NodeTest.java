@@ -159,6 +159,37 @@ class NodeTest {
   }
 
   @Test
+  void aCoordinatorWithoutALeaderSendsWaitingReadersElsewhere() throws Exception {
+    save("a", "+1,3000,1");
+    call("x", "GET", "/v1/alerts?wait=60000", "");
+    nodes.remove("y").close();
+    nodes.remove("z").close();
+
+    assertThat(attempt("x", "GET", "/v1/alerts?from=1&wait=60000", "").statusCode()).isEqualTo(503);
+    assertThat(attempt("x", "GET", "/v1/alerts?from=1", "").statusCode()).isEqualTo(503);
+    assertThat(attempt("x", "GET", "/v1/alerts?from=0", "").body()).contains("+1");
+  }
+
+  @Test
+  void aKeyMatchesHoweverItIsSpelt() throws Exception {
+    String rule =
+        "CREATE RULE priced ON calls PARTITION BY LOWER(caller), duration / 100"
+            + " WITHIN 10 MINUTES HAVING COUNT(*) >= 1";
+    putAndAwait("x", "priced", rule);
+    save("a", "Ana,1250,0\n\"\",3000,1");
+    String keys = "/v1/rules/priced/keys/";
+
+    for (String key : List.of("%5B%22ana%22,12.50%5D", "%5B%22%5Cu0041na%22,%2012.5%5D")) {
+      assertThat(call("y", "GET", keys + key, "").get("status").asText()).isEqualTo("match");
+    }
+    for (String key : List.of("ana", "%5B%22ana%22%5D", "%5B%22ana%22,12.501%5D")) {
+      assertThat(call("y", "GET", keys + key, "").get("status").asText()).isEqualTo("400");
+    }
+    assertThat(call("y", "GET", "/v1/rules/long_talk/keys/", "").get("status").asText())
+        .isEqualTo("match");
+  }
+
+  @Test
   void streamsBelongToTheClusterWhateverTheRulesFileSays() throws Exception {
     String path = "/v1/streams/calls";
     String wide =

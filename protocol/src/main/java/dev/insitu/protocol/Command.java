@@ -196,8 +196,12 @@ public sealed interface Command {
     }
   }
 
-  /** The webhook has accepted so many records of the alert log. */
-  record Posted(long count) implements Command {}
+  /** The webhook has accepted so many records of the alert log, but for those at these offsets. */
+  record Posted(long count, List<Long> refused) implements Command {
+    public Posted(long count) {
+      this(count, List.of());
+    }
+  }
 
   /** Retention removes the records of the alert log before this offset. */
   record Trim(long firstOffset) implements Command {}

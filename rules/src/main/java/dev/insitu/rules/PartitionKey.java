@@ -7,6 +7,8 @@ import dev.insitu.rules.Predicate.Operand;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * What a rule is partitioned by. A key of one part is that part as text. A key of several parts, or
@@ -23,8 +25,7 @@ public record PartitionKey(List<Part> parts) {
    * @param scale the number of decimal places of a DECIMAL
    */
   public record Part(Operand value, Schema.Type type, int scale) {
-    private String text(Event event) {
-      Value held = Expressions.evaluate(value, event);
+    private String text(Value held) {
       if (held instanceof Value.Text text) {
         return text.text();
       } else if (type == Schema.Type.BOOLEAN) {
@@ -35,8 +36,8 @@ public record PartitionKey(List<Part> parts) {
           : new BigDecimal(Numbers.numerator(held), scale).toPlainString();
     }
 
-    private String json(Event event) {
-      return type == Schema.Type.TEXT ? quoted(text(event)) : text(event);
+    private String json(Value held) {
+      return type == Schema.Type.TEXT ? quoted(text(held)) : text(held);
     }
   }
 
@@ -68,9 +69,16 @@ public record PartitionKey(List<Part> parts) {
 
   /** The key of an event that has one. */
   public String of(Event event) {
+    return spell(part -> Expressions.evaluate(parts.get(part).value, event));
+  }
+
+  /** The key whose parts, by their positions, hold these values. */
+  public String spell(IntFunction<Value> held) {
     return parts.size() == 1
-        ? parts.get(0).text(event)
-        : parts.stream().map(part -> part.json(event)).collect(joining(",", "[", "]"));
+        ? parts.get(0).text(held.apply(0))
+        : IntStream.range(0, parts.size())
+            .mapToObj(part -> parts.get(part).json(held.apply(part)))
+            .collect(joining(",", "[", "]"));
   }
 
   /** The declared columns that the key is made from. */

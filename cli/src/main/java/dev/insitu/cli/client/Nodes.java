@@ -1,10 +1,10 @@
 package dev.insitu.cli.client;
 
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.insitu.cli.Output;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +35,8 @@ public final class Nodes {
   private static final long RETRY_PAUSE_MS = 200;
 
   /** A DECIMAL may have more digits than a double. */
-  private static final ObjectReader EXACT_JSON = Output.JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  private static final ObjectReader EXACT_JSON =
+      Output.JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /** A node has answered that the call is at fault, with this problem document. */
   static final class Refused extends IllegalArgumentException {

@@ -1,6 +1,5 @@
 package dev.insitu.cli.client;
 
-import dev.insitu.node.ingest.TextFile;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -15,12 +14,12 @@ import dev.insitu.lab.traffic.Cells;
 import dev.insitu.lab.traffic.TimeColumn;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.node.ingest.CsvRow;
+import dev.insitu.node.ingest.TextFile;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,17 +1,17 @@
 package dev.insitu.cli.client;
 
-import dev.insitu.cli.Failures;
-import dev.insitu.node.ingest.TextFile;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
+import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.traffic.TimeColumn;
 import dev.insitu.node.ingest.BatchFormat;
 import dev.insitu.node.ingest.CsvRow;
+import dev.insitu.node.ingest.TextFile;
 import dev.insitu.rules.Schema;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -199,8 +199,7 @@ public final class SendCommand implements Callable<Integer> {
 
   private void eachRow(RowAction action) throws IOException, InterruptedException {
     long line = 1;
-    try (CsvReader<CsvRow> rows =
-        CsvRow.reader().build(CsvRow.parser(), new TextFile(file))) {
+    try (CsvReader<CsvRow> rows = CsvRow.reader().build(CsvRow.parser(), new TextFile(file))) {
       for (NamedRow row : NamedRow.afterHeader(rows.iterator())) {
         line = row.line();
         action.accept(row);

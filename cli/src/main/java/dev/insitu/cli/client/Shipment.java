@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -57,8 +58,8 @@ final class Shipment {
       if (!target.isLocal() && !batches.isEmpty()) {
         throw new Rejected(
             ("%s, line %d: the rows are of %s and of %s, but --url reaches one site;"
-                        + " send each site's rows to it with --only-site")
-                    .formatted(file, fileLine, batches.keySet().iterator().next(), site));
+                    + " send each site's rows to it with --only-site")
+                .formatted(file, fileLine, batches.keySet().iterator().next(), site));
       }
       batches.put(site, new Batch(site, target.nodesOf(site), new ArrayList<>()));
     }
@@ -106,7 +107,7 @@ final class Shipment {
     } catch (Nodes.Overloaded tooCostly) {
       int count = batch.rows.size();
       if (tooCostly.maxEvents >= count) {
-        throw new Rejected(tooCostly.getMessage());
+        throw new Rejected(Objects.requireNonNull(tooCostly.getMessage()));
       }
       for (int from = 0; from < count; from += tooCostly.maxEvents) {
         List<Row> part = batch.rows.subList(from, Math.min(count, from + tooCostly.maxEvents));

@@ -117,6 +117,12 @@ public final class AlertLogStateMachine {
     return last == null ? 0 : last.count();
   }
 
+  /** The offsets below {@link #posted} that the webhook has yet to accept. */
+  public List<Long> refusedByWebhook() {
+    Command.Posted last = posted.get(LATEST);
+    return last == null ? List.of() : last.refused();
+  }
+
   public RuleSet ruleSet() {
     return ruleSet;
   }
@@ -372,7 +378,7 @@ public final class AlertLogStateMachine {
           checkpoint.shards(),
           shard -> checkpoints.put(batch, Integer.toString(shard), checkpoint.forShard(shard)));
     } else if (command instanceof Command.Posted progress) {
-      if (progress.count() > posted()) {
+      if (progress.count() >= posted()) {
         posted.put(batch, LATEST, progress);
       }
     } else if (command instanceof Command.RuleProgress progress) {

@@ -1,9 +1,9 @@
 package dev.insitu.lab.traffic;
 
-import dev.insitu.node.ingest.TextFile;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import dev.insitu.node.ingest.CsvRow;
+import dev.insitu.node.ingest.TextFile;
 import dev.insitu.rules.Schema;
 import java.io.Closeable;
 import java.io.IOException;

@@ -37,6 +37,9 @@ import java.util.function.Supplier;
 public final class AlertLogService implements Webhook.Progress {
   private static final long SCRUB_STEP_MS = 1000;
 
+  /** Longer than an ordinary election, through which readers should just go on waiting. */
+  private static final long LEADERLESS_MS = 3_000;
+
   private final Chassis chassis;
   private final boolean votes;
   private final Path folder;
@@ -52,6 +55,11 @@ public final class AlertLogService implements Webhook.Progress {
 
   /** Absent only while the log is being opened. */
   private volatile Optional<Mirroring> mirroring = Optional.empty();
+
+  /** Why no new record can arrive here, once that has lasted. */
+  private volatile Optional<String> cutOff = Optional.empty();
+
+  private long ledMs;
 
   public AlertLogService(Chassis chassis) {
     NodeConfig config = chassis.config();
@@ -121,6 +129,8 @@ public final class AlertLogService implements Webhook.Progress {
             : new MirrorFeed(context, log, applyThread, this::isCoordinator);
     mirroring = Optional.of(end);
     applyThread.repeat(Chassis.POLL_MS, end::poll);
+    ledMs = chassis.monotonicMs();
+    applyThread.repeat(Chassis.POLL_MS, () -> watchLeader(log));
     return log;
   }
 
@@ -134,6 +144,16 @@ public final class AlertLogService implements Webhook.Progress {
     }
   }
 
+  private void watchLeader(ReplicatedLog log) {
+    Optional<String> trouble = log.unavailability();
+    long nowMs = chassis.monotonicMs();
+    ledMs = trouble.isEmpty() ? nowMs : ledMs;
+    cutOff = trouble.filter(lasting -> nowMs - ledMs > LEADERLESS_MS);
+    if (cutOff.isPresent()) {
+      reader.endWaits();
+    }
+  }
+
   /** Takes a message between a voter and a mirror, on any thread. */
   public void receive(String from, Message.OfLog message) {
     mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
@@ -143,8 +163,24 @@ public final class AlertLogService implements Webhook.Progress {
     return Topology.indexOf(chassis.topology().teams(), node) >= 0;
   }
 
-  /** See {@link AlertReader#read}. It needs only the log, and works while no team evaluates. */
+  /**
+   * See {@link AlertReader#read}. It needs only the log, and works while no team evaluates. Without
+   * a leader it serves the records that it has, but can't say that there are no more.
+   */
   public CompletableFuture<AlertPage> read(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    return readHere(filter, offset, limit, waitMs)
+        .thenApply(
+            page -> {
+              Optional<String> reason = cutOff;
+              if (page.items().isEmpty() && reason.isPresent()) {
+                throw Problem.unavailable(reason.get());
+              }
+              return page;
+            });
+  }
+
+  private CompletableFuture<AlertPage> readHere(
       AlertFilter filter, long offset, int limit, long waitMs) {
     ReplicatedLog log = chassis.log();
     if (log.failure().isPresent() || !log.isCaughtUp()) {
@@ -173,9 +209,19 @@ public final class AlertLogService implements Webhook.Progress {
   }
 
   @Override
+  public CompletableFuture<List<Long>> refused() {
+    return chassis.askUpToDate(state::refusedByWebhook);
+  }
+
+  @Override
   public CompletableFuture<?> notePosted(long count) {
+    return notePosted(count, List.of());
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count, List<Long> refused) {
     return chassis.forClient(
-        chassis.log().append(CommandCodec.encode(List.of(new Command.Posted(count)))),
+        chassis.log().append(CommandCodec.encode(List.of(new Command.Posted(count, refused)))),
         "the coordinators' log did not confirm an entry");
   }
 

@@ -6,9 +6,13 @@ import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.node.Timers;
+import dev.insitu.node.http.HttpLimits;
 import dev.insitu.node.http.Problem;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,8 +25,8 @@ import java.util.function.Supplier;
  * Serves reads and long polls of the alert log on threads of its own. Each read is first tried with
  * very little effort, which is enough for a client who keeps up with the log. Only a read that
  * needs more goes to the bulk threads, a bounded step at a time. So clients who page through
- * history delay no new alert. Every read belongs to a connection or a connector, which bounds their
- * number.
+ * history delay no new alert. A client may hang up unnoticed while its read waits, so there is a
+ * limit on the open reads, at which the oldest is ended.
  */
 public final class AlertReader implements AutoCloseable {
   private static final int QUICK_BYTES = 16 << 10;
@@ -30,7 +34,11 @@ public final class AlertReader implements AutoCloseable {
   /** A read that is sure to find more records than this is not even tried with little effort. */
   private static final int QUICK_RECORDS = 16;
 
+  /** One for each connection, and some for the connectors. */
+  private static final int MOST_OPEN = HttpLimits.DEFAULT.connections() + 16;
+
   private final RecordLog records;
+  private final Set<Read> oldestFirst = new LinkedHashSet<>();
   private final Supplier<CompletableFuture<?>> barrier;
   private final Set<Read> waiting = ConcurrentHashMap.newKeySet();
   private final ScheduledThreadPoolExecutor quick = threads(1, "alert-reader");
@@ -85,8 +93,30 @@ public final class AlertReader implements AutoCloseable {
     } else {
       read.expired = true;
     }
+    open(read).ifPresent(Read::cutShort);
+    read.result.whenComplete((page, failure) -> forget(read));
     quick.execute(() -> read.step(false));
     return read.result;
+  }
+
+  /** Returns the read that has to make room for this one, if any. */
+  private synchronized Optional<Read> open(Read read) {
+    oldestFirst.add(read);
+    if (oldestFirst.size() <= MOST_OPEN) {
+      return Optional.empty();
+    }
+    Read oldest = oldestFirst.iterator().next();
+    oldestFirst.remove(oldest);
+    return Optional.of(oldest);
+  }
+
+  private synchronized void forget(Read read) {
+    oldestFirst.remove(read);
+  }
+
+  /** Ends the waits that are under way, as if their time were up. */
+  void endWaits() {
+    waiting.forEach(Read::expire);
   }
 
   /** Call it whenever the log has grown. */
@@ -115,7 +145,9 @@ public final class AlertReader implements AutoCloseable {
 
     void step(boolean inBulk) {
       try {
-        search(inBulk);
+        if (!result.isDone()) {
+          search(inBulk);
+        }
       } catch (UncheckedIOException storeFailure) {
         result.completeExceptionally(Problem.unavailable("this node's alert store has failed"));
       } catch (RuntimeException failure) {
@@ -153,6 +185,16 @@ public final class AlertReader implements AutoCloseable {
         if (expired || page.next() < records.nextOffset()) {
           resume();
         }
+      }
+    }
+
+    void cutShort() {
+      expired = true;
+      if (waiting.remove(this)) {
+        result.complete(new AlertPage(List.of(), offset));
+      } else {
+        result.completeExceptionally(
+            Problem.overloaded("too many reads of the alert log are open"));
       }
     }
 

@@ -14,6 +14,7 @@ import dev.insitu.protocol.Time;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the alert log, as pages, long polls or server-sent events. */
 final class AlertRoutes {
@@ -106,6 +107,9 @@ final class AlertRoutes {
     private final AlertFilter filter;
     private long offset;
 
+    /** Null until the reader has been told why the stream ends. */
+    private @Nullable Problem end;
+
     EventStream(AlertFilter filter, long offset) {
       this.filter = filter;
       this.offset = offset;
@@ -113,7 +117,23 @@ final class AlertRoutes {
 
     @Override
     public CompletableFuture<byte[]> get() {
-      long from = offset;
+      return end != null
+          ? CompletableFuture.failedFuture(end)
+          : CompletableFuture.completedFuture(offset)
+              .thenCompose(this::read)
+              .exceptionally(this::lastEvent);
+    }
+
+    private byte[] lastEvent(Throwable failure) {
+      end =
+          failure.getCause() instanceof Problem problem
+              ? problem
+              : Problem.unavailable("this node can't read the alert log");
+      return ("event: error\ndata: " + new String(end.reply().body(), UTF_8) + "\n\n")
+          .getBytes(UTF_8);
+    }
+
+    private CompletableFuture<byte[]> read(long from) {
       return chunks
           .get(
               new Position(filter, from),

@@ -30,6 +30,11 @@ public interface CoordinatorApi extends NodeApi {
    */
   CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
 
+  /** How many coordinators the cluster has. */
+  default int coordinators() {
+    return 3;
+  }
+
   /** The oldest offset that retention has left. */
   long firstOffset();
 
@@ -49,7 +54,7 @@ public interface CoordinatorApi extends NodeApi {
   /** Completes when this coordinator knows of every change that was confirmed before the call. */
   CompletableFuture<?> catchUp();
 
-  /** How the rule would be watched if it were put now. */
+  /** How the rule would be watched if it were put now. It may take seconds, on any thread. */
   Explanation explain(Rule rule);
 
   CompletableFuture<Rule> ruleOf(Command.Alert alert);
@@ -63,6 +68,7 @@ public interface CoordinatorApi extends NodeApi {
   /** Asks every node how it is. This works even while this coordinator is not ready. */
   CompletableFuture<HealthCollector.Report> nodes();
 
+  /** The key may be spelt in any way that {@link KeySpelling} takes. */
   CompletableFuture<KeyStatus> keyStatus(String rule, String key);
 
   /** The first pending windows after a cursor. An empty key stands for all keys. */

@@ -56,8 +56,38 @@ final class EventRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("POST", PATH, Route.Access.INGEST, this::save).withQuery("site"),
-        new Route("GET", PATH, Route.Access.READ, this::read).withQuery("from", "limit"));
+        new Route("POST", PATH, Route.Access.INGEST, byLatestCatalog(this::save)).withQuery("site"),
+        new Route("GET", PATH, Route.Access.READ, byLatestCatalog(this::read))
+            .withQuery("from", "limit"));
+  }
+
+  /** A client takes these refusals as final, so they must not rest on streams that are outdated. */
+  private Route.Handler byLatestCatalog(Route.Handler handler) {
+    return request -> {
+      long version = site.catalogVersion();
+      return CompletableFuture.completedFuture(request)
+          .thenCompose(handler::handle)
+          .exceptionallyCompose(
+              failure ->
+                  failure.getCause() instanceof Problem problem && restsOnCatalog(problem)
+                      ? confirm(problem, version)
+                      : CompletableFuture.failedFuture(failure));
+    };
+  }
+
+  private static boolean restsOnCatalog(Problem problem) {
+    return problem.status() == 404 || problem.member("line").isPresent();
+  }
+
+  private CompletableFuture<Reply> confirm(Problem problem, long catalogVersion) {
+    return site.isLatest(catalogVersion)
+        .thenApply(
+            latest -> {
+              throw latest
+                  ? problem
+                  : Problem.unavailable(
+                      "this member has only just learned of a change of streams or rules");
+            });
   }
 
   private CompletableFuture<Reply> save(Request request) {

@@ -12,14 +12,17 @@ import dev.insitu.protocol.PendingWindow.Cursor;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Lists the windows that wait for unreachable sites or a long evaluation, a page at a time. */
 final class PendingRoutes {
   private static final int MAX_PAGE = 500;
 
   private final CoordinatorApi coordinator;
+  private final KeyQuestionPacer pacer;
 
-  PendingRoutes(CoordinatorApi coordinator) {
+  PendingRoutes(CoordinatorApi coordinator, KeyQuestionPacer pacer) {
+    this.pacer = pacer;
     this.coordinator = coordinator;
   }
 
@@ -32,9 +35,12 @@ final class PendingRoutes {
   private CompletableFuture<Reply> list(Request request) {
     int limit = request.limit(MAX_PAGE, MAX_PAGE);
     Cursor after = request.parameter("after").map(PendingRoutes::decode).orElse(Cursor.START);
+    String key = request.parameter("key").orElse("");
+    String carried = key + after.rule() + after.key();
     // One more than is shown tells whether another page follows.
-    return coordinator
-        .pending(request.parameter("key").orElse(""), after, limit + 1)
+    Supplier<CompletableFuture<List<PendingWindow>>> question =
+        () -> coordinator.pending(key, after, limit + 1);
+    return (carried.isEmpty() ? question.get() : pacer.ask(request, carried, question))
         .thenApplyAsync(windows -> page(windows, limit), request.thread());
   }
 

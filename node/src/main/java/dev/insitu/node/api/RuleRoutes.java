@@ -1,6 +1,7 @@
 package dev.insitu.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.coordinator.RuleStatus;
@@ -16,20 +17,40 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 
 /** Lists and changes rules, and gives their verdict on one key. */
 final class RuleRoutes {
   private static final int MAX_RULE_BYTES = 64 << 10;
+  private static final int MOST_WAITING_EXPLANATIONS = 8;
 
   private final CoordinatorApi coordinator;
+  private final KeyQuestionPacer pacer;
 
-  RuleRoutes(CoordinatorApi coordinator) {
+  /** Compiling can take seconds, and any reader may ask for it, so it has a thread of its own. */
+  private final Executor explainer =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          SECONDS,
+          new ArrayBlockingQueue<>(MOST_WAITING_EXPLANATIONS),
+          new DefaultThreadFactory("explain", true),
+          (task, full) -> {
+            throw Problem.overloaded("too many rules are being explained");
+          });
+
+  RuleRoutes(CoordinatorApi coordinator, KeyQuestionPacer pacer) {
+    this.pacer = pacer;
     this.coordinator = coordinator;
   }
 
@@ -121,7 +142,15 @@ final class RuleRoutes {
   }
 
   private CompletableFuture<Reply> explain(Request request) {
-    return CompletableFuture.completedFuture(Reply.of(coordinator.explain(parse(request.body()))));
+    checkLength(request.body());
+    return CompletableFuture.supplyAsync(
+        () -> Reply.of(coordinator.explain(parse(request.body()))), explainer);
+  }
+
+  private static void checkLength(byte[] text) {
+    if (text.length > MAX_RULE_BYTES) {
+      throw Problem.tooLarge("a statement may have at most " + MAX_RULE_BYTES + " bytes");
+    }
   }
 
   private Rule parse(byte[] text) {
@@ -130,9 +159,7 @@ final class RuleRoutes {
 
   /** Reads one statement, and answers a mistake with its place. */
   static <T> T parse(byte[] text, Function<String, T> parser) {
-    if (text.length > MAX_RULE_BYTES) {
-      throw Problem.tooLarge("a statement may have at most " + MAX_RULE_BYTES + " bytes");
-    }
+    checkLength(text);
     if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) {
       throw Problem.badRequest("the text is not UTF-8");
     }
@@ -163,8 +190,10 @@ final class RuleRoutes {
   }
 
   private CompletableFuture<Reply> keyStatus(Request request) {
-    return coordinator
-        .keyStatus(request.arguments().get(0), request.arguments().get(1))
+    String rule = request.arguments().get(0);
+    String key = request.arguments().get(1);
+    return pacer
+        .ask(request, key, () -> coordinator.keyStatus(rule, key))
         .thenApply(RuleRoutes::verdict);
   }
 

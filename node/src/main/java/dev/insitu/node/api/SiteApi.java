@@ -24,6 +24,19 @@ public interface SiteApi extends NodeApi {
   NegativeSums negativeSums(Schema stream);
 
   /**
+   * Whether the site had no later catalog when this was called. A member that was paused or cut off
+   * may not know of it yet, and must not refuse a batch for good by an earlier one.
+   */
+  default CompletableFuture<Boolean> isLatest(long catalogVersion) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** The version of the catalog. The streams and checks that are read afterwards are no older. */
+  default long catalogVersion() {
+    return 0;
+  }
+
+  /**
    * Completes once the batch is durable. If it fails with 429 it is not saved, and otherwise it may
    * be. Its load is charged to the source.
    */

@@ -1,13 +1,12 @@
 package dev.insitu.node.config;
 
-import dev.insitu.node.ingest.TextFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.HeldRules;
+import dev.insitu.node.ingest.TextFile;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.probability.CompiledSize;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 

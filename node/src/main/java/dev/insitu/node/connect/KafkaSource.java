@@ -10,6 +10,7 @@ import dev.insitu.site.Receipt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +20,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaSource implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
+
+  /** What holding a record or a header takes besides its content. */
+  private static final int RECORD_BYTES = 64;
+
+  private record Offer(
+      PartitionBacklog backlog, PartitionBatch batch, CompletableFuture<Receipt> receipt) {}
 
   private final KafkaSettings kafka;
   private final KafkaSettings.Source source;
@@ -59,18 +68,18 @@ public final class KafkaSource implements Connector {
     if (site.hindrance().isPresent()) {
       return;
     }
-    try (KafkaClients clients = KafkaClients.open(kafka, Map.of())) {
-      Map<TopicPartition, Long> bookmarks = resume(clients);
+    try (KafkaClients clients = KafkaClients.open(kafka, Map.of("max.poll.records", 1))) {
+      Map<TopicPartition, PartitionBacklog> backlogs = resume(clients);
       long countedMs = site.monotonicMs();
       Map<TopicPartition, Long> drainedMs = new HashMap<>();
       while (assignment.lasts()) {
-        if (!save(clients, bookmarks, assignment)) {
+        if (!save(clients, backlogs, assignment)) {
           return;
         }
         noteProgress(clients, drainedMs, assignment);
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
-          if (clients.partitionsOf(source.topic()).size() != bookmarks.size()) {
+          if (clients.partitionsOf(source.topic()).size() != backlogs.size()) {
             return;
           }
         }
@@ -95,14 +104,14 @@ public final class KafkaSource implements Connector {
     }
   }
 
-  /** Points the consumer at each partition's bookmark, and returns those. */
-  private Map<TopicPartition, Long> resume(KafkaClients clients)
+  /** Points the consumer at each partition's bookmark, and returns their empty backlogs. */
+  private Map<TopicPartition, PartitionBacklog> resume(KafkaClients clients)
       throws ExecutionException, InterruptedException {
     List<TopicPartition> partitions = clients.partitionsOf(source.topic());
     clients.consumer().assign(partitions);
     Map<TopicPartition, Long> oldest = clients.consumer().beginningOffsets(partitions);
     Map<String, Long> saved = savedBookmarks.get().get();
-    Map<TopicPartition, Long> bookmarks = new HashMap<>();
+    Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
     for (TopicPartition partition : partitions) {
       long bookmark = saved.getOrDefault(partition.toString(), 0L);
       long oldestKept = Objects.requireNonNull(oldest.get(partition));
@@ -110,18 +119,88 @@ public final class KafkaSource implements Connector {
       if (bookmark > 0 && lost > 0) {
         LOG.error("Kafka deleted up to {} records of {} before they were read", lost, partition);
       }
-      bookmarks.put(partition, bookmark);
+      backlogs.put(partition, new PartitionBacklog(partition.toString(), bookmark));
       clients.consumer().seek(partition, Math.max(bookmark, oldestKept));
     }
-    return bookmarks;
+    return backlogs;
+  }
+
+  /**
+   * Reads about a batch's worth. Kafka limits only the compressed size of what it fetches, so the
+   * records are unpacked one at a time and counted here.
+   */
+  private static void fetch(KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs) {
+    long bytes = 0;
+    for (long waitMs = POLL_MS; bytes < PartitionBatch.MAX_BYTES; waitMs = 0) {
+      ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(Duration.ofMillis(waitMs));
+      if (records.isEmpty()) {
+        return;
+      }
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+        Objects.requireNonNull(backlogs.get(partition)).add(record);
+        bytes += sizeOf(record);
+      }
+    }
+  }
+
+  private static long sizeOf(ConsumerRecord<byte[], byte[]> record) {
+    long bytes = RECORD_BYTES + (long) record.serializedKeySize() + record.serializedValueSize();
+    for (Header header : record.headers()) {
+      bytes +=
+          RECORD_BYTES
+              + header.key().length()
+              + (header.value() == null ? 0 : header.value().length);
+    }
+    return bytes;
   }
 
   /** Saves the next records. Returns false if the bookmarks must be looked up again. */
   private boolean save(
-      KafkaClients clients, Map<TopicPartition, Long> bookmarks, Assignment assignment)
+      KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
-    ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(Duration.ofMillis(POLL_MS));
-    long nowMs = site.clusterMs(site.monotonicMs());
+    fetch(clients, backlogs);
+    do {
+      if (!settle(offer(clients, backlogs.values()), assignment)) {
+        return false;
+      }
+      if (backlogs.values().stream().allMatch(PartitionBacklog::isEmpty)) {
+        return true;
+      }
+    } while (assignment.lasts());
+    return false;
+  }
+
+  /** Offers the site the next batch of each partition, as far as that takes little memory. */
+  private List<Offer> offer(KafkaClients clients, Collection<PartitionBacklog> backlogs)
+      throws IOException, ExecutionException, InterruptedException {
+    long catalogVersion = site.catalogVersion();
+    Intake intake = intake();
+    List<Offer> offers = new ArrayList<>();
+    long bytes = 0;
+    for (PartitionBacklog backlog : backlogs) {
+      if (backlog.isEmpty() || bytes > PartitionBatch.MAX_BYTES) {
+        continue;
+      }
+      PartitionBatch batch = backlog.next(intake);
+      bytes += batch.bytes();
+      List<PartitionBatch.DeadLetter> letters = backlog.takeDeadLetters(batch);
+      if (!batch.deadLetters().isEmpty() && !site.isLatest(catalogVersion).get()) {
+        throw new IOException("this member has only just learned of a change of streams or rules");
+      }
+      // Dead letters go first: once the bookmark has moved, nobody reads their records again.
+      PartitionBatch.send(letters, clients.producer(), source.deadLetters());
+      Batch events = new Batch(intake.stream(), null, backlog.move(batch), 0, batch.events());
+      offers.add(
+          new Offer(
+              backlog,
+              batch,
+              CompletableFuture.completedFuture(events).thenCompose(it -> site.save(it, name()))));
+    }
+    return offers;
+  }
+
+  private Intake intake() throws IOException {
     Schema stream =
         Schema.named(source.stream(), site.streams())
             .orElseThrow(
@@ -129,52 +208,34 @@ public final class KafkaSource implements Connector {
                     new IOException(
                         "the cluster has no stream %s yet for the topic %s"
                             .formatted(source.stream(), source.topic())));
-    Intake intake = new Intake(site.site(), stream, site.negativeSums(stream), nowMs, 0);
-    List<Batch> batches = new ArrayList<>();
-    int count = 0;
-    for (TopicPartition partition : records.partitions()) {
-      PartitionBatch batch = PartitionBatch.of(records.records(partition), intake);
-      if (batch.records() < records.records(partition).size()) {
-        clients.consumer().seek(partition, batch.nextOffset());
-      }
-      // Dead letters go first: once the bookmark has moved, nobody reads their records again.
-      batch.sendDeadLetters(clients.producer(), source.deadLetters());
-      long bookmark = Objects.requireNonNull(bookmarks.get(partition));
-      var move = new Batch.Bookmark(partition.toString(), bookmark, batch.nextOffset());
-      batches.add(new Batch(stream, null, move, 0, batch.events()));
-      bookmarks.put(partition, batch.nextOffset());
-      count += batch.records();
-    }
-    if (!saveAll(batches, assignment)) {
-      return false;
-    }
-    if (count > 0) {
-      assignment.carried(count);
-    }
-    return true;
+    return new Intake(
+        site.site(), stream, site.negativeSums(stream), site.clusterMs(site.monotonicMs()), 0);
   }
 
-  /** Offers the batches that the site is too busy for again, while the topic keeps the rest. */
-  private boolean saveAll(List<Batch> batches, Assignment assignment)
+  /** Waits for the site's answers, and a while longer if it is busy. The topic keeps the rest. */
+  private static boolean settle(List<Offer> offers, Assignment assignment)
       throws ExecutionException, InterruptedException {
-    while (!batches.isEmpty() && assignment.lasts()) {
-      var receipts = batches.stream().map(batch -> site.save(batch, name())).toList();
-      List<Batch> refused = new ArrayList<>();
-      for (int i = 0; i < batches.size(); i++) {
-        try {
-          if (!(receipts.get(i).get() instanceof Receipt.Saved)) {
-            return false;
-          }
-        } catch (ExecutionException failure) {
-          if (!(failure.getCause() instanceof Problem problem) || problem.status() != 429) {
-            throw failure;
-          }
-          refused.add(batches.get(i));
+    boolean busy = false;
+    for (Offer offer : offers) {
+      try {
+        if (!(offer.receipt().get() instanceof Receipt.Saved)) {
+          return false;
+        }
+        offer.backlog().onSaved(offer.batch());
+        assignment.carried(offer.batch().records());
+      } catch (ExecutionException failure) {
+        if (!(failure.getCause() instanceof Problem problem)) {
+          throw failure;
+        } else if (problem.status() == 413 || problem.member("max_events").isPresent()) {
+          offer.backlog().onTooMuch(offer.batch(), Objects.requireNonNull(problem.getMessage()));
+        } else if (problem.status() == 429) {
+          busy = true;
+        } else {
+          throw failure;
         }
       }
-      batches = refused;
-      Thread.sleep(refused.isEmpty() ? 0 : POLL_MS);
     }
-    return batches.isEmpty();
+    Thread.sleep(busy ? POLL_MS : 0);
+    return true;
   }
 }

@@ -6,6 +6,7 @@ import dev.insitu.node.ingest.BadBatch;
 import dev.insitu.node.ingest.BatchFormat;
 import dev.insitu.node.ingest.Intake;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,8 +19,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Consecutive records of one partition, sorted into events and dead letters. */
 record PartitionBatch(
-    int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters) {
-  /** A batch ends with the record that takes it past this size. A larger record is refused. */
+    int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters, long bytes) {
+  /**
+   * A batch ends with the record that takes it past this size, as it was sent or as it is decoded.
+   * A record that was larger when it was sent is refused.
+   */
   static final int MAX_BYTES = 512 << 10;
 
   private static final int MAX_KEY_BYTES = 1024;
@@ -46,10 +50,11 @@ record PartitionBatch(
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
     int taken = 0;
-    for (long bytes = 0; taken < fetched.size() && bytes < MAX_BYTES; taken++) {
+    long bytes = 0;
+    for (; taken < fetched.size() && bytes < MAX_BYTES; taken++) {
       ConsumerRecord<byte[], byte[]> record = fetched.get(taken);
       byte[] value = record.value() == null ? new byte[0] : record.value();
-      bytes += value.length;
+      int before = events.size();
       // After an outage, "now" would squeeze the whole backlog into one window.
       long untimedMs =
           record.timestamp() < 0 ? intake.nowMs() : Math.min(record.timestamp(), intake.nowMs());
@@ -62,12 +67,31 @@ record PartitionBatch(
       } catch (BadBatch bad) {
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
       }
+      bytes += Math.max(value.length, sizeOf(events.subList(before, events.size())));
     }
-    return new PartitionBatch(taken, fetched.get(taken - 1).offset() + 1, events, deadLetters);
+    return new PartitionBatch(
+        taken, fetched.get(taken - 1).offset() + 1, events, deadLetters, bytes);
+  }
+
+  /** A batch that only passes over this record. */
+  static PartitionBatch refusing(ConsumerRecord<byte[], byte[]> record, String reason) {
+    return new PartitionBatch(
+        1, record.offset() + 1, List.of(), List.of(new DeadLetter(record, reason)), 0);
+  }
+
+  /** Roughly, and with the values that were filled in. */
+  private static long sizeOf(List<Event> events) {
+    long size = 0;
+    for (Event event : events) {
+      for (Value value : event.values()) {
+        size += value instanceof Value.Text text ? 1 + text.text().length() : 1;
+      }
+    }
+    return size;
   }
 
   /** Returns once the broker has them all. */
-  void sendDeadLetters(Producer<byte[], byte[]> producer, String topic)
+  static void send(List<DeadLetter> deadLetters, Producer<byte[], byte[]> producer, String topic)
       throws ExecutionException, InterruptedException {
     List<Future<?>> sent = new ArrayList<>();
     for (DeadLetter letter : deadLetters) {

@@ -3,32 +3,59 @@ package dev.insitu.node.connect;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.RecordJson;
 import dev.insitu.node.config.WebhookSettings;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Posts the records of the alert log as CloudEvents, in order and each until it is accepted. After
- * a failover the last few may come again, with the same ids.
+ * a failover the last few may come again, with the same ids. A record that the receiver has got
+ * several times, and has each time found fault with, is set aside. It is still posted until it is
+ * accepted, but later ones no longer wait for it.
  */
 public final class Webhook implements Connector {
+  private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
   private static final int PAGE = 100;
+
+  /** The answers that blame the record. Any other failure is the receiver's, and all must wait. */
+  private static final Set<Integer> REFUSALS = Set.of(400, 409, 413, 422);
+
+  private static final int REFUSALS_TO_SET_ASIDE = 5;
+  private static final int MOST_SET_ASIDE = 1_000;
 
   /** How many records have been accepted, as the coordinators' log has it. */
   public interface Progress {
     CompletableFuture<Long> posted();
 
     CompletableFuture<?> notePosted(long count);
+
+    /** The offsets among them that were set aside. */
+    default CompletableFuture<List<Long>> refused() {
+      return CompletableFuture.completedFuture(List.of());
+    }
+
+    /** A progress that can't keep the refused offsets stays before the first of them. */
+    default CompletableFuture<?> notePosted(long count, List<Long> refused) {
+      return notePosted(refused.isEmpty() ? count : refused.get(0));
+    }
   }
 
   private final WebhookSettings settings;
@@ -42,6 +69,12 @@ public final class Webhook implements Connector {
   private long offset;
 
   private long notedMs;
+
+  /** How often in a row the record at the offset has been refused. */
+  private int refusals;
+
+  private final NavigableSet<Long> setAside = new TreeSet<>();
+  private long retryAsideMs = Time.MIN_TIME;
 
   public Webhook(WebhookSettings settings, CoordinatorApi coordinator, Progress progress) {
     this.settings = settings;
@@ -58,12 +91,15 @@ public final class Webhook implements Connector {
   @Override
   public void work(Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
-    long noted = progress.posted().get();
-    offset = Math.max(offset, noted);
+    Command.Posted noted = resume();
     while (assignment.lasts()) {
-      if (offset > noted && coordinator.monotonicMs() - notedMs >= CHECKPOINT_MS) {
-        progress.notePosted(offset).get();
-        noted = offset;
+      if (coordinator.monotonicMs() >= retryAsideMs) {
+        postSetAside(assignment);
+      }
+      Command.Posted reached = new Command.Posted(offset, List.copyOf(setAside));
+      if (!reached.equals(noted) && coordinator.monotonicMs() - notedMs >= CHECKPOINT_MS) {
+        progress.notePosted(reached.count(), reached.refused()).get();
+        noted = reached;
         notedMs = coordinator.monotonicMs();
       }
       AlertPage page = AlertTail.read(coordinator, this, assignment, offset, PAGE);
@@ -73,7 +109,7 @@ public final class Webhook implements Connector {
         }
         offset = item.offset();
         assignment.reached(item.record().raisedAtMs());
-        post(cloudEvent(item.record()));
+        deliver(item);
         offset++;
         assignment.carried(1);
       }
@@ -81,8 +117,65 @@ public final class Webhook implements Connector {
     }
   }
 
+  /** Goes on from the log's note, if another node has come further, and returns that note. */
+  private Command.Posted resume() throws ExecutionException, InterruptedException {
+    long count = progress.posted().get();
+    List<Long> refused = progress.refused().get().stream().filter(it -> it < count).toList();
+    if (count > offset) {
+      offset = count;
+      refusals = 0;
+      setAside.clear();
+      setAside.addAll(refused);
+    }
+    // If the receiver has been refusing everything, it gets all in order once it is mended.
+    retryAsideMs = Time.MIN_TIME;
+    return new Command.Posted(count, refused);
+  }
+
+  /**
+   * Returns if the record was accepted. After a failure, the offset says whether it is set aside.
+   */
+  private void deliver(AlertPage.Item item) throws IOException, InterruptedException {
+    int status = post(item);
+    refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
+    if (refusals >= REFUSALS_TO_SET_ASIDE && setAside.size() < MOST_SET_ASIDE) {
+      LOG.error(
+          "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
+          status,
+          offset);
+      setAside.add(offset++);
+      refusals = 0;
+    }
+    if (status / 100 != 2) {
+      throw new IOException(settings + " answered " + status);
+    }
+  }
+
+  private void postSetAside(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
+    long startMs = coordinator.monotonicMs();
+    for (long refused : List.copyOf(setAside)) {
+      if (refused < coordinator.firstOffset()) {
+        LOG.error(
+            "Retention removed the record at offset {}, which the webhook never accepted", refused);
+        setAside.remove(refused);
+      } else if (assignment.lasts()) {
+        // After a restore of the log, the offset may hold nothing.
+        for (AlertPage.Item item :
+            coordinator.records(AlertFilter.ALL, refused, 1, 0).get().items()) {
+          if (post(item) / 100 == 2) {
+            setAside.remove(refused);
+          }
+        }
+      }
+    }
+    // These tries take at most a tenth of the time.
+    long endMs = coordinator.monotonicMs();
+    retryAsideMs = endMs + Math.max(TIMEOUT_MS, 9 * (endMs - startMs));
+  }
+
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */
-  private ObjectNode cloudEvent(Command.Published record) {
+  private ObjectNode cloudEvent(long offset, Command.Published record) {
     ObjectNode event =
         JsonNodeFactory.instance.objectNode().put("specversion", "1.0").put("source", "/insitu");
     if (record instanceof Command.Alert alert) {
@@ -103,7 +196,9 @@ public final class Webhook implements Connector {
         .putRawValue("data", new RawValue(json.render(offset, record)));
   }
 
-  private void post(ObjectNode event) throws IOException, InterruptedException {
+  /** Returns the status of the answer. */
+  private int post(AlertPage.Item item) throws IOException, InterruptedException {
+    ObjectNode event = cloudEvent(item.offset(), item.record());
     HttpRequest.Builder request =
         HttpRequest.newBuilder(settings.url())
             .timeout(Duration.ofMillis(TIMEOUT_MS))
@@ -113,8 +208,6 @@ public final class Webhook implements Connector {
     // The time limit covers only the answer's head, so its body is never waited for.
     var answer = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
     answer.body().close();
-    if (answer.statusCode() / 100 != 2) {
-      throw new IOException(settings + " answered " + answer.statusCode());
-    }
+    return answer.statusCode();
   }
 }

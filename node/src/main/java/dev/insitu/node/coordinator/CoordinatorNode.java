@@ -14,6 +14,7 @@ import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.CoordinatorApi;
+import dev.insitu.node.api.KeySpelling;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.chassis.CoreThread;
 import dev.insitu.node.chassis.NodeMetrics;
@@ -356,6 +357,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public int coordinators() {
+    return chassis.topology().coordinators().size();
+  }
+
+  @Override
   public long firstOffset() {
     return logService.state().records().firstOffset();
   }
@@ -401,8 +407,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
     return askActiveLocation(
         () -> {
-          RuleChanges.requireLive(alertLog(), rule);
-          return coordinator.keyStatus(rule, key, chassis.nowMs());
+          Rule live = RuleChanges.requireLive(alertLog(), rule, chassis.nowMs());
+          return coordinator.keyStatus(rule, KeySpelling.of(live.key(), key), chassis.nowMs());
         });
   }
 

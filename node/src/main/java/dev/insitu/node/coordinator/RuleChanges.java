@@ -47,13 +47,17 @@ final class RuleChanges {
         .orElseThrow(() -> Problem.notFound("there is no rule named " + name));
   }
 
-  static void requireLive(AlertLogStateMachine alertLog, String name) {
+  /** The version that answers for this instant. */
+  static Rule requireLive(AlertLogStateMachine alertLog, String name, long nowMs) {
     NamedRule rule = find(alertLog, name);
-    if (rule.current() == null) {
+    RuleVersion current = rule.current();
+    RuleVersion replaced = rule.replaced();
+    if (current == null) {
       throw rule.refusal() == null
           ? Problem.unavailable(name + " is still preparing")
           : Problem.conflict(name + " was refused: " + rule.refusal());
     }
+    return (replaced != null && nowMs < current.fromMs() ? replaced : current).rule();
   }
 
   /** Refuses a rule that names a site which the cluster lacks. */

@@ -2,6 +2,7 @@ package dev.insitu.node.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
@@ -54,7 +55,8 @@ final class Exchange {
     this.client = new Client(token, address, head.headers().get("Source", ""));
     long announcedBytes = HttpUtil.getContentLength(head, 0L);
     // A body that comes without a token is dropped, or strangers could use up the memory of all.
-    if (!token.isEmpty() && fits(announcedBytes)) {
+    // So is that of a GET, which means nothing, and which a long poll would hold while it waits.
+    if (!token.isEmpty() && fits(announcedBytes) && !head.method().equals(HttpMethod.GET)) {
       body = new ByteArrayOutputStream();
       lease = server.uploads.open(client, announcedBytes, this::onEvicted);
     }

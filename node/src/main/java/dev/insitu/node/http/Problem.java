@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** A request that is refused, with the reason that its client gets as an RFC 9457 document. */
 public final class Problem extends RuntimeException {
@@ -52,12 +53,17 @@ public final class Problem extends RuntimeException {
     return this;
   }
 
+  /** The member of this name, if the document has one. */
+  public Optional<Object> member(String name) {
+    return Optional.ofNullable(members.get(name));
+  }
+
   Problem withHeader(String name, String value) {
     headers.put(name, value);
     return this;
   }
 
-  Reply.Whole reply() {
+  public Reply.Whole reply() {
     byte[] document =
         Json.object(
             json -> {

@@ -61,7 +61,9 @@ public record Route(
     }
     List<String> arguments = new ArrayList<>();
     for (int i = 0; i < expected.length; i++) {
-      if (expected[i].startsWith("{") && !segments.get(i).isEmpty()) {
+      // An empty text is a key like any other, but no name is empty.
+      if (expected[i].equals("{key}")
+          || (expected[i].startsWith("{") && !segments.get(i).isEmpty())) {
         arguments.add(segments.get(i));
       } else if (!expected[i].equals(segments.get(i))) {
         return Optional.empty();

@@ -101,7 +101,8 @@ public final class TextFile extends Reader {
     if (decoded.flip().hasRemaining() || (!result.isError() && readMore())) {
       return true;
     } else if (bytes.hasRemaining()) {
-      throw new Malformed("%s, line %d: the text is not %s".formatted(file, line, decoder.charset()));
+      throw new Malformed(
+          "%s, line %d: the text is not %s".formatted(file, line, decoder.charset()));
     }
     return false;
   }

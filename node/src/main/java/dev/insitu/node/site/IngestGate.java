@@ -107,8 +107,7 @@ final class IngestGate {
     String rule =
         estimate.costliestRule().map(name -> "; the costliest rule is " + name).orElse("");
     int parts = AdmissionControl.partsNeeded(estimate.load());
-    // A connector's batches are small, and it has nobody who could split one.
-    if (parts > 1 && batch.bookmark() == null) {
+    if (parts > 1) {
       int mostEvents = Math.max(1, batch.events().size() / (2 * parts));
       throw refuse(
               source,

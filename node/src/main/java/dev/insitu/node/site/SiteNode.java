@@ -305,6 +305,16 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
+  public long catalogVersion() {
+    return catalog.version();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isLatest(long catalogVersion) {
+    return chassis.askUpToDate(() -> site.catalog().version() == catalogVersion);
+  }
+
+  @Override
   public NegativeSums negativeSums(Schema stream) {
     return negativeSums.getOrDefault(stream, NegativeSums.NONE);
   }

@@ -54,6 +54,16 @@ class AlertReaderTest {
   }
 
   @Test
+  void pollsThatNobodyWaitsForDoNotPileUp() throws Exception {
+    List<CompletableFuture<AlertPage>> polls =
+        LongStream.range(0, 10_000).mapToObj(i -> reader.read(LATE, 0, 10, 600_000)).toList();
+
+    assertThat(polls.stream().filter(poll -> !poll.isDone()).count()).isLessThan(2500);
+    publish(1_500_000);
+    assertThat(polls.get(9_999).get().items()).hasSize(1);
+  }
+
+  @Test
   void aRemovedOffsetIsGoneAndTheProblemNamesTheFirstThatIsLeft() throws Exception {
     LongStream.range(0, 5).forEach(this::publish);
     apply(new Command.Trim(3));

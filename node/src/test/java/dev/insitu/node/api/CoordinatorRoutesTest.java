@@ -4,9 +4,12 @@ import static dev.insitu.node.api.TestClient.AUTHORIZATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.coordinator.alertlog.AlertFilter;
+import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.TestClient.Answer;
 import dev.insitu.node.http.HttpLimits;
 import dev.insitu.node.http.HttpServer;
+import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.rules.Event;
@@ -53,7 +56,7 @@ class CoordinatorRoutesTest {
     String typed = "GET " + keys + "\u010cakovec HTTP/1.0\r\n" + TestClient.AUTHORIZATION + "\r\n";
     assertThat(client.converse(typed)).contains("\"\u010cakovec\"");
     assertThat(client.get(keys + "%C8akovec").status()).isEqualTo(400);
-    assertThat(client.get(keys).status()).isEqualTo(404);
+    assertThat(client.get(keys).json().at("/unheard/0").textValue()).isEmpty();
     assertThat(client.get("/v1/alerts?until=1799000000").body()).contains("epoch seconds");
   }
 
@@ -87,6 +90,25 @@ class CoordinatorRoutesTest {
           .doesNotContain("id: 0");
       coordinator.publish(List.of(alert(1)));
       assertThat(TestClient.readThrough(socket, "}\n\n")).contains("id: 2\n");
+    }
+  }
+
+  @Test
+  void anEventStreamThatCannotGoOnSaysWhy() throws IOException {
+    FakeCoordinator trimming =
+        new FakeCoordinator() {
+          @Override
+          public CompletableFuture<AlertPage> records(
+              AlertFilter filter, long offset, int limit, long waitMs) {
+            return offset == 0
+                ? super.records(filter, offset, limit, waitMs)
+                : CompletableFuture.failedFuture(new Problem(410, "removed").with("first", 7));
+          }
+        };
+    trimming.publish(List.of(GAP));
+    try (HttpServer other = Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), trimming)) {
+      assertThat(new TestClient(other).converse(FOLLOW + "\r\n"))
+          .containsSubsequence("id: 0\n", "event: error\ndata: {", "\"status\":410", "\"first\":7");
     }
   }
 

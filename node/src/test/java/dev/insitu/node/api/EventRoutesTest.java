@@ -55,6 +55,19 @@ class EventRoutesTest {
   }
 
   @Test
+  void aMemberThatIsBehindItsSiteRefusesNoBatchForGood() {
+    String widened = "caller,premium,cell\n+1,0.5,7";
+    site.behind = true;
+    assertThat(post(widened).status()).isEqualTo(503);
+    assertThat(post(widened, "Idempotency-Key", "k").status()).isEqualTo(503);
+    assertThat(client.call("POST", "/v1/streams/texts/events", "").status()).isEqualTo(503);
+
+    site.behind = false;
+    assertThat(post(widened).status()).isEqualTo(400);
+    assertThat(client.call("POST", "/v1/streams/texts/events", "").status()).isEqualTo(404);
+  }
+
+  @Test
   void aSendersShiftFollowsAStepOfClusterTimeAtOnce() {
     post(BATCH, "Source", "switch", "Sent-At", "10004003");
     site.steppedMs = 9000;

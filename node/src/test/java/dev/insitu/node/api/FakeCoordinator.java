@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A coordinator that serves what a test gives it, and names the asked key as unheard. */
-final class FakeCoordinator extends FakeNode implements CoordinatorApi {
+class FakeCoordinator extends FakeNode implements CoordinatorApi {
   static final String TWO_PREMIUM_CALLS =
       "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
 

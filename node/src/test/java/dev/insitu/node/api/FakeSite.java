@@ -23,6 +23,12 @@ final class FakeSite extends FakeNode implements SiteApi {
   volatile CompletableFuture<Void> disk = completedFuture(null);
   private final Map<Batch.Identity, Receipt> receipts = new ConcurrentHashMap<>();
   volatile long steppedMs;
+  volatile boolean behind;
+
+  @Override
+  public CompletableFuture<Boolean> isLatest(long catalogVersion) {
+    return completedFuture(!behind);
+  }
 
   @Override
   public String site() {

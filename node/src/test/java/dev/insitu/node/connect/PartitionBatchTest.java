@@ -8,6 +8,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.probability.NegativeSums;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -59,6 +60,18 @@ class PartitionBatchTest {
     var letter = batch.deadLetters().get(0).addressedTo("dead");
     assertThat(letter.value()).hasSize(PartitionBatch.MAX_BYTES);
     assertThat(letter.headers().lastHeader("insitu-origin").value()).asString().isEqualTo("t/2/0");
+  }
+
+  @Test
+  void aBatchEndsWhenItsEventsGrowLargeWithTheirDefaults() {
+    Schema wide =
+        Script.parseStream(
+            "CREATE STREAM s (n INT, note TEXT DEFAULT '%s')".formatted("x".repeat(1000)));
+    Intake intake = new Intake("s0", wide, NegativeSums.NONE, NOW_MS, 0);
+
+    assertThat(
+            PartitionBatch.of(Collections.nCopies(5000, record(0, NOW_MS, GOOD)), intake).events())
+        .hasSizeBetween(400, 600);
   }
 
   @SafeVarargs

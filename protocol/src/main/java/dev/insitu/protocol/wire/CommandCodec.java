@@ -164,6 +164,8 @@ public final class CommandCodec {
       } else if (command instanceof Command.Posted posted) {
         out.writeByte(POSTED);
         out.writeVarLong(posted.count());
+        out.writeVarLong(posted.refused().size());
+        posted.refused().forEach(out::writeVarLong);
       } else if (command instanceof Command.Trim trim) {
         out.writeByte(TRIM);
         out.writeVarLong(trim.firstOffset());
@@ -284,7 +286,7 @@ public final class CommandCodec {
         case DELETE_RULE -> new Command.DeleteRule(name(), time());
         case REFILTER ->
             new Command.Refilter(in.readVarInt(), in.readVarInt(), in.readVarInt(), time());
-        case POSTED -> new Command.Posted(in.readVarLong());
+        case POSTED -> new Command.Posted(in.readVarLong(), in.readList(in::readVarLong));
         case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();
         case CHECKPOINT -> checkpoint();

@@ -1,0 +1,180 @@
+package dev.insitu.cli;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.insitu.node.api.SiteApi;
+import dev.insitu.node.config.KafkaSettings;
+import dev.insitu.node.connect.Connector;
+import dev.insitu.node.connect.KafkaSource;
+import dev.insitu.node.http.Problem;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.probability.NegativeSums;
+import dev.insitu.site.Batch;
+import dev.insitu.site.EventPage;
+import dev.insitu.site.Receipt;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backlog in a real topic, read into a site that takes only so much at once. */
+@Timeout(60)
+class KafkaBacklogTest implements SiteApi, Connector.Assignment {
+  private static final Schema CALLS = Script.parseStream("CREATE STREAM calls (n INT)");
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static Broker broker;
+
+  private final List<Long> saved = new ArrayList<>();
+  private final Map<String, Long> bookmarks = new HashMap<>();
+  private int recordsLeft;
+  private long allocatedAtLastSave;
+  private long mostAllocatedForASave;
+
+  @BeforeAll
+  static void startBroker(@TempDir Path folder) throws Exception {
+    broker = new Broker(folder);
+    broker.create("packed", "costly", "dead");
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    broker.close();
+  }
+
+  @Test
+  void wellCompressedRecordsAreUnpackedAFewAtATime() throws Exception {
+    read("packed", 400, n -> event(n) + " ".repeat(500_000));
+
+    assertThat(saved).hasSize(400);
+    assertThat(mostAllocatedForASave).isLessThan(100 << 20);
+  }
+
+  @Test
+  void whatTheSiteCannotTakeAtOnceIsSavedInPartsOrIsADeadLetter() throws Exception {
+    read("costly", 2001, n -> n == 2000 ? event(-1).repeat(600) : event(n));
+
+    assertThat(saved).isEqualTo(LongStream.range(0, 2000).boxed().toList());
+    assertThat(broker.read("dead")).hasSize(1);
+  }
+
+  private static String event(int n) {
+    return "{\"n\":" + n + "}\n";
+  }
+
+  private void read(String topic, int records, IntFunction<String> value) throws Exception {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address, "compression.type", "zstd");
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int n = 0; n < records; n++) {
+        producer.send(new ProducerRecord<>(topic, 0, null, value.apply(n)));
+      }
+    }
+    recordsLeft = records;
+    var source = new KafkaSettings.Source(topic, "calls", "dead");
+    var kafka =
+        new KafkaSettings(
+            Map.of("bootstrap.servers", broker.address), List.of(source), Optional.empty());
+    allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
+    new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch, String source) {
+    long allocated = THREADS.getCurrentThreadAllocatedBytes();
+    mostAllocatedForASave = Math.max(mostAllocatedForASave, allocated - allocatedAtLastSave);
+    allocatedAtLastSave = allocated;
+    int count = batch.events().size();
+    if (count > 500) {
+      throw Problem.tooLarge("too large");
+    } else if (count > 100) {
+      return CompletableFuture.failedFuture(
+          Problem.overloaded("too costly").with("max_events", 50));
+    }
+    Batch.Bookmark move = batch.bookmark();
+    assertThat(move.from()).isEqualTo(bookmarks.getOrDefault(move.name(), 0L));
+    bookmarks.put(move.name(), move.to());
+    batch.events().forEach(event -> saved.add(((Value.Int) event.value(0)).number()));
+    return completedFuture(new Receipt.Saved(0, count, 0, 0));
+  }
+
+  @Override
+  public String site() {
+    return "s0";
+  }
+
+  @Override
+  public long clusterMs(long monotonicMs) {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public NegativeSums negativeSums(Schema stream) {
+    return NegativeSums.NONE;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Optional<String> hindrance() {
+    return Optional.empty();
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return List.of(CALLS);
+  }
+
+  @Override
+  public long monotonicMs() {
+    return 0;
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean lasts() {
+    return recordsLeft > 0;
+  }
+
+  @Override
+  public void carried(int records) {
+    recordsLeft -= records;
+  }
+
+  @Override
+  public void reached(long timeMs) {}
+
+  @Override
+  public void caughtUp() {}
+}

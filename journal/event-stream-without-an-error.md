@@ -1,0 +1,21 @@
+# An event stream ended without saying why
+
+## How it showed
+
+By reading: a stream that retention overtook ended like any whole answer.
+
+## Cause
+
+The status had been sent already, and the failure of a later read was dropped.
+
+## Fix
+
+The stream ends with an event of the type `error`, which holds the problem document. It has no `id`, so a reader who reconnects resumes where it was.
+
+## Test
+
+`CoordinatorRoutesTest.anEventStreamThatCannotGoOnSaysWhy`.
+
+## Cost
+
+A reader that ignores the types of events meets data that is no record.

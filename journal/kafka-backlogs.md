@@ -1,0 +1,22 @@
+# Kafka records that killed, blocked or stalled a site
+
+## How it showed
+
+Records that took under a megabyte in a topic and 2.5 GB unpacked killed a site's members in turn. A poll whose events outgrew a log entry with their defaults blocked its topic for ever. A backlog of costly events delayed other rules.
+
+## Cause
+
+A poll was limited by its number of records, and a batch by the bytes that were sent. The source could not split a batch, so admission let it pass however costly it was.
+
+## Fix
+
+Records are unpacked one at a time until half a megabyte is held. A batch also ends by the size of its decoded events. Admission treats the source like any other, and `PartitionBacklog` halves a batch that the site can't take whole.
+A single record that is too large or too costly becomes a dead letter.
+
+## Test
+
+`KafkaBacklogTest`, `IngestGateTest` and `PartitionBatchTest.aBatchEndsWhenItsEventsGrowLargeWithTheirDefaults`.
+
+## Cost
+
+The setting `max.poll.records` is ignored for sources. Kafka's client still unpacks each single record whole before we see its size.
