@@ -31,7 +31,8 @@ Empty disks look like a new cluster. There the sites still give it away, by a ca
 A volume that was rolled back looks just like one that has lost power. Our first version took both for a restore, so every power cut of the voters made offsets jump and reported a loss
 that had not happened. 74b0e67 took both for a restart, and a review showed that a reader then silently misses alerts after a rollback. We prefer a needless gap to that, so a reboot of most
 voters counts as a restore again. A file system that is rolled back without a reboot is still missed, unless a rule had changed or the operator deletes the marks.
-For that case the Kafka sink keeps its own check of when its newest record was raised. Only a witness outside the voters could tell the two apart.
+For that case the Kafka sink keeps its own check of when its newest record was raised. Only a witness outside the voters could tell the two apart, and
+[the sites have since become such witnesses](coordinators-rolled-back-in-place.md).
 
 We looked again for a cheap witness, by reasoning alone. Only the last of these was built, and it finds only a part of the cases.
 

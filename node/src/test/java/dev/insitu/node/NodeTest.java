@@ -388,6 +388,37 @@ class NodeTest {
         .containsExactly("gap", "alert");
   }
 
+  @Test
+  void aRollbackInPlaceOfAllVotersIsNoticedByASiteThatHasRestartedToo() throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    Map<Path, byte[]> snapshot = new HashMap<>();
+    coordinators.forEach(name -> nodes.remove(name).close());
+    for (String name : coordinators) {
+      for (Path file : Folders.list(folder.data(name).resolve("log/raft"))) {
+        if (file.getFileName().toString().matches("term|segment-.*")) {
+          snapshot.put(file, Files.readAllBytes(file));
+        }
+      }
+      snapshot.put(folder.data(name).resolve("log/raft/mark"), new byte[0]);
+    }
+    startAll(coordinators);
+    save("a", "+1,3000,1");
+    awaitAlert("+1");
+    Path witness = folder.data("b").resolve("witness");
+    for (int tries = 0; tries < 600 && Files.notExists(witness); tries++) {
+      Thread.sleep(50);
+    }
+    nodes.values().forEach(Node::close);
+    for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+
+    startAll(NAMES);
+    awaitAlert("+1");
+    assertThat(call("z", "GET", "/v1/alerts?from=1&wait=30000", "").findValuesAsText("type"))
+        .startsWith("gap");
+  }
+
   private Chassis awaitNewRun(String name, Chassis old) throws InterruptedException {
     while (nodes.get(name).chassis().orElse(old) == old) {
       assertThat(nodes.get(name).end()).isNotDone();

@@ -111,6 +111,12 @@ public sealed interface Command {
     }
   }
 
+  /** Seals the marks that witnesses keep of the alert log. Only the first one counts. */
+  record Secret(long high, long low) implements Command {}
+
+  /** A witness shows that this record was published. A log that lacks it has gone back in time. */
+  record Witnessed(long offset, long checksum, long atMs) implements Command {}
+
   /**
    * Begins to prepare a new version of a rule, while the version in force stays. The text that is
    * in force instead cancels a preparation, or clears a refusal.

@@ -252,6 +252,24 @@ public sealed interface Message {
     }
   }
 
+  // Between a gateway and any member of its sites, who is a witness of the alert log.
+
+  /**
+   * Shows that the alert log has had a record with this offset and checksum. Only coordinators can
+   * make the seal. The cores never see it.
+   */
+  record LogMark(long offset, long checksum, long seal) implements Message {
+    public static final LogMark NONE = new LogMark(-1, 0, 0);
+  }
+
+  /**
+   * Has a witness keep a mark in place of the one with this seal, or answer with the one it has.
+   */
+  record KeepMark(LogMark mark, long replacedSeal) implements Message {
+    /** A witness always answers this one. */
+    public static final KeepMark QUESTION = new KeepMark(LogMark.NONE, 0);
+  }
+
   // Among coordinators.
 
   /**

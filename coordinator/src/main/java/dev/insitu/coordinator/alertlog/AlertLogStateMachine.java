@@ -68,6 +68,7 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Checkpoint> checkpoints =
       map("checkpoints", Command.Checkpoint.class);
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
+  private final CommandMap<Command.Secret> secret = map("secret", Command.Secret.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
   private final CommandMap<Command.Register> sites = map("sites", Command.Register.class);
   private final CommandMap<Command.ListSites> listed = map("site list", Command.ListSites.class);
@@ -259,6 +260,10 @@ public final class AlertLogStateMachine {
     return last == null ? OptionalLong.empty() : OptionalLong.of(last.raisedAtMs());
   }
 
+  public Optional<Command.Secret> secret() {
+    return Optional.ofNullable(secret.get(LATEST));
+  }
+
   /** The latest generation of the replicated log whose loss has been recorded. */
   public long recordedGeneration() {
     return lastRestored().generation();
@@ -389,6 +394,10 @@ public final class AlertLogStateMachine {
       records.trimBefore(batch, trim.firstOffset());
     } else if (command instanceof Command.Restored restore) {
       noteRestore(batch, restore);
+    } else if (command instanceof Command.Witnessed witnessed) {
+      noteWitness(batch, witnessed);
+    } else if (command instanceof Command.Secret first) {
+      secret.put(batch, LATEST, secret().orElse(first));
     } else if (command instanceof Command.Settled later) {
       settle(batch, later);
     } else {
@@ -411,10 +420,23 @@ public final class AlertLogStateMachine {
             Math.max(restore.generation(), last.generation()),
             restore.atMs()));
     if (isFounded()) {
-      long beat =
-          lastSettled().laggards().values().stream().reduce(lastSettled().beat(), Math::min);
-      publishLoss(batch, Math.max(0, topology.timeOf(beat) - Time.EVALUATED_MS), restore.atMs());
+      publishLoss(batch, unsettledFromMs(), restore.atMs());
     }
+  }
+
+  private void noteWitness(Batch batch, Command.Witnessed witnessed) {
+    if (records.hasLost(witnessed.offset(), witnessed.checksum())) {
+      // The gap must lie beyond this record even if the clock is behind, or it would not mend the
+      // loss.
+      long leastMs = Math.max(witnessed.offset(), records.written()) / OFFSETS_PER_MS + 1;
+      publishLoss(batch, unsettledFromMs(), Math.max(witnessed.atMs(), leastMs));
+    }
+  }
+
+  /** The earliest end of an alert that may have been raised since all sites were last settled. */
+  private long unsettledFromMs() {
+    long beat = lastSettled().laggards().values().stream().reduce(lastSettled().beat(), Math::min);
+    return Math.max(0, topology.timeOf(beat) - Time.EVALUATED_MS);
   }
 
   /**

@@ -12,6 +12,8 @@ import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.KeyedHash;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.zip.CRC32C;
 
 /**
  * The records that clients read, with their indexes. Any thread may read it.
@@ -85,6 +87,34 @@ public final class RecordLog {
     long from = bounds.skipped.firstUsedFrom(Math.max(offset, bounds.first));
     return new RecordSearch(store, filter, limit, mostBytes)
         .run(from, Math.min(bounds.next, bounds.skipped.firstSkippedAfter(from)));
+  }
+
+  /** It covers the record and the size of all before it. There is none for an unused offset. */
+  public OptionalLong checksumOf(long offset) {
+    byte[] row = store.get(RECORDS, Rows.of(offset));
+    if (row == null) {
+      return OptionalLong.empty();
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(row);
+    return OptionalLong.of(checksum.getValue());
+  }
+
+  /**
+   * Whether this record is missing or is another, and no gap lies ahead of those who have read it.
+   */
+  public boolean lacks(long offset, long checksum) {
+    return lacks(visible, offset, checksum);
+  }
+
+  /** The same, counting the records that readers can't see yet. */
+  boolean hasLost(long offset, long checksum) {
+    return lacks(written, offset, checksum);
+  }
+
+  private boolean lacks(Bounds bounds, long offset, long checksum) {
+    return offset >= Math.max(bounds.first, bounds.skipped.end())
+        && !checksumOf(offset).equals(OptionalLong.of(checksum));
   }
 
   /** The first offset to keep, if records are kept from this instant on and up to this size. */

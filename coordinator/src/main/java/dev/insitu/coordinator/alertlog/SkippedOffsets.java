@@ -52,6 +52,11 @@ final class SkippedOffsets {
     return Objects.requireNonNullElse(ranges.higherKey(offset), Long.MAX_VALUE);
   }
 
+  /** The offset of the gap record that follows the last range, or 0. */
+  long end() {
+    return ranges.isEmpty() ? 0 : ranges.lastEntry().getValue();
+  }
+
   long count() {
     return ranges.entrySet().stream().mapToLong(range -> range.getValue() - range.getKey()).sum();
   }

@@ -50,6 +50,7 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertProposer proposer;
   private final AlertReader reader;
   private final Retention retention;
+  private final LogWitnesses witnesses;
 
   private Optional<AlertProposer.Ticket> restoreTicket = Optional.empty();
 
@@ -77,6 +78,7 @@ public final class AlertLogService implements Webhook.Progress {
     retention =
         new Retention(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
+    witnesses = new LogWitnesses(state, proposer, chassis.links());
     applyThread = chassis.newThread("alert-log");
     scrubThread = chassis.newThread("alert-scrub");
     scrubThread.repeat(SCRUB_STEP_MS, store::scrub);
@@ -134,14 +136,26 @@ public final class AlertLogService implements Webhook.Progress {
     return log;
   }
 
-  /** Records the losses that have come to light. Call it on the core thread. */
-  public void poll() {
-    if (!chassis.log().isCaughtUp() || !chassis.clock().isSet()) {
+  /**
+   * Records the losses that have come to light. Call it on the core thread.
+   *
+   * @param siteMembers of the sites whose gateway this coordinator is
+   */
+  public void poll(Supplier<List<String>> siteMembers) {
+    if (!chassis.log().isCaughtUp()) {
       return;
     }
-    if (restoreTicket.map(AlertProposer.Ticket::isDone).orElse(true)) {
+    // A gap's offset comes from the time.
+    boolean timeIsKnown = chassis.clock().isSet();
+    if (timeIsKnown && restoreTicket.map(AlertProposer.Ticket::isDone).orElse(true)) {
       restoreTicket = replica.missingRestore().map(proposer::propose);
     }
+    witnesses.poll(timeIsKnown ? siteMembers : List::of, chassis.nowMs(), chassis.monotonicMs());
+  }
+
+  /** Takes a witness's answer, on the core thread. */
+  public void receive(String from, Message.LogMark mark) {
+    witnesses.receive(from, mark);
   }
 
   private void watchLeader(ReplicatedLog log) {

@@ -45,11 +45,14 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -216,6 +219,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public void receive(String from, Message message) {
     if (message instanceof Message.ForPeople shown) {
       overviews.receive(from, shown, chassis.nowMs());
+    } else if (message instanceof Message.LogMark mark) {
+      logService.receive(from, mark);
     } else {
       coordinator.receive(from, message, chassis.nowMs());
     }
@@ -240,7 +245,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
       chassis.links().repeat(Chassis.POLL_MS, () -> livenessThread.execute(poll));
     }
-    logService.poll();
+    logService.poll(this::siteMembers);
     coordinator.poll(chassis.nowMs());
     noteSites(coordinator.siteList());
     if (caughtUp) {
@@ -259,6 +264,19 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       chassis.relist(sites);
       LOG.info("The sites are now {}", sites.names());
     }
+  }
+
+  /** The members of the sites whose gateway this is. Neighbours are of different sites. */
+  private List<String> siteMembers() {
+    Set<String> own =
+        coordinator.contacts().stream().map(Coordinator.Contact::site).collect(Collectors.toSet());
+    return chassis.topology().sites().stream()
+        .filter(site -> own.contains(site.name()))
+        .flatMap(
+            site -> site.members().stream().map(it -> Map.entry(site.members().indexOf(it), it)))
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   private void noteRules(RuleSet rules) {

@@ -2,9 +2,11 @@ package dev.insitu.node.site;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import dev.insitu.node.alertlog.WitnessFile;
 import dev.insitu.node.api.Api;
 import dev.insitu.node.api.SiteApi;
 import dev.insitu.node.chassis.Chassis;
+import dev.insitu.node.chassis.CoreThread;
 import dev.insitu.node.chassis.NodeMetrics;
 import dev.insitu.node.chassis.Role;
 import dev.insitu.node.config.KafkaSettings;
@@ -41,6 +43,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("NullAway.Init") // No client is served before the first poll.
 public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
+  private static final long WITNESS_SAVE_MS = 100;
 
   /** Leaves room in an entry for its header. */
   private static final int MAX_BATCH_BYTES = RaftLog.MAX_ENTRY_BYTES - 1024;
@@ -64,6 +67,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
           + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
 
   private final Chassis chassis;
+  private final WitnessFile witness;
+  private final CoreThread witnessThread;
   private final ScratchPages pages;
 
   private final SiteStatsReporter statsReporter;
@@ -83,6 +88,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   public SiteNode(Chassis chassis) {
     this.chassis = chassis;
+    witness = new WitnessFile(chassis.config().data().resolve("witness"));
+    witnessThread = chassis.newThread("witness");
+    witnessThread.repeat(WITNESS_SAVE_MS, witness::save);
     NodeConfig config = chassis.config();
     statsReporter = new SiteStatsReporter(chassis.links(), chassis.links().distant());
     pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
@@ -172,7 +180,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void receive(String from, Message message) {
-    site.receive(from, message);
+    if (!(message instanceof Message.KeepMark keep)) {
+      site.receive(from, message);
+    } else if (chassis.topology().coordinators().contains(from)) {
+      witness.receive(keep).ifPresent(mark -> chassis.links().send(from, mark));
+    }
   }
 
   @Override
@@ -204,6 +216,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void close() {
+    witnessThread.close();
     pages.close();
   }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group like the coordinators' needs no command after a restore, and records only real ones. */
 class RestorableGroupTest {
@@ -70,6 +71,21 @@ class RestorableGroupTest {
       group.startAll();
       group.assertAllHold(lost ? List.of("early2", Tape.RESTORED) : late);
       assertThat(group.tape("m0").texts().contains(Tape.RESTORED)).isEqualTo(lost);
+    }
+  }
+
+  /** A known issue: see journal/coordinators-rolled-back-in-place.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRebootOfAllThatLosesNothingRecordsNoLoss() throws Exception {
+    try (Group group = restorableGroup()) {
+      group.startAll();
+      group.stopAll();
+      for (String name : group.names) {
+        harm(group, name, Disk.REBOOTED);
+      }
+      group.startAll();
+      assertThat(group.tape("m0").texts()).doesNotContain(Tape.RESTORED);
     }
   }
 

@@ -47,6 +47,8 @@ public final class CommandCodec {
   private static final int PUT_STREAM = 30;
   private static final int RECOVER = 31;
   private static final int RESTORED = 40;
+  private static final int SECRET = 41;
+  private static final int WITNESSED = 42;
 
   private CommandCodec() {}
 
@@ -108,6 +110,15 @@ public final class CommandCodec {
         out.writeVarLong(restored.lastIndex());
         out.writeVarLong(restored.generation());
         time(restored.atMs());
+      } else if (command instanceof Command.Secret secret) {
+        out.writeByte(SECRET);
+        out.writeSignedLong(secret.high());
+        out.writeSignedLong(secret.low());
+      } else if (command instanceof Command.Witnessed witnessed) {
+        out.writeByte(WITNESSED);
+        out.writeSignedLong(witnessed.offset());
+        out.writeSignedLong(witnessed.checksum());
+        time(witnessed.atMs());
       } else if (command instanceof Command.PutRule put) {
         out.writeByte(PUT_RULE);
         out.writeString(put.text());
@@ -276,6 +287,8 @@ public final class CommandCodec {
         case PUT_STREAM -> new Command.PutStream(Plain.parseStream(in.readString()), time());
         case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
         case RESTORED -> new Command.Restored(in.readVarLong(), in.readVarLong(), time());
+        case SECRET -> new Command.Secret(in.readSignedLong(), in.readSignedLong());
+        case WITNESSED -> new Command.Witnessed(in.readSignedLong(), in.readSignedLong(), time());
         case PUT_RULE -> new Command.PutRule(in.readString(), time());
         case ACTIVATE_RULE -> new Command.ActivateRule(name(), in.readVarInt(), time());
         case REFUSE_RULE ->

@@ -52,6 +52,8 @@ final class MessageModel {
           new Message.Entries(0, List.of()),
           new Message.Append(0, MirrorModel.BLANK_ENTRY),
           new Message.Outcome(0, false, 0),
+          Message.LogMark.NONE,
+          Message.KeepMark.QUESTION,
           new Message.Backpressure(0));
 
   private static final int OUTER = 0;
@@ -134,6 +136,10 @@ final class MessageModel {
       return overviews.get().code(shown);
     } else if (given instanceof Message.OfLog ofLog) {
       return mirroring.get().code(ofLog);
+    } else if (given instanceof Message.LogMark mark) {
+      return mirroring.get().code(mark);
+    } else if (given instanceof Message.KeepMark keep) {
+      return mirroring.get().code(keep);
     } else if (given instanceof Message.Backpressure pressure) {
       return new Message.Backpressure((int) rates.get().code(0, pressure.leastRate()));
     } else if (given instanceof Message.Hello

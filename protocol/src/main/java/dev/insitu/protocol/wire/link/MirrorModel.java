@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Codes what passes between a voter and a mirror. It mostly stays in one location, so it is plain.
+ * So are the few marks that go to witnesses.
  */
 final class MirrorModel {
   static final ByteBuffer BLANK_ENTRY = ByteBuffer.allocate(0);
@@ -73,6 +74,17 @@ final class MirrorModel {
         numbers.code(ID, outcome.id()),
         flags.code(0, outcome.confirmed()),
         numbers.code(POSITION, outcome.applied()));
+  }
+
+  Message.LogMark code(Message.LogMark mark) {
+    return new Message.LogMark(
+        numbers.code(POSITION, mark.offset()),
+        numbers.code(ID, mark.checksum()),
+        numbers.code(ID, mark.seal()));
+  }
+
+  Message.KeepMark code(Message.KeepMark keep) {
+    return new Message.KeepMark(code(keep.mark()), numbers.code(ID, keep.replacedSeal()));
   }
 
   private String text(String given) {

@@ -1,0 +1,34 @@
+# A rollback in place of the coordinators went unnoticed
+
+## How it showed
+
+The voters' file systems were rolled back without a reboot. Offsets were used again with no `gap`, and a reader that resumed from its offset missed alerts.
+A mere reboot of the voters, on the other hand, reports a loss. That is still so.
+
+## Cause
+
+After a rollback in place, the voters' files are exactly those of a restart. Only somebody else can know that the log was once longer.
+
+## Fix
+
+The members of the sites are witnesses. Twice a second, while the log grows, each active gateway gives one of them in turn a *mark*: the latest record's offset and checksum.
+The member keeps it in the file `witness`. A gateway asks each member for its mark before it replaces it, however late that member returns. If the log lacks that record or has another there,
+the gateway proposes `Witnessed`. The state machine checks again, since the gateway may only be behind, and then jumps ahead to a `gap`.
+
+A mark is sealed with a secret that only the alert log holds. A stolen member can therefore withhold its own mark, and no more. It can't cause an entry, a gap or a jump, and a true mark
+causes one gap, after which it lies behind the jump.
+
+Two cases remain:
+
+- **No witness has a later mark than the snapshot.** The snapshot was taken within about half a second of the last record, or the witnesses were rolled back too. Every disk is then as after a
+  crash at the moment of the snapshot, so nothing can tell the two apart. The only ways out are a gap at every restart of the voters, or showing no alert until a site has stored its mark.
+- **A reboot of most voters** still leaves a gap and a jump. Trusting the witnesses there would turn the case above, and a restore while the witnesses are away, from a noticed loss into a silent one.
+
+## Test
+
+`LogWitnessesTest`, and `NodeTest.aRollbackInPlaceOfAllVotersIsNoticedByASiteThatHasRestartedToo`. `RestorableGroupTest.aRebootOfAllThatLosesNothingRecordsNoLoss` shows
+the needless gap, and is expected to fail.
+
+## Cost
+
+Two new messages and two new commands. An active gateway sends at most two marks a second, and none once all its witnesses have the latest. The simulator does not model them, so its byte counts lack them.
