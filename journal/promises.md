@@ -1,0 +1,241 @@
+# The promises, and how each has fared
+
+This is what Insitu promised at commit 6c9dd5b, as listed by readers who wrote none of its code. The list may grow, but no promise is
+ever shortened, weakened or removed. [The results](#results) of each check follow it.
+
+## The list
+
+The sources are the brief, which is the customer's statement of the task; the contract, which says what users may rely on; the README; and
+the pages of [docs](../docs), by name. "Contract 3.2" is the second promise of the contract's section 3. The six promises of that section are
+those of [the README](../README.md#what-it-promises). "Weaker" names the pages whose wording, at 6c9dd5b, promised less. The promise stands all the same.
+
+### Saved data
+
+| no. | promise | source |
+| --- | --- | --- |
+| P1 | A batch is acknowledged only once fsynced on two machines of its site, and every member serves it unchanged afterwards, through kills, pauses, and one old or empty disk at a time. | the brief, contract 3.1, faults |
+| P2 | A batch is saved whole or not at all, and nothing is served that was not sent. A bad one gets 400 with line and reason; a 400 or 429 saves nothing. | contract 5, http-api |
+| P3 | A repeat of an `Idempotency-Key`, at any member within the hour, saves nothing and gets the first answer; with another body it gets 422. | contract 5, http-api |
+| P4 | A site numbers its events from 0 without gaps, and never uses a `seq` twice. | contract 1 |
+| P5 | A read at any member shows all that was acknowledged before it, and a page is empty only at the end. | contract 5, http-api |
+| P6 | Acknowledgements take at most 250 ms at p99 while nothing fails. Weaker: README (slow disks). | contract 3.1 |
+| P7 | A site goes on saving while it is cut off, one member is down, or the coordinators are. | contract 3.1, faults |
+| P8 | Only an explicit command lets a site go on without a disk that may hold its only copy; a `gap` follows and no `seq` recurs. Weaker: faults (rollbacks, a truncated last file and all disks emptied go unnoticed). | contract 3.1, operations |
+| P9 | Probabilities are kept as the doubles sent, an empty cell is a missing value, and an event keeps the columns it was saved under. | contract 1 |
+
+### Alerts
+
+| no. | promise | source |
+| --- | --- | --- |
+| P10 | Every match among saved events is alerted, whatever the order of arrival or the faults, if it ended within the hour. Weaker: faults (longer new windows, huge keys). | the brief, contract 3.2 |
+| P11 | That happens within 2 s of the acknowledgement that completed it if its sites are reachable; a failed member, a failed coordinator or another site's cut is no excuse. Weaker: README, faults, timing (two faults, storms, takeovers, rule changes). | the brief, contract 3.2 |
+| P12 | Otherwise it happens when they return, within 5 s after a cut of under a minute. Weaker: faults (power loss, many held matches, a rule put meanwhile). | the brief, contract 3.2 |
+| P13 | A `gap` stands only for what is over an hour old or truly lost, and names its site and interval; nothing is lost without one. Weaker: faults (a gap in place of a revision after two takeovers; reboots), rules (deleted rules). | contract 3.2, contract 3.6 |
+| P14 | An alert is a hit, and its probability is within 1e-9 of the reference's on all events saved by `as_of` at the sites not in `unheard`. Weaker: faults (windows over 67 minutes). | the brief, contract 3.3 |
+| P15 | `unheard` names only sites whose own reports are missing, never because a coordinator is slow or has failed. Weaker: README, faults (slow, starved or overdue sites). | contract 3.3 |
+| P16 | If an unheard site returns with events in the window, a `revision` with the alert's `id` gives the full probability. Weaker: faults (two sites that no one owner hears). | contract 3, README |
+| P17 | Each match is alerted exactly once, through any failover; under `QUIET` no two alerts of a key are closer than that, across versions too. | the brief, contract 2, contract 3.4 |
+| P18 | The earliest known hit that is not pending is the one alerted, so events in time order give exactly the reference's alerts, under every plan. | contract 2, contract 6 |
+| P19 | Every coordinator serves the same records at the same offsets, and an offset never changes. | contract 3.4, contract 5 |
+| P20 | After an older alert log is restored, a resuming reader gets every later alert, a `gap` or an error, and an alert raised again keeps its `id`. Weaker: faults (rollback in place), operations (`QUIET` and late events). | contract 3.4 |
+| P21 | An alert's `events` are real events of its window, and show each step of a pattern. | contract 5, http-api |
+| P22 | Messages between sites track plausible matches and not the event rate, in storms and with a hot key too. Weaker: costs (up to 1.15 times `central`). | the brief, README |
+
+### Pending and status
+
+| no. | promise | source |
+| --- | --- | --- |
+| P23 | Within 2 s of a site becoming unreachable, each rule that covers it is `pending` and names it; `pending` outranks other statuses. | the brief, contract 2, contract 3.5 |
+| P24 | No key of such a rule is called `clear` meanwhile. | contract 3.5, README |
+| P25 | A window known to hold an event of an unreachable site gets no verdict until it returns. Weaker: faults (a cut just after a takeover, evicted events, two owners). | the brief, contract 3.5 |
+| P26 | If it may be a hit, `/v1/pending` lists it, with the probability known so far. Weaker: faults (a second cut after a takeover, thousands of windows), http-api (only those within the last claim). | contract 3.5 |
+| P27 | A rule with `WAIT FOR ALL SITES` raises no alert without every site, and holds such matches as pending. | contract 3, README |
+| P28 | A key's status is right: `match` with the exact probability if its last window is a hit, `clear` only if it is not. | contract 5, http-api |
+| P29 | Rules name only unreachable sites, and are `live` with nothing pending once all are back. Weaker: README (a slow site can be named). | contract 3.3, contract 5 |
+
+### Isolation
+
+| no. | promise | source |
+| --- | --- | --- |
+| P30 | No key, rule or client delays another's alerts beyond P11. Weaker: faults (floods over many keys, a hot key at a takeover). | contract 3.6 |
+| P31 | No key, rule, client or survivable fault stops or hangs a node; a restarted node becomes ready by itself. | contract 3.6, faults |
+| P32 | Work that can't be done in time is refused before the acknowledgement (429, 422), or delays only its key, shown as `evaluating`, or its rule, shown as `lagging`. A source is refused only for its own rate. | contract 3.6, http-api |
+| P33 | No rule of `examples/rules.sql` lags under the brief's load, storms or faults. | contract 3.6 |
+| P34 | A slow, idle or greedy HTTP client loses only its own share of connections and memory. | http-api |
+
+### Clocks
+
+| no. | promise | source |
+| --- | --- | --- |
+| P35 | No wall clock is trusted: `saved_at` and `as_of` are in one cluster time, which survives restarts. Weaker: README, faults (clocks set while machines are off). | the brief, contract 4 |
+| P36 | With `Source` and `Sent-At`, `time + shift` is within 250 ms of cluster time, except for 5 s after a source appears or steps; without them `shift` is 0. Weaker: faults (paused members). | the brief, contract 4 |
+| P37 | Events are taken in any order up to an hour late; older ones, or ones over a minute ahead, are refused. | contract 4 |
+
+### Rules and streams
+
+| no. | promise | source |
+| --- | --- | --- |
+| P38 | A rule means what section 2 of the contract and rules.md say, in every possible world; one that can't be evaluated exactly in bounded time is refused with the reason when created. | contract 2, rules |
+| P39 | A new or replaced rule prepares for at most 60 s, waits for no unreachable site, and is then `live` or `refused`; `live_from` is never in the future, and 0 for the first rules. | contract 2, rules |
+| P40 | Each window is answered by the version in force at its end, with all its events; the old version stays in force until then, so no promise lapses. | contract 2, rules |
+| P41 | An acknowledged put or delete is not lost; a deleted rule still answers for earlier windows, and for no later one. | contract 5, http-api |
+| P42 | A deleted or replaced rule costs no more than its late events need, and counts against every limit. | contract 2, http-api |
+| P43 | A stream can be created or gain a `NULL` or `DEFAULT` column while the cluster runs; any other change gets 409. | contract 1, contract 5 |
+
+### Readers and connectors
+
+| no. | promise | source |
+| --- | --- | --- |
+| P44 | `/v1/alerts` pages, waits, filters and streams as documented; 410 is only for retained-out offsets, and 416 only beyond the true end. | contract 5, http-api |
+| P45 | Errors are RFC 9457 documents; a node that can't serve answers 503 or 429 with `Retry-After`; an unknown parameter is an error. | contract 5 |
+| P46 | Each Kafka record is saved once through any failover, or goes to the dead letters with its reason. | kafka |
+| P47 | A `read_committed` consumer sees each log record exactly once; the webhook gets each at least once, in order; a failing connector holds up nothing else. | kafka |
+| P48 | Records are kept for 90 days or 10 GB; retention never causes a second alert, and a reader that it overtakes is told. | operations |
+
+### Operations
+
+| no. | promise | source |
+| --- | --- | --- |
+| P49 | A whole site, all coordinators or everything may be killed at once, and starts again from its logs, with no gap. | faults, operations |
+| P50 | A node with an old or empty disk neither votes nor answers until it has caught up, and needs no operator. | faults |
+| P51 | A full, hung or rotten disk takes out only its member, which rejoins or stops rather than answer wrongly. | faults |
+| P52 | Rolling restarts and upgrades, replacing a machine, and adding or removing a coordinator or a site break no promise. Weaker: operations (a removed site's events are left out without mention). | operations |
+| P53 | Coordinators that all lost their disks recover without a command: rules come back from the sites, and the last hour's matches are alerted again. | operations |
+| P54 | `/ready`, `status`, `/metrics` and the logs tell the truth about readiness, lag and what is awaited. | contract 5, operations |
+
+### Security
+
+| no. | promise | source |
+| --- | --- | --- |
+| P55 | Every call but `/ready` and the console's files needs a token (401) of the right role (403), judged before its body is kept. | contract 5, security |
+| P56 | Deployed nodes serve only HTTPS, and their files hold only digests of tokens. | security |
+| P57 | Links and logs use mutual TLS; no stranger or site can speak as another, and forged or replayed datagrams can't make an alert wrong. | security |
+| P58 | No log line or metric holds a key or a token. Weaker: security (the filter knows only shapes). | security |
+| P59 | The console can't be made to run what an event holds, and sends its token only as a header. | console |
+
+### Set-up
+
+| no. | promise | source |
+| --- | --- | --- |
+| P60 | The system is written in Java; `./insitu demo` and `mvn verify` need only Java 17 and Maven, and `./insitu` builds on first use. | the brief, contract 6, README |
+| P61 | `reference` and `simulate` give the centralized answer, and an honest report of bytes. | contract 6 |
+| P62 | `cluster up`, `start`, `cut`, `heal` and `down` do as section 6 of the contract says; `data` holds all that a node writes and nothing that it needs to start. | contract 6 |
+| P63 | `send`, `rules`, `explain`, `alerts`, `deploy`, their exit codes and the first-rule walk-through work as written; a mistake in a file is reported with line and hint. | command-line, first-rule |
+| P64 | It serves 400 sites at 2 million events a second, within the sizes of sizing.md. Weaker: README (this version has not run at full size). | the brief, sizing |
+
+### Added on a second reading of the same documents
+
+| no. | promise | source |
+| --- | --- | --- |
+| P65 | A batch without `time` gets the time of its arrival. With `?site=`, a node of any other site refuses it. An event that a rule would sum as a negative amount is refused. | contract 2, contract 5, http-api, rules |
+| P66 | A request beyond a documented limit is refused before it is acknowledged, with the reason. A rule for which there is no room gets 422 that names the limit, the version in force stays, and a rule can always be deleted. | http-api |
+| P67 | Events stay at their site and expire, and its log is trimmed, so that memory and disk level off under a steady load. | the brief, architecture, sizing |
+| P68 | A site that is cut off goes on saving with the columns that it knows, and gets every change of a stream or rule when it returns. A rule that reads a new column finds its `DEFAULT`, or a missing value, in older events. | rules, command-line |
+| P69 | Putting the stream or rule that is in force changes nothing, but to cancel a preparation or clear a refusal. A later put takes the place of one that is preparing. A version that is refused, deleted or overtaken before it is live has answered for no window, and its number is not used again. | http-api, rules |
+| P70 | A lagging rule's alerts are as exact as any, its keys are `pending` with the reason `evaluating`, and it is `live` again once it has caught up. A version is refused only if it could never catch up. | rules |
+| P71 | A rules file only founds a cluster, which starts once a majority of the voters have the same one. Editing it later changes nothing, and a node whose file disagrees says so. | operations |
+| P72 | A node refuses to start on a data folder of another format, and changes nothing in it. Nodes that share no link format refuse each other, and say so. | operations |
+| P73 | Everything works without UDP, and lost datagrams are sent again over TCP. Weaker: faults, security (a link can be held up for 1.5 s). | operations, faults |
+| P74 | A node whose core thread hangs fails `/ready` after 2 s, others take its roles, and it exits after 5 minutes. A node that is only busy keeps its roles. | faults |
+| P75 | Tokens and certificates can be changed by a rolling restart, without an outage. The certificates of a removed site or coordinator are refused, and its name is never given out again. A node whose certificate is expired or wrong says so. | security, operations, faults |
+| P76 | A stolen member of a site can invent or hide only that site's events, and a stolen machine's files open no other. | security |
+| P77 | The console, `/v1/overview`, `/v1/costs` and `/v1/explain` show what is documented, the rise of an alert's probability is a lower bound, and explaining changes nothing. The OpenAPI file has every call and field. | console, http-api |
+| P78 | `bench`, `ordeal`, `recovery` and `field` check what is documented, and fail if a promise is broken. The number of threads changes only how long a simulation takes. | lab, field-test |
+| P79 | The release archive needs only bash and a Java 17 runtime, and runs under its systemd unit. A node exits with 2 for a mistake in its files, and with 1 for any other failure. | operations |
+
+## Results
+
+Each check adds a row to the first table, and a column to the second.
+
+| check | date | commit | seed | what was run |
+| --- | --- | --- | --- | --- |
+| 1 | 2027-01-05 | 6c9dd5b | 7101 | An independent check on real processes: 15 clusters, 2.2 million events and about 29,300 alerts. |
+
+In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
+against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
+
+**Check 1** ran on eight cores of a busy machine, with three to five sites in each cluster. Its faults often overlapped. They were kills and pauses of
+members and coordinators, whole and one-way cuts, old and empty disks, restores of the alert log, the death of all nodes, storms, late events, steps of senders'
+clocks, and changes of streams and rules. No power was lost, no node's wall clock was set, no file was damaged, no input was made to be costly, and no cluster ran for over five minutes.
+
+| no. | check 1, at 6c9dd5b |
+| --- | --- |
+| P1 | held; no power loss was tried |
+| P2 | held |
+| P3 | held |
+| P4 | held |
+| P5 | held |
+| P6 | held: 10 ms at p99 with no fault, and at most 44 ms in any cluster |
+| P7 | held |
+| P8 | held when two of a site's disks were emptied; rollbacks and damaged files were not tried |
+| P9 | held |
+| P10 | held |
+| P11 | **broken**: 8 alerts were late, and the slowest took 2,485 ms |
+| P12 | **broken**: 68 alerts were late, and the slowest came 10.6 s after its site's return |
+| P13 | held |
+| P14 | held |
+| P15 | held |
+| P16 | held |
+| P17 | held |
+| P18 | held on real processes; simulations were not compared |
+| P19 | held |
+| P20 | held |
+| P21 | **broken**: after faults, 57 records of a pattern lacked a step in their evidence |
+| P22 | not checked |
+| P23 | held |
+| P24 | held |
+| P25 | **broken**: 14 alerts went out on windows that were known to hold an event of an unreachable site |
+| P26 | **broken**: 157 windows were left out of the list, and twice no coordinator gave the list, for up to 35 s |
+| P27 | **broken**: 53 held matches were left out of the list; no alert was raised early |
+| P28 | held |
+| P29 | held |
+| P30 | held for a hot key; hostile keys, rules and clients were not tried |
+| P31 | held for faults; hostile input was not tried |
+| P32 | not checked |
+| P33 | held |
+| P34 | not checked |
+| P35 | held for restarts, though one of all coordinators moved cluster time by 160 ms; wall clocks were not set |
+| P36 | **in doubt**: 117 batches were shifted up to 312 ms from true time, at a site that had restarted while cut off. That was within 150 ms of the other sites' cluster time |
+| P37 | held |
+| P38 | not checked |
+| P39 | held |
+| P40 | held |
+| P41 | held |
+| P42 | not checked |
+| P43 | **broken**: a member that had been paused answered 400 to a valid batch with a new column, in 2 of 2 tries; the rest held |
+| P44 | held for pages, long polls, filters, event streams and 416; retention's 410 was not tried |
+| P45 | held |
+| P46 | not checked |
+| P47 | not checked |
+| P48 | not checked |
+| P49 | held |
+| P50 | held |
+| P51 | not checked |
+| P52 | not checked |
+| P53 | held |
+| P54 | held for dead, cut-off and emptied nodes, and for lost majorities; lagging rules, connectors and the logs were not checked |
+| P55 | held for tokens and roles |
+| P56 | not checked |
+| P57 | not checked |
+| P58 | held for the nodes' logs and metrics |
+| P59 | not checked |
+| P60 | not checked |
+| P61 | not checked |
+| P62 | held |
+| P63 | not checked |
+| P64 | not checked |
+| P65 | held for `?site=` and negative amounts; the time of arrival was not checked |
+| P66 | held for the sizes of a body, a text and a rule; the other limits were not tried |
+| P67 | not checked |
+| P68 | held |
+| P69 | held for putting the same stream again; the rest was not checked |
+| P70 | not checked |
+| P71 | not checked |
+| P72 | not checked |
+| P73 | not checked |
+| P74 | not checked |
+| P75 | held for adding tokens by restarts; the rest was not checked |
+| P76 | not checked |
+| P77 | not checked |
+| P78 | not checked |
+| P79 | not checked |
