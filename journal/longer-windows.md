@@ -1,18 +1,31 @@
 # A rule that reaches back to expired events
 
-A site keeps 67 minutes of events and its longest window. The ordeal put a rule with a longer window while a site was cut off for over an hour. When the site
-returned, it had let some of that rule's events expire. In seed 1013160501 three alerts then said 0.930 where the reference said 0.931 or 0.932. In seed 13060663 a match had
-neither an alert nor a gap. The same happens without any fault if a rule of several hours is put into a cluster that has run for longer than its cache.
+## How it showed
 
-| option | why not, or why |
-| --- | --- |
-| Keep enough for any rule. | A window may be 24 hours, so that is 19 times the disk and the replay. |
-| Stop expiring while cut off. | The cache then grows for as long as the cut lasts, and the site must go on saving. An idle site also gets no message by which it could tell. |
-| Give no alert for these windows. | It drops matches that the other sites prove alone, which were alerted a moment earlier, during the cut. |
-| The site stays unheard for them, and the log gets a gap. | Chosen. Every alert is exact for the sites that it counts, and the outage simply never ends for these windows. |
+A rule of three hours was put into a cluster that had run for 90 minutes. With no fault at all, an alert said 0.81 and `unheard: []` where the truth was 0.9, and a key that matched was called `clear`.
+A rule of one hour that was put while a site was cut off lost a match when that site returned half an hour later (also ordeal seeds 7100344, 13060663 and 1013160501).
 
-The site names the instant from which it has all events when it opens the rule, and repeats it to every new owner. That instant follows from its log alone, so all members agree on it.
-It also covers the terms of a lane, which are forgotten by the same clock.
+## Cause
 
-A window of over 67 minutes is the exception. It lacks events at every site, for up to 23 hours, and a rule that is live but silent for that long is worse than one whose first
-windows are partly empty. It gets the gap, and is judged on the events that are left. Each of its alerts is a true match, but the probability may be too low.
+A site keeps 67 minutes of events and the longest window that it knows of. A longer rule became live although the events of its first windows had expired. A site that was cut off went on expiring them, since it had not heard of the rule.
+Our first answer logged a `gap`, named the healthy site as `unheard` for some of those windows, and judged the others on what was left.
+
+## Fix
+
+- A site says, when it opens a rule, whether it lacks events for it. The version is then refused (`MissingEvents`). Nothing is refused for events that are still there, however long the window.
+- While that refusal is shown, the catalog has the sites keep events for its window, so the same put succeeds later. The reason says when.
+- A gateway confirms a site's catalog every two minutes, and the site logs that. A site that gets no confirmation keeps what a rule of one hour would need that was put just after the last one.
+  So such a rule is whole after a cut of any length, and preparing need not wait for the site.
+- Nothing bounds what a longer rule would need from a site that stays away. So it is refused while one of its sites is unreachable, unless its lane already has a window as long.
+
+No site is `unheard` for expired events any more. The `gap` is left only as a last resort, for a rule that a restore brings into force unprepared.
+
+## Test
+
+`LongerWindowTest`. All five of its tests failed before the fix. The checker has no excuse for these windows, and seed 7100344 is in `OrdealTest`.
+
+## Cost
+
+- A rule of over an hour may have to be put twice, up to 23 hours apart. Meanwhile all sites keep that much, whichever sites the rule covers.
+- A site that is cut off for long keeps up to 127 minutes of events, where it kept 77 under rules of ten minutes.
+- One small message to each site, and one entry in its log, every two minutes. The catalog and the site's checkpoint each have one more field.

@@ -56,6 +56,7 @@ public final class CatalogDelta {
                                             new MemberId(lane.id(), member.id()), member.text())))
                             .toList()))
             .toList();
-    return new Message.Catalog(catalog.version(), catalog.changedMs(), catalog.streams(), lanes);
+    return new Message.Catalog(
+        catalog.version(), catalog.changedMs(), catalog.streams(), lanes, catalog.wantedWindowMs());
   }
 }

@@ -130,7 +130,10 @@ public sealed interface Command {
   record ActivateRule(String name, int version, long fromMs) implements Command {}
 
   /** Ends the preparation of a version, and leaves the version in force as it is. */
-  record RefuseRule(String name, int version, String reason, long atMs) implements Command {}
+  record RefuseRule(String name, int version, String reason, long atMs) implements Command {
+    /** While a refusal whose reason begins so is shown, the sites keep that rule's events. */
+    public static final String LACKS_EVENTS = "its windows reach back further than events are kept";
+  }
 
   /**
    * What users are shown of a version that is preparing or in force. No verdict depends on it.

@@ -219,11 +219,26 @@ public sealed interface Message {
    * @param version rises with each change. Its low half is a checksum of all changes so far, so a
    *     log that was restored from a copy never gives an old number to a different catalog.
    * @param changedMs when an operator last changed a stream or a rule
+   * @param wantedWindowMs the longest window of the rules that were refused for want of events, or
+   *     0. Sites keep the events for it, so that the rule can be put again later.
    */
-  record Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes)
+  record Catalog(
+      long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes, long wantedWindowMs)
       implements Message {
     /** What a node has until the cluster is founded. */
     public static final Catalog NONE = new Catalog(0, Time.MIN_TIME, List.of(), List.of());
+
+    public Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes) {
+      this(version, changedMs, streams, lanes, 0);
+    }
+  }
+
+  /**
+   * This version was the latest at this instant. A site that misses these keeps the events for the
+   * rules that it may not have heard of.
+   */
+  record CatalogConfirmation(long version, long atMs) implements Message {
+    public static final long EVERY_MS = 120_000;
   }
 
   /**

@@ -24,6 +24,12 @@ public final class Time {
   public static final long KEPT_MS = EVALUATED_MS + 120_000;
 
   /**
+   * Every site has all events for a new rule whose window is no longer, even if it learns of the
+   * rule only after a long cut.
+   */
+  public static final long SURE_WINDOW_MS = 3_600_000;
+
+  /**
    * The bounds of claims, pulls and limits are multiples of this where they can be: it is cheaper.
    */
   public static final long GRAIN_MS = 4096;

@@ -59,6 +59,9 @@ sealed interface Entry {
 
   record Adopt(long step, Message.Catalog catalog) implements Move {}
 
+  /** At this instant there was no rule that the site's catalog lacks. */
+  record Confirm(long step, long atMs) implements Move {}
+
   /** Holds off batches, so that the checkpoint that follows can state the next event number. */
   record Seal(long step) implements Move {}
 
@@ -66,6 +69,7 @@ sealed interface Entry {
    * A place from which a member can start to replay the log.
    *
    * @param seqOffset see {@link EventStore#skipPublicSeqs}
+   * @param confirmedMs the instant of the last {@link Confirm}, or {@code Time.MAX_TIME}
    */
   record Checkpoint(
       long step,
@@ -76,6 +80,7 @@ sealed interface Entry {
       long closedBeat,
       long nextReport,
       Message.Catalog catalog,
+      long confirmedMs,
       List<Statement> allowances,
       Map<String, Long> bookmarks)
       implements Move {}

@@ -18,6 +18,7 @@ final class EntryCodec {
   private static final int SEAL = 4;
   private static final int CHECKPOINT = 5;
   private static final int ACCEPT_LOSS = 6;
+  private static final int CONFIRM = 7;
 
   private EntryCodec() {}
 
@@ -44,6 +45,9 @@ final class EntryCodec {
     } else if (entry instanceof Entry.Adopt adopt) {
       begin(out, ADOPT, adopt.step());
       Plain.writeCatalog(out, adopt.catalog());
+    } else if (entry instanceof Entry.Confirm confirm) {
+      begin(out, CONFIRM, confirm.step());
+      out.writeSignedLong(confirm.atMs());
     } else if (entry instanceof Entry.Seal seal) {
       begin(out, SEAL, seal.step());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
@@ -56,6 +60,7 @@ final class EntryCodec {
       out.writeSignedLong(checkpoint.closedBeat());
       out.writeVarLong(checkpoint.nextReport());
       Plain.writeCatalog(out, checkpoint.catalog());
+      out.writeSignedLong(checkpoint.confirmedMs());
       out.writeList(checkpoint.allowances(), item -> Plain.writeStatement(out, item));
       checkpoint
           .bookmarks()
@@ -91,6 +96,7 @@ final class EntryCodec {
               in.readList(() -> Plain.readStatement(in)),
               in.readBoolean());
       case ADOPT -> new Entry.Adopt(step, Plain.readCatalog(in));
+      case CONFIRM -> new Entry.Confirm(step, in.readSignedLong());
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
           new Entry.Checkpoint(
@@ -102,6 +108,7 @@ final class EntryCodec {
               in.readSignedLong(),
               in.readVarLong(),
               Plain.readCatalog(in),
+              in.readSignedLong(),
               in.readList(() -> Plain.readStatement(in)),
               readBookmarks(in));
       default -> throw new IllegalStateException("the site's log was written by a newer version");

@@ -270,6 +270,11 @@ final class EventStore {
     return oldestMs;
   }
 
+  /** No event from this instant on has expired. None is dated far ahead of its saving. */
+  long keptFromMs() {
+    return expiredThroughMs + 2 * Time.EARLIEST_MS;
+  }
+
   void expireBefore(long savedAtMs) {
     List<Stored> expired = batches.subList(0, countWhile(stored -> stored.savedAtMs() < savedAtMs));
     for (Stored stored : expired) {

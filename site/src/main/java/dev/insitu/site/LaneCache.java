@@ -46,12 +46,12 @@ final class LaneCache {
   private long indexed;
   private int slots;
 
-  /** Earlier events, or what was said of them, may have been forgotten. */
-  private long keptFromMs;
+  /** What was said of earlier events may have been forgotten. */
+  private long sweptBeforeMs = Time.MIN_TIME;
 
-  LaneCache(
-      Lane lane, EventStore store, Tape tape, long closedSeq, long keptFromMs, FloodLimits limits) {
-    this.keptFromMs = keptFromMs;
+  private long reservedFromMs = Time.MAX_TIME;
+
+  LaneCache(Lane lane, EventStore store, Tape tape, long closedSeq, FloodLimits limits) {
     this.lane = lane;
     this.store = store;
     this.index = new LaneIndex(store, tape, lane, closedSeq);
@@ -391,7 +391,7 @@ final class LaneCache {
     index.sweep(nowMs);
     floods.advanceTo(nowMs);
     histories.sweep(lane, floorMs(nowMs), nowMs);
-    keptFromMs = Math.max(keptFromMs, floorMs(nowMs));
+    sweptBeforeMs = Math.max(sweptBeforeMs, floorMs(nowMs));
   }
 
   /**
@@ -399,14 +399,20 @@ final class LaneCache {
    */
   long keptFromMs(LaneRule rule, long nowMs) {
     long neededMs = Math.max(rule.fromMs(), nowMs - Time.KEPT_MS) - rule.withinMs();
-    return neededMs < keptFromMs
-            && store.oldestSavedIn(neededMs - 2 * Time.EARLIEST_MS, Time.MAX_TIME) < keptFromMs
-        ? keptFromMs
-        : Time.MIN_TIME;
+    boolean swept =
+        neededMs < sweptBeforeMs
+            && store.oldestSavedIn(neededMs - 2 * Time.EARLIEST_MS, Time.MAX_TIME) < sweptBeforeMs;
+    long fromMs = Math.max(store.keptFromMs(), swept ? sweptBeforeMs : Time.MIN_TIME);
+    return neededMs < fromMs ? fromMs : Time.MIN_TIME;
+  }
+
+  /** Keeps all from this instant on, for the rules that the site may not have heard of. */
+  void reserveFrom(long fromMs) {
+    reservedFromMs = fromMs;
   }
 
   /** Events before this instant no longer matter. */
   long floorMs(long nowMs) {
-    return nowMs - Time.KEPT_MS - lane.withinMs();
+    return Math.min(reservedFromMs, nowMs - Time.KEPT_MS - lane.withinMs());
   }
 }

@@ -44,6 +44,7 @@ final class Reporter {
   private final ArrayDeque<Entry.Move> planned = new ArrayDeque<>();
   private final List<Request> requests = new ArrayList<>();
   private Message.@Nullable Catalog offered;
+  private Message.@Nullable CatalogConfirmation confirmation;
   private long carryingEpoch = -1;
   private int catchUpTurn;
   private long lastBeat = Long.MIN_VALUE;
@@ -73,6 +74,10 @@ final class Reporter {
     urgent |= catalog.version() <= state.catalogVersion();
   }
 
+  void receive(Message.CatalogConfirmation latest) {
+    confirmation = latest;
+  }
+
   /**
    * The next move, now that the last has been applied.
    *
@@ -99,6 +104,13 @@ final class Reporter {
       lastBeat = beat;
       reportDue = true;
       return new Entry.Close(state.step(), beat);
+    }
+    // A site without a catalog has no events, and must not begin to save before it is confirmed.
+    if (confirmation != null
+        && (confirmation.version() <= state.catalogVersion() || state.catalogVersion() == 0)) {
+      Entry.Confirm confirm = new Entry.Confirm(state.step(), confirmation.atMs());
+      confirmation = null;
+      return confirm;
     }
     if (offered != null && offered.version() > state.catalogVersion()) {
       reportDue = true;

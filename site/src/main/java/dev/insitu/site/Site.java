@@ -350,6 +350,8 @@ public final class Site {
       }
     } else if (content instanceof Message.Catalog catalog) {
       reporter(state).receive(catalog);
+    } else if (content instanceof Message.CatalogConfirmation confirmation) {
+      reporter(state).receive(confirmation);
     } else if (content instanceof Message.CatalogRequest) {
       feeds.send(path, state.catalog());
     }
@@ -428,6 +430,7 @@ public final class Site {
         topology.beatOf(nowMs) - 1,
         Math.max(0, nowMs),
         Message.Catalog.NONE,
+        Time.MAX_TIME,
         List.of(),
         Map.of());
   }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class SiteState {
   private static final int EXPIRE_EVERY_BEATS = 64;
 
+  /** Allows for a confirmation from a gateway whose copy of the alert log was a little behind. */
+  private static final long CONFIRMATION_SLACK_MS = 60_000;
+
   /**
    * No site saves so many events for long, so numbers from the time of day are past all lost ones.
    */
@@ -55,8 +58,8 @@ final class SiteState {
   private long reportedSeq;
   private long checkpointBeat;
 
-  /** Earlier events may have expired. */
-  private long keptFromMs = Time.MIN_TIME;
+  /** See {@link Entry.Confirm}. Until there is one, nothing is kept for unknown rules. */
+  private long confirmedMs;
 
   SiteState(
       String site, Topology topology, FloodLimits floodLimits, Tape tape, Entry.Checkpoint start) {
@@ -71,6 +74,7 @@ final class SiteState {
     this.incarnation = start.incarnation();
     this.bookmarks = new TreeMap<>(start.bookmarks());
     this.catalog = start.catalog();
+    this.confirmedMs = start.confirmedMs();
     this.step = start.step();
     this.savedAtMs = start.savedAtMs();
     this.startBeat = start.closedBeat();
@@ -192,6 +196,7 @@ final class SiteState {
         closedBeat,
         interrupted ? Math.max(backlog.next(), sinceMs) : backlog.next(),
         catalog,
+        confirmedMs,
         allowances(),
         bookmarks());
   }
@@ -260,6 +265,8 @@ final class SiteState {
       file(report);
     } else if (move instanceof Entry.Adopt adopt) {
       adopt(CatalogDelta.apply(adopt.catalog(), catalog).orElseThrow());
+    } else if (move instanceof Entry.Confirm confirm) {
+      confirmedMs = confirm.atMs();
     } else if (move instanceof Entry.Seal) {
       sealed = true;
     } else {
@@ -293,15 +300,25 @@ final class SiteState {
     closedBeat = Math.max(closedBeat, beat);
     closedSeq = store.firstSavedAfter(closedMs());
     indexer.advance();
-    long floorMs = closedMs() - Time.KEPT_MS;
+    long reservedFromMs = reservedFromMs();
+    long floorMs = Math.min(reservedFromMs, closedMs() - Time.KEPT_MS - catalog.wantedWindowMs());
     for (LaneCache cache : lanes()) {
+      cache.reserveFrom(reservedFromMs);
       floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
     }
-    keptFromMs = Math.max(keptFromMs, floorMs);
     if (expires) {
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
+  }
+
+  /**
+   * The first instant that a rule may need which was put since the last confirmation. While the
+   * site is in touch, that is later than what it keeps anyway.
+   */
+  private long reservedFromMs() {
+    return Math.max(confirmedMs - CONFIRMATION_SLACK_MS, closedMs() - Time.KEPT_MS)
+        - Time.SURE_WINDOW_MS;
   }
 
   private void file(Entry.Report report) {
@@ -371,7 +388,7 @@ final class SiteState {
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {
-        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq, keptFromMs, floodLimits));
+        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.alertlog;
 
+import dev.insitu.protocol.Command;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,15 @@ public record NamedRule(
 
   public @Nullable RuleVersion preparing() {
     return refusal == null ? candidate : null;
+  }
+
+  /** The window of a candidate that was refused for want of events, or else 0. */
+  long wantedWindowMs() {
+    return candidate != null
+            && refusal != null
+            && refusal.startsWith(Command.RefuseRule.LACKS_EVENTS)
+        ? candidate.rule().withinMs()
+        : 0;
   }
 
   /** Whether this is the text of the current version. */

@@ -286,13 +286,17 @@ final class Rulebook {
     List<Schema> schemas = List.copyOf(streams.values());
     List<LaneSpec> specs = lanes.all();
     rules.trimParsed();
+    long wantedMs =
+        rules.all().values().stream().mapToLong(NamedRule::wantedWindowMs).max().orElse(0);
     ByteWriter content = new ByteWriter();
-    Plain.writeCatalog(content, new Message.Catalog(afterVersion, changed, schemas, specs));
+    Plain.writeCatalog(
+        content, new Message.Catalog(afterVersion, changed, schemas, specs, wantedMs));
     CRC32C checksum = new CRC32C();
     checksum.update(content.toByteArray());
     long count = (afterVersion >>> Integer.SIZE) + 1;
     catalog =
-        new Message.Catalog(count << Integer.SIZE | checksum.getValue(), changed, schemas, specs);
+        new Message.Catalog(
+            count << Integer.SIZE | checksum.getValue(), changed, schemas, specs, wantedMs);
     history.putReadableSince(catalog.version(), catalog.version());
   }
 }

@@ -28,7 +28,7 @@ final class BacklogSplitter {
       KeyEvaluation.Input whole, Function<KeyEvaluation.Input, Decision> evaluate) {
     Span rest = whole.ends();
     for (Span part; (part = firstPart(whole, rest)) != null; ) {
-      Decision decision = evaluate.apply(whole.with(whole.key(), part));
+      Decision decision = evaluate.apply(withEnds(whole, part));
       Span later = new Span(part.lastMs() + 1, rest.lastMs());
       if (!decision.alerts().isEmpty()) {
         return decision.cutShortBefore(later);
@@ -37,7 +37,7 @@ final class BacklogSplitter {
       }
       rest = later;
     }
-    return evaluate.apply(whole.with(whole.key(), rest));
+    return evaluate.apply(withEnds(whole, rest));
   }
 
   /** Null if the ends are to be evaluated together. */
@@ -61,5 +61,16 @@ final class BacklogSplitter {
 
   private static long count(List<PushedEvent> events, Span span) {
     return PushedEvent.between(events, span.firstMs(), span.lastMs()).size();
+  }
+
+  private static KeyEvaluation.Input withEnds(KeyEvaluation.Input input, Span ends) {
+    return new KeyEvaluation.Input(
+        input.key(),
+        ends,
+        input.alerted(),
+        input.proposed(),
+        input.lastPull(),
+        input.answeredRounds(),
+        input.mayRaise());
   }
 }

@@ -11,10 +11,8 @@ import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -79,34 +77,6 @@ public record EvaluationContext(
   public EvaluationContext forRule(LaneRule rule) {
     long beat = isOpening(rule) ? NOT_YET : allowances.laggingBeat(rule, unheard);
     return beat < asOfBeat ? asOf(beat, unheard) : this;
-  }
-
-  /**
-   * What a verdict on the window with this end can rest on. A site stays unheard for it if, during
-   * an outage, it has let some of the window's events expire.
-   */
-  public EvaluationContext forWindow(LaneRule rule, long endMs) {
-    Map<SiteId, Long> lacking = lackingUntilMs(rule);
-    if (lacking.values().stream().allMatch(untilMs -> untilMs <= endMs)) {
-      return this;
-    }
-    Set<SiteId> without = new LinkedHashSet<>(covered);
-    without.removeIf(site -> hears(site) && lacking.getOrDefault(site, Time.MIN_TIME) <= endMs);
-    return asOf(asOfBeat, without);
-  }
-
-  /**
-   * The sites that {@link #forWindow} leaves out, each with the first end for which it counts. A
-   * window longer than any site keeps its events would lack all sites for hours after its rule is
-   * put, and so is judged on what they have.
-   */
-  public Map<SiteId, Long> lackingUntilMs(LaneRule rule) {
-    if (allowances.keptFromMs(rule).isEmpty() || rule.withinMs() > Time.KEPT_MS) {
-      return Map.of();
-    }
-    Map<SiteId, Long> untilMs = new LinkedHashMap<>(allowances.keptFromMs(rule));
-    untilMs.replaceAll((site, fromMs) -> fromMs + rule.withinMs());
-    return untilMs;
   }
 
   /** Whether some heard site has a backlog for the rule. */

@@ -46,11 +46,7 @@ public final class KeyEvaluation {
       List<Long> proposed,
       @Nullable PullPlan lastPull,
       int answeredRounds,
-      boolean mayRaise) {
-    Input with(KeySnapshot known, Span someEnds) {
-      return new Input(known, someEnds, alerted, proposed, lastPull, answeredRounds, mayRaise);
-    }
-  }
+      boolean mayRaise) {}
 
   private final Input input;
   private final LaneRule member;
@@ -94,9 +90,7 @@ public final class KeyEvaluation {
    *     first
    */
   public static Decision decide(Input input, WorkBudget work) {
-    return ExpiredEventsSplitter.decide(
-        input,
-        stretch -> BacklogSplitter.decide(stretch, part -> new KeyEvaluation(part, work).decide()));
+    return BacklogSplitter.decide(input, part -> new KeyEvaluation(part, work).decide());
   }
 
   /** The first windows that may be hits, have no alert, and wait for unheard sites. */

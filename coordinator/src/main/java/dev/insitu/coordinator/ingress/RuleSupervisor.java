@@ -236,11 +236,12 @@ public final class RuleSupervisor {
     boolean prepared =
         context.keepsUp(member)
             && !(member.isPreparing() && shards.isRescanning(context.lane().id(), member.id()));
+    String lack = MissingEvents.refusal(context, member, prepared || isOverdue(member, nowMs));
     return new Assessment(
         prepared ? 100 : (int) Math.min(99, percents / Math.max(1, heard.size())),
         member.isPreparing() ? Time.MAX_TIME : sinceMs,
         pushRates.values().stream().mapToLong(Integer::longValue).sum(),
-        prepared ? null : refusal(member, pushRates, watch, nowMs));
+        lack != null || prepared ? lack : refusal(member, pushRates, watch, nowMs));
   }
 
   /** Only a rule that would lag for good is refused. One that might catch up gets its chance. */

@@ -142,7 +142,7 @@ public final class SiteGateway {
               member, via, reports, sinceBeatMs, topology.beatMs(), clock.awakeMs());
       if (next != null) {
         deal(site, member, Shards.ALL, next.statements(), next::share);
-        checkCatalog(subscription, next.catalog());
+        checkCatalog(subscription, next.catalog(), nowMs);
       }
     } else if (message instanceof Message.Announcement large) {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
@@ -271,12 +271,16 @@ public final class SiteGateway {
     }
   }
 
-  private void checkCatalog(SiteSubscription subscription, long version) {
+  private void checkCatalog(SiteSubscription subscription, long version, long nowMs) {
     Message.Catalog latest = alertLog.catalog();
     catalogs.remember(latest);
     if (alertLog.ruleSet().readableSince(version) == Long.MAX_VALUE) {
       subscription.sendAboutCatalog(new Message.CatalogRequest(), clock.awakeMs());
-    } else if (version != latest.version()) {
+      return;
+    }
+    subscription.confirmCatalog(
+        new Message.CatalogConfirmation(latest.version(), nowMs), clock.awakeMs());
+    if (version != latest.version()) {
       subscription.sendAboutCatalog(catalogs.update(version, latest), clock.awakeMs());
     }
   }

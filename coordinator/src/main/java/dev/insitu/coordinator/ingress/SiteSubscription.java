@@ -70,6 +70,7 @@ final class SiteSubscription {
   private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
+  private long catalogConfirmedMs = Time.MIN_TIME;
 
   /** Until when the line to the site may be taken up by lookups. */
   private long sendingUntilMs = Time.MIN_TIME;
@@ -256,6 +257,14 @@ final class SiteSubscription {
     }
   }
 
+  /** Sends a confirmation, unless the leader has lately had one. */
+  void confirmCatalog(Message.CatalogConfirmation confirmation, long nowMs) {
+    if (nowMs - catalogConfirmedMs >= Message.CatalogConfirmation.EVERY_MS) {
+      catalogConfirmedMs = nowMs;
+      send(confirmation, false, nowMs);
+    }
+  }
+
   /** Requests that can wait leave just after a report, or with the next urgent ones. */
   void add(List<Request> more, long nowMs) {
     gatheringSinceMs = requests.isEmpty() ? nowMs : gatheringSinceMs;
@@ -300,6 +309,7 @@ final class SiteSubscription {
   }
 
   private void confirm(String from, String via) {
+    catalogConfirmedMs = from.equals(leader) ? catalogConfirmedMs : Time.MIN_TIME;
     leader = from;
     path = via;
     confirmed = true;

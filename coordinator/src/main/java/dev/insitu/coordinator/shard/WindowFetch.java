@@ -13,7 +13,6 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.Collection;
@@ -130,7 +129,7 @@ final class WindowFetch {
 
   /** What a verdict on the window can rest on now. */
   EvaluationContext context() {
-    return lane.context().forRule(member).forWindow(member, span.lastMs());
+    return lane.context().forRule(member);
   }
 
   /** Whether this site holds, or may hold, an event of the window. */
@@ -151,7 +150,6 @@ final class WindowFetch {
     return !Shards.contains(position.recovering() | position.loading(), Shards.of(key))
         && lane.context().allowances().of(member, site) != null
         && !lane.context().allowances().watermarkOf(member, site).lags()
-        && lane.context().lackingUntilMs(member).getOrDefault(site, Time.MIN_TIME) <= span.lastMs()
         && !ceilings().containsKey(site);
   }
 

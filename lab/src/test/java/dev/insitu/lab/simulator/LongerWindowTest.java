@@ -3,11 +3,12 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.RuleStatus.State;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule is put whose window is longer than that of any rule before it. */
 class LongerWindowTest {
@@ -18,23 +19,103 @@ class LongerWindowTest {
   private final Stage stage = new Stage(Stage.RULES.replace(">= 2", ">= 100"));
 
   @Test
-  @ExpectedToFail(
-      value = "A window is judged without the events that have expired.",
-      withExceptions = AssertionError.class)
-  void anAlertThatLeavesNoSiteOutHasTheProbabilityOfAllItsEvents() {
+  void itIsRefusedIfEventsHaveExpiredAndCanBePutWhenTheSitesHaveKeptEnough() {
+    stage.call("s0", 1, 0.9);
+    stage.pass(81 * MINUTE_MS);
     stage.call("s0", 1, 0.5);
-    stage.pass(90 * MINUTE_MS);
-    put(180);
-    stage.call("s0", 2, 0.9);
+    put(100);
+    assertThat(status().state()).isEqualTo(State.REFUSED);
+    assertThat(status().refusal()).contains("expired at s0", "Put it again after");
+
+    stage.restartCoordinators();
+    stage.pass(85 * MINUTE_MS);
+    put(100);
+    stage.call("s1", 2, 0.9);
     stage.pass(2_000);
 
-    assertThat(stage.alerts())
-        .allSatisfy(alert -> assertThat(alert.probability()).isCloseTo(0.9, within(1e-9)));
+    assertThat(status().state()).isEqualTo(State.LIVE);
+    assertOneExactAlert(0.9);
+  }
+
+  @Test
+  void theSitesStopKeepingEventsForARefusedRuleThatIsDeleted() {
+    stage.call("s0", 1, 0.9);
+    stage.cut("s1");
+    put(180);
+    assertThat(stage.world.sites.get("s0").get(0).site().catalog().wantedWindowMs()).isPositive();
+
+    submit(new Command.DeleteRule("long", nowMs()));
+    assertThat(stage.world.sites.get("s0").get(0).site().catalog().wantedWindowMs()).isZero();
+  }
+
+  @Test
+  void aWholeDayIsPossibleWhileNothingHasExpired() {
+    stage.call("s0", 1, 0.5, nowMs() - 59 * MINUTE_MS);
+    stage.pass(20 * MINUTE_MS);
+    put(24 * 60);
+    stage.call("s1", 2, 0.9);
+    stage.pass(2_000);
+
+    assertOneExactAlert(0.9);
+  }
+
+  @Test
+  void aSiteThatIsCutOffKeepsTheEventsForARuleOfAnHour() {
+    stage.call("s0", 1, 0.5);
+    stage.pass(55 * MINUTE_MS);
+    stage.cut("s0");
+    put(60);
+    stage.call("s0", 2, 0.9);
+    stage.pass(MINUTE_MS);
+    stage.world.sites.get("s0").forEach(Machine::kill);
+    stage.world.sites.get("s0").forEach(Machine::start);
+    stage.pass(30 * MINUTE_MS);
+    stage.heal("s0");
+    stage.pass(MINUTE_MS);
+
+    assertOneExactAlert(0.9);
+  }
+
+  @Test
+  void aRuleOfOverAnHourNeedsAllItsSitesUnlessOneAsLongIsInForce() {
+    stage.cut("s0");
+    put(180);
+    assertThat(status().refusal()).contains("s0 has not said");
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    put(180);
+    assertThat(status().state()).isEqualTo(State.LIVE);
+
+    stage.cut("s0");
+    put(179);
+    assertThat(status().live().number()).isEqualTo(3);
+  }
+
+  private void assertOneExactAlert(double probability) {
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(stage.alerts().get(0).unheard()).isEmpty();
+    assertThat(stage.alerts().get(0).probability()).isCloseTo(probability, within(1e-9));
+  }
+
+  private RuleStatus status() {
+    return stage.active().coordinator().ruleStatuses(nowMs()).orElseThrow().stream()
+        .filter(status -> status.name().equals("long"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void put(int minutes) {
-    Command put = new Command.PutRule(RULE.formatted(minutes), stage.active().nowMs());
-    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    submit(new Command.PutRule(RULE.formatted(minutes), nowMs()));
+  }
+
+  private void submit(Command command) {
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(command)));
     stage.pass(10_000);
+  }
+
+  private long nowMs() {
+    return stage.active().nowMs();
   }
 }

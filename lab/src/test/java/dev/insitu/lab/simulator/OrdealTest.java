@@ -74,17 +74,9 @@ class OrdealTest {
 
   /** Seeds that once gave a wrong answer. */
   @ParameterizedTest
-  @ValueSource(longs = {400_674, 600_049, 12_000_345, 21_000_008, 21_000_195})
+  @ValueSource(longs = {400_674, 600_049, 7_100_344, 12_000_345, 21_000_008, 21_000_195})
   void anOldWrongAnswerStaysMended(long seed) {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A site that is cut off lets the events of a longer rule expire.",
-      withExceptions = AssertionError.class)
-  void everyPromiseHoldsForALongerRuleThatIsPutDuringACut() {
-    assertThat(new Ordeal(7_100_344, false, null).run().verdict().violations()).isEmpty();
   }
 
   @Test

@@ -138,11 +138,16 @@ public final class Plain {
     out.writeSignedLong(catalog.changedMs());
     writeStreams(out, catalog.streams());
     out.writeList(catalog.lanes(), lane -> writeLane(out, lane));
+    out.writeVarLong(catalog.wantedWindowMs());
   }
 
   public static Message.Catalog readCatalog(ByteReader in) {
     return new Message.Catalog(
-        in.readVarLong(), in.readSignedLong(), readStreams(in), in.readList(() -> readLane(in)));
+        in.readVarLong(),
+        in.readSignedLong(),
+        readStreams(in),
+        in.readList(() -> readLane(in)),
+        in.readVarLong());
   }
 
   static void writeStreams(ByteWriter out, List<Schema> streams) {

@@ -107,7 +107,7 @@ final class Samples {
           flag()
               ? new Message.Subscribe(oneOf(Message.Subscribe.Action.values()), number(), number())
               : scan();
-      case 2 -> catalog();
+      case 2 -> flag() ? catalog() : new Message.CatalogConfirmation(number(), time());
       case 3 -> new Message.Heartbeat(few(this::status));
       case 4 -> new Message.KeyQuery(number(), text(), text());
       case 5 ->
@@ -187,7 +187,8 @@ final class Samples {
         number(),
         time(),
         few(this::stream),
-        few(() -> new LaneSpec(lane(), oneOf(Plan.values()), few(member))));
+        few(() -> new LaneSpec(lane(), oneOf(Plan.values()), few(member))),
+        Math.abs((long) integer()));
   }
 
   private Schema stream() {

@@ -3,6 +3,7 @@ package dev.insitu.protocol.wire.link;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message.Announcement;
 import dev.insitu.protocol.Message.Catalog;
+import dev.insitu.protocol.Message.CatalogConfirmation;
 import dev.insitu.protocol.Message.Incarnation;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Pong;
@@ -44,6 +45,7 @@ final class ControlModel {
     CLUSTER_TIME,
     TRUST,
     CATALOG_VERSION,
+    WANTED_WINDOW,
     LANE,
     MEMBER,
     RULE_VERSION,
@@ -125,7 +127,13 @@ final class ControlModel {
         bound(given.changedMs()),
         counts.list(
             0, given.streams(), BLANK_STREAM, stream -> Plain.parseStream(text(stream.text()))),
-        counts.list(0, given.lanes(), BLANK_LANE, this::lane));
+        counts.list(0, given.lanes(), BLANK_LANE, this::lane),
+        number(Field.WANTED_WINDOW, given.wantedWindowMs()));
+  }
+
+  CatalogConfirmation code(CatalogConfirmation given) {
+    return new CatalogConfirmation(
+        number(Field.CATALOG_VERSION, given.version()), bound(given.atMs()));
   }
 
   String text(String given) {

@@ -32,6 +32,7 @@ final class MessageModel {
           new Message.Scan(0, Message.Scan.Scope.MISSED, 0, 0, 0, 0, 0, List.of()),
           new Message.Subscribe(Message.Subscribe.Action.STOP, 0, 0),
           Message.Catalog.NONE,
+          new Message.CatalogConfirmation(0, 0),
           new Message.CatalogRequest(),
           new Message.Incarnation(0, 0),
           BLANK,
@@ -130,6 +131,8 @@ final class MessageModel {
       return control.get().code(subscribe);
     } else if (given instanceof Message.Catalog catalog) {
       return control.get().code(catalog);
+    } else if (given instanceof Message.CatalogConfirmation confirmation) {
+      return control.get().code(confirmation);
     } else if (given instanceof Message.Incarnation incarnation) {
       return control.get().code(incarnation);
     } else if (given instanceof Message.ForPeople shown) {
