@@ -190,6 +190,8 @@ public sealed interface Message {
      * @param lateMinutes as in {@link Reports}, for all events saved after the settled beat
      * @param allowancesChangedFromMs the first window end that an allowance which was announced
      *     since the beat bears on, or {@link Time#MAX_TIME}
+     * @param firstPart how many pages before this one hold keys of the first slot
+     * @param nextPart the same for the next page. Only a slot with very much to say is split.
      */
     public record Page(
         long id,
@@ -198,14 +200,37 @@ public sealed interface Message {
         int nextSlot,
         boolean last,
         int lateMinutes,
-        long allowancesChangedFromMs) {
+        long allowancesChangedFromMs,
+        int firstPart,
+        int nextPart) {
       /** For the answers to fetches. */
       public static final Page NONE = new Page(0, Shards.ALL, 0, 0, false, 0, Time.MAX_TIME);
+
+      /** A page of whole slots. */
+      public Page(
+          long id,
+          long shards,
+          int firstSlot,
+          int nextSlot,
+          boolean last,
+          int lateMinutes,
+          long allowancesChangedFromMs) {
+        this(id, shards, firstSlot, nextSlot, last, lateMinutes, allowancesChangedFromMs, 0, 0);
+      }
 
       Page forShards(long some) {
         return equals(NONE)
             ? this
-            : new Page(id, some, firstSlot, nextSlot, last, lateMinutes, allowancesChangedFromMs);
+            : new Page(
+                id,
+                some,
+                firstSlot,
+                nextSlot,
+                last,
+                lateMinutes,
+                allowancesChangedFromMs,
+                firstPart,
+                nextPart);
       }
     }
   }

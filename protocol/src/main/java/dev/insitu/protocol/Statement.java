@@ -111,7 +111,7 @@ public sealed interface Statement {
 
   /**
    * The statements that follow replace the key's terms, and its pushed events from {@code fromMs}
-   * until just before {@code untilMs}.
+   * until just before {@code untilMs}. In a report, it takes those pushes back.
    *
    * @param cutShort whether the reader must also drop the earlier events that it holds, as it may
    *     lack some of them

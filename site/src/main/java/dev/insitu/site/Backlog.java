@@ -1,10 +1,15 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.Statement;
 import java.util.List;
 
 /** The site's latest reports, from which a subscriber that has fallen behind can catch up. */
 final class Backlog {
   private static final int MOST_NOTES = 1 << 20;
+
+  /** A note counts as one more for every so many characters of its key. */
+  private static final int CHARS_PER_NOTE = 32;
+
   private static final int MOST_REPORTS = 1 << 13;
 
   /**
@@ -42,12 +47,22 @@ final class Backlog {
 
   void add(Filed report) {
     while (next - first == MOST_REPORTS || (notes > MOST_NOTES && first < next)) {
-      notes -= get(first).notes().size();
+      notes -= weightOf(get(first));
       ring[slot(first++)] = null;
     }
 
     ring[slot(next++)] = report;
-    notes += report.notes().size();
+    notes += weightOf(report);
+  }
+
+  private static int weightOf(Filed report) {
+    int weight = report.notes().size();
+    for (Note note : report.notes()) {
+      if (note instanceof Note.Said said && said.statement() instanceof Statement.OfKey ofKey) {
+        weight += ofKey.key().length() / CHARS_PER_NOTE;
+      }
+    }
+    return weight;
   }
 
   private static int slot(long number) {

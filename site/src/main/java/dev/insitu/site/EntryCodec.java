@@ -1,13 +1,17 @@
 package dev.insitu.site;
 
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.wire.ByteReader;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.protocol.wire.Plain;
 import dev.insitu.site.admission.Charge;
 import dev.insitu.site.admission.Load;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of the site's log. It never leaves the site, so it is made for speed. */
 final class EntryCodec {
@@ -39,7 +43,7 @@ final class EntryCodec {
       begin(out, REPORT, report.step());
       out.writeBoolean(report.complete());
       out.writeBoolean(report.answers());
-      out.writeList(report.notes(), item -> writeNote(out, item));
+      writeNotes(out, report.notes());
       out.writeList(report.carried(), item -> Plain.writeStatement(out, item));
       out.writeBoolean(report.carriedAll());
     } else if (entry instanceof Entry.Adopt adopt) {
@@ -92,7 +96,7 @@ final class EntryCodec {
               step,
               in.readBoolean(),
               in.readBoolean(),
-              in.readList(() -> readNote(in)),
+              readNotes(in),
               in.readList(() -> Plain.readStatement(in)),
               in.readBoolean());
       case ADOPT -> new Entry.Adopt(step, Plain.readCatalog(in));
@@ -154,7 +158,28 @@ final class EntryCodec {
     return new Charge(in.readSignedLong(), new Load(in.readVarLong(), in.readVarLong()));
   }
 
-  private static void writeNote(ByteWriter out, Note note) {
+  private static void writeNotes(ByteWriter out, List<Note> notes) {
+    out.writeVarLong(notes.size());
+    for (int i = 0; i < notes.size(); i++) {
+      writeNote(out, notes.get(i), statementBefore(notes, i));
+    }
+  }
+
+  private static List<Note> readNotes(ByteReader in) {
+    List<Note> notes = new ArrayList<>();
+    for (int count = in.readCount(); notes.size() < count; ) {
+      notes.add(readNote(in, statementBefore(notes, notes.size())));
+    }
+    return notes;
+  }
+
+  private static @Nullable Statement statementBefore(List<Note> notes, int position) {
+    return position > 0 && notes.get(position - 1) instanceof Note.Said said
+        ? said.statement()
+        : null;
+  }
+
+  private static void writeNote(ByteWriter out, Note note, @Nullable Statement before) {
     if (note instanceof Note.Pushed pushed) {
       out.writeVarLong(2L * pushed.lane() + (pushed.exhibit() ? 2 : 1));
       out.writeVarLong(pushed.seq());
@@ -163,14 +188,14 @@ final class EntryCodec {
       out.writeSignedLong(pushed.cause());
     } else {
       out.writeVarLong(0);
-      Plain.writeStatement(out, ((Note.Said) note).statement());
+      Plain.writeStatement(out, ((Note.Said) note).statement(), before);
     }
   }
 
-  private static Note readNote(ByteReader in) {
+  private static Note readNote(ByteReader in, @Nullable Statement before) {
     int tag = (int) in.readVarLong();
     return tag == 0
-        ? new Note.Said(Plain.readStatement(in))
+        ? new Note.Said(Plain.readStatement(in, before))
         : new Note.Pushed(
             (tag - 1) / 2,
             in.readVarLong(),

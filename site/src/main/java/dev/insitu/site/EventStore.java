@@ -7,6 +7,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,13 +26,22 @@ import org.jspecify.annotations.Nullable;
 final class EventStore {
   private static final int ROWS_PER_READ = 256;
 
+  // By bytesOf. Decoded events take up to twenty times as much.
+  private static final int BYTES_PER_READ = 128 << 10;
+  private static final int BYTES_PER_PAGE = 1 << 20;
+
+  /** If no event of a batch has more bytes of texts and choices, each is taken to have the most. */
+  private static final int SHORT_REST_BYTES = 128;
+
   /** A batch's record, array headers and idempotency key. */
   private static final int BATCH_OVERHEAD_BYTES = 176;
 
   /** A batch with so many rows keeps its layout parsed, which halves what reading one row costs. */
   private static final int MANY_ROWS = 128;
 
-  private static final int LAYOUT_BYTES = 600;
+  // What a parsed layout takes.
+  private static final int LAYOUT_BYTES = 240;
+  private static final int LAYOUT_BYTES_PER_COLUMN = 72;
 
   private final String site;
   private final Tape tape;
@@ -71,13 +81,26 @@ final class EventStore {
       byte[] head,
       int layoutOffset,
       @Nullable RowLayout parsed,
+      int mostRestBytes,
       long position) {
     boolean isOf(String stream) {
       return version.schema.name().equals(stream);
     }
 
     long heldBytes() {
-      return BATCH_OVERHEAD_BYTES + head.length + (parsed == null ? 0 : LAYOUT_BYTES);
+      return BATCH_OVERHEAD_BYTES
+          + head.length
+          + (parsed == null ? 0 : LAYOUT_BYTES + (long) LAYOUT_BYTES_PER_COLUMN * parsed.columns());
+    }
+
+    /** No event of the batch has more by {@link EventStore#bytesOf}. */
+    int mostEventBytes() {
+      return Math.max(1, version.fixedBytes() + mostRestBytes);
+    }
+
+    /** So many events, at least one, surely fit in these bytes. */
+    long rowsIn(long bytes) {
+      return Math.max(1, bytes / mostEventBytes());
     }
 
     BatchCodec.Header header() {
@@ -152,6 +175,7 @@ final class EventStore {
             head,
             layoutOffset,
             header.count() >= MANY_ROWS ? layout : null,
+            layout.mostRestBytes(),
             position);
     batches.add(stored);
     firstSeqs.add(nextSeq);
@@ -187,6 +211,43 @@ final class EventStore {
     return new SavedEvent(seq, stored.savedAtMs(), read(stored, row, row + 1)[0]);
   }
 
+  /** The event's time, without decoding it. It is {@link Time#MAX_TIME} once it has expired. */
+  long timeOf(long seq) {
+    if (seq < firstSeq()) {
+      return Time.MAX_TIME;
+    }
+    Stored stored = batches.get(batchOf(seq));
+    return stored.layout().timeMs(bodyOf(stored), (int) (seq - stored.firstSeq()));
+  }
+
+  /**
+   * About what the event takes with all its columns, without decoding it. The time to decode it and
+   * its size on a link both grow with that.
+   */
+  int bytesOf(long seq) {
+    if (seq < firstSeq()) {
+      return 0;
+    }
+    Stored stored = batches.get(batchOf(seq));
+    return stored.mostRestBytes() <= SHORT_REST_BYTES
+        ? stored.mostEventBytes()
+        : stored.version().fixedBytes()
+            + stored.layout().restBytes(bodyOf(stored), (int) (seq - stored.firstSeq()));
+  }
+
+  /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */
+  boolean exceed(LongList seqs, long bytes) {
+    long most = 0;
+    for (int i = 0; i < seqs.size() && !batches.isEmpty(); i++) {
+      most += batches.get(batchOf(seqs.getLong(i))).mostEventBytes();
+    }
+    long sum = 0;
+    for (int i = 0; most > bytes && sum <= bytes && i < seqs.size(); i++) {
+      sum += bytesOf(seqs.getLong(i));
+    }
+    return sum > bytes;
+  }
+
   /** As {@link #get}, for an event that may be of another stream. */
   @Nullable Event eventOf(Schema stream, long seq) {
     SavedEvent saved = get(seq);
@@ -213,7 +274,8 @@ final class EventStore {
       long endSeq = Math.min(untilSeq, stored.firstSeq() + stored.count());
       while (seq < endSeq) {
         int row = (int) (seq - stored.firstSeq());
-        for (Event event : read(stored, row, row + (int) Math.min(ROWS_PER_READ, endSeq - seq))) {
+        long rows = Math.min(ROWS_PER_READ, stored.rowsIn(BYTES_PER_READ));
+        for (Event event : read(stored, row, row + (int) Math.min(rows, endSeq - seq))) {
           if (!visitor.test(new SavedEvent(seq++, stored.savedAtMs(), event))) {
             return;
           }
@@ -224,13 +286,14 @@ final class EventStore {
 
   /**
    * A stream's first events from a public number on, under their public numbers. The page ends
-   * where their columns change.
+   * where their columns change, or when it has grown large.
    */
   EventPage page(String stream, long fromSeq, int limit) {
     List<SavedEvent> events = new ArrayList<>();
     Schema columns = new Schema(stream, List.of());
     int first = Math.max(0, countWhile(stored -> stored.firstPublicSeq() <= fromSeq) - 1);
-    for (int i = first; i < batches.size() && events.size() < limit; i++) {
+    long bytesLeft = BYTES_PER_PAGE;
+    for (int i = first; i < batches.size() && events.size() < limit && bytesLeft > 0; i++) {
       Stored stored = batches.get(i);
       long seq = Math.max(fromSeq, stored.firstPublicSeq());
       int count =
@@ -246,7 +309,11 @@ final class EventStore {
       }
       columns = stored.version().schema;
       int row = (int) (seq - stored.firstPublicSeq());
-      for (Event event : readAsSaved(stored, row, row + count)) {
+      int taken = 0;
+      for (; taken < count && bytesLeft > 0; taken++) {
+        bytesLeft -= bytesOf(stored.firstSeq() + row + taken);
+      }
+      for (Event event : readAsSaved(stored, row, row + taken)) {
         events.add(new SavedEvent(seq++, stored.savedAtMs(), event));
       }
     }
@@ -299,8 +366,11 @@ final class EventStore {
   }
 
   private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
-    RowLayout.Body body = (offset, length) -> tape.read(stored.position() + offset, length);
-    return stored.layout().events(body, fromRow, untilRow, site);
+    return stored.layout().events(bodyOf(stored), fromRow, untilRow, site);
+  }
+
+  private RowLayout.Body bodyOf(Stored stored) {
+    return (offset, length) -> tape.read(stored.position() + offset, length);
   }
 
   private int batchOf(long seq) {

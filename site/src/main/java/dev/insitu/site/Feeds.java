@@ -97,6 +97,13 @@ final class Feeds {
     return others;
   }
 
+  /** The fetches that have turned out to be for the filter, as no message can answer them. */
+  List<Request> takeOversized() {
+    List<Request> oversized = new ArrayList<>(0);
+    feeds.values().forEach(feed -> feed.restater.takeOversized(oversized));
+    return oversized;
+  }
+
   /** Invites gateways to subscribe, and sends what is due. */
   void pump(long nowMs) {
     if (!announced) {

@@ -25,13 +25,21 @@ final class GiantKey {
   /** So many are beyond it under any rule. */
   static final int TOO_MANY_EVENTS = (int) (MOST_UNITS / WorkSlice.READ_UNITS) + 1;
 
+  /** Nor may one key's events take more than this, by {@link EventStore#bytesOf}. */
+  private static final int MOST_BYTES = 2 << 20;
+
   private GiantKey() {}
 
   /** Whether the key is giant to this rule, in the windows that end from this instant on. */
   static boolean is(LaneCache cache, RuleState rule, String key, long firstEndMs) {
     LongList seqs = cache.index().newest(key, firstEndMs - rule.rule.withinMs(), TOO_MANY_EVENTS);
     SavedEvent sample = sample(cache, seqs);
-    return sample != null && isTooMuch(seqs.size(), rule, sample);
+    return sample != null && isTooMuch(seqs.size(), rule, sample) || areTooLarge(cache, seqs);
+  }
+
+  /** Whether these events are too large to read at once, under any rule. */
+  static boolean areTooLarge(LaneCache cache, LongList seqs) {
+    return cache.store().exceed(seqs, MOST_BYTES);
   }
 
   /** An event to tell the cost of these by, unless they are too few to matter. */

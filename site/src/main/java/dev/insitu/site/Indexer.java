@@ -2,6 +2,8 @@ package dev.insitu.site;
 
 import dev.insitu.rules.Schema;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** Brings the lanes' indexes up to the closed events, in steps too short to hold up saving. */
@@ -10,6 +12,7 @@ final class Indexer {
   private static final int CATCH_UP_EVENTS = 16_384;
 
   private final SiteState state;
+  private long budgetBytes = Long.MAX_VALUE;
   private boolean mayExtend;
   private boolean hasRoom = true;
 
@@ -25,6 +28,11 @@ final class Indexer {
   /** Without room in memory, no index grows for a rule that has yet to be opened. */
   void setRoom(boolean forNewRules) {
     hasRoom = forNewRules;
+  }
+
+  /** The most memory that all indexes together may keep. The rest of them lies on the tape. */
+  void setBudget(long bytes) {
+    budgetBytes = bytes;
   }
 
   /** Takes one step for the lanes that are built. */
@@ -53,10 +61,12 @@ final class Indexer {
       unbuilt.forEach(cache -> cache.index().sweep(state.closedMs()));
       return true;
     }
+    limitTables();
     boolean extended =
         mayExtend
             && lanes(true).stream()
                 .anyMatch(cache -> mayGrow(cache) && cache.index().extendBack(CATCH_UP_EVENTS));
+    shelveExcess();
     mayExtend &= extended || !hasRoom;
     return extended;
   }
@@ -117,11 +127,27 @@ final class Indexer {
   }
 
   private void index(List<LaneCache> caches, long untilSeq, boolean sliced) {
+    limitTables();
     for (Schema stream : state.catalog().streams()) {
       List<LaneCache> readers = new ArrayList<>(caches);
       readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
       long reachedSeq = index(stream, readers, untilSeq, sliced);
       readers.forEach(cache -> cache.index().markIndexed(reachedSeq, state.closedSeq()));
+    }
+    shelveExcess();
+  }
+
+  /** The tables that are being filled may take half of the budget. */
+  private void limitTables() {
+    state
+        .lanes()
+        .forEach(cache -> cache.index().limitTables(budgetBytes / 2 / state.lanes().size()));
+  }
+
+  private void shelveExcess() {
+    List<LaneIndex> indexes = state.lanes().stream().map(LaneCache::index).toList();
+    while (indexes.stream().mapToLong(LaneIndex::heldBytes).sum() > budgetBytes) {
+      Collections.max(indexes, Comparator.comparingLong(LaneIndex::heldBytes)).shelveOldest();
     }
   }
 

@@ -52,6 +52,7 @@ final class KeyEvents {
   // What the index shows of the key from some instant on. All rules ask, and most need no more.
   private long countedFromMs = Time.MAX_TIME;
   private int counted;
+  private boolean countedAreTooLarge;
   private @Nullable SavedEvent sample;
 
   KeyEvents(LaneCache cache, String key, long nowMs) {
@@ -80,8 +81,7 @@ final class KeyEvents {
   /** Whether the key is a {@link GiantKey} to this rule, in the windows from this instant on. */
   boolean isGiant(RuleState state, long firstEndMs) {
     count(firstEndMs - cache.lane().withinMs());
-    return sample != null
-        && GiantKey.isTooMuch(counted, state, sample)
+    return (countedAreTooLarge || sample != null && GiantKey.isTooMuch(counted, state, sample))
         && GiantKey.is(cache, state, key, firstEndMs);
   }
 
@@ -91,6 +91,7 @@ final class KeyEvents {
       LongList seqs = cache.index().newest(key, fromMs, GiantKey.TOO_MANY_EVENTS);
       countedFromMs = fromMs;
       counted = seqs.size();
+      countedAreTooLarge = counted < GiantKey.TOO_MANY_EVENTS && GiantKey.areTooLarge(cache, seqs);
       sample = GiantKey.sample(cache, seqs);
     }
   }
@@ -209,7 +210,9 @@ final class KeyEvents {
       count(current.fromMs() - cache.lane().withinMs());
     }
     summedSpanMs =
-        isFirst && counted <= MOST_SUMMED_AHEAD ? cache.lane().withinMs() : asking.withinMs;
+        isFirst && counted <= MOST_SUMMED_AHEAD && !countedAreTooLarge
+            ? cache.lane().withinMs()
+            : asking.withinMs;
     current.summedMs = nowMs;
     List<EventWeigher.Span> spans = new ArrayList<>();
     long fromMs = Time.MAX_TIME;

@@ -4,6 +4,7 @@ import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Terms;
@@ -51,6 +52,7 @@ final class KeyFilter {
   private boolean light = true;
 
   private Terms terms;
+  private Request.@Nullable Fetch takenBack;
   private KeyIndex.@Nullable Weight around;
 
   KeyFilter(LaneCache cache, List<RuleFilter> rules, String key, long nowMs) {
@@ -102,6 +104,14 @@ final class KeyFilter {
         rule, deferred.getOrDefault(rule, Steps.NONE).set(timeMs, untilMs, Level.UNLIMITED));
   }
 
+  /**
+   * Answers a fetch that no message could: the pushed events of its span count as unsent again,
+   * under lifted ceilings. Whoever needs them pulls them, and those answers come in parts.
+   */
+  void takeBack(Request.Fetch span) {
+    takenBack = takenBack == null ? span : Restater.merge(takenBack, span);
+  }
+
   void say(Statement.OfKey statement) {
     terms = terms.after(statement);
     said.add(statement);
@@ -139,9 +149,24 @@ final class KeyFilter {
       liftDeferred(rule);
     }
 
+    if (takenBack != null) {
+      sayTakenBack(takenBack.fromMs(), takenBack.untilMs());
+    }
     claimants.forEach(rule -> rule.chargeClaim(1.0 / claimants.size(), light));
     pushes.addTo(notes, rules);
     said.forEach(statement -> notes.add(new Note.Said(statement)));
+  }
+
+  /** It must come last, since all else that is said takes those events to be known. */
+  private void sayTakenBack(long fromMs, long untilMs) {
+    Terms lifted = terms;
+    for (RuleFilter rule : rules) {
+      long endMs =
+          Time.ceil(Math.min(untilMs + rule.rule().withinMs(), cache.index().newestMs() + 1));
+      lifted = lifted.after(new Statement.Lift(lane.id(), history.key, rule.id(), fromMs, endMs));
+    }
+    say(new Statement.Resend(lane.id(), history.key, fromMs, untilMs, false, Time.MAX_TIME));
+    say(new Statement.Restate(lane.id(), history.key, lifted));
   }
 
   /** Whether the ceiling is unlimited from one instant to another, both included. */

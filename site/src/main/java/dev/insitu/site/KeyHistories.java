@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,16 @@ final class KeyHistories {
   private static final int HISTORY_BYTES = 232;
 
   private static final int SENT_BYTES = 24;
+
+  /** For each rule with terms of its own, beyond those that a typical key has. */
+  private static final int RULE_TERMS_BYTES = 96;
+
+  private static final int TYPICAL_RULES = 2;
+
+  /** The order within a bucket. */
+  private static final Comparator<KeyHistory> BY_SLOT =
+      Comparator.<KeyHistory>comparingInt(history -> history.slot)
+          .thenComparing(history -> history.key);
 
   /** A key with more pushed events than this has them sorted by time too. */
   private static final int MOST_UNSORTED = 4096;
@@ -62,8 +73,6 @@ final class KeyHistories {
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
   private long historyBytes;
-  private long sweptBytes;
-  private int leftInSweep;
   private int sweepCredit;
 
   KeyHistories(EventStore store) {
@@ -78,7 +87,9 @@ final class KeyHistories {
     return Collections.unmodifiableCollection(sweep);
   }
 
-  /** The histories in this slot's bucket, in no order, if any was mentioned since an instant. */
+  /**
+   * The histories in this slot's bucket, by slot and key, if any was mentioned since an instant.
+   */
   List<KeyHistory> bucketOf(int slot, long sinceMs) {
     Bucket bucket = buckets.get(slot / SLOTS_PER_BUCKET);
     return bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket.histories;
@@ -89,6 +100,20 @@ final class KeyHistories {
     history.mention(nowMs, fromMs);
     Bucket bucket = bucketOf(history);
     bucket.mentionedMs = Math.max(bucket.mentionedMs, nowMs);
+    recount(history);
+  }
+
+  /** Must follow any change that makes a history larger. A character may take two bytes. */
+  void recount(KeyHistory history) {
+    long bytes =
+        HISTORY_BYTES
+            + (long) Character.BYTES * history.key.length()
+            + (long) SENT_BYTES * history.sentCount()
+            + (long) RULE_TERMS_BYTES * Math.max(0, history.terms.own().size() - TYPICAL_RULES)
+            + (history.load == null ? 0 : history.load.heldBytes());
+    historyBytes -= history.countedBytes;
+    history.countedBytes = (int) Math.min(Integer.MAX_VALUE, bytes);
+    historyBytes += history.countedBytes;
   }
 
   private Bucket bucketOf(KeyHistory history) {
@@ -102,15 +127,13 @@ final class KeyHistories {
   KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
-    mention(history, nowMs, saved.event().time());
     history.markSent(
         saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
     if (history.sentByTime == null && history.sentCount() > MOST_UNSORTED) {
       SeqsByTime byTime = new SeqsByTime();
       for (long seq : history.sentSeqs()) {
-        SavedEvent sent = store.get(seq);
-        if (sent != null) {
-          byTime.add(seq, sent.event().time());
+        if (seq >= store.firstSeq()) {
+          byTime.add(seq, store.timeOf(seq));
         }
       }
       history.sentByTime = byTime;
@@ -118,8 +141,17 @@ final class KeyHistories {
     if (history.load != null) {
       history.load.forgetRecurring();
     }
-    historyBytes += SENT_BYTES;
+    mention(history, nowMs, saved.event().time());
     return history;
+  }
+
+  /** Takes back the pushes of the events from one instant until just before another. */
+  void markUnsent(KeyHistory history, long fromMs, long untilMs) {
+    history.markUnsent(
+        seq -> {
+          long timeMs = store.timeOf(seq);
+          return timeMs >= fromMs && timeMs < untilMs;
+        });
   }
 
   List<Note> restate(Lane lane, String key, long[] seqs) {
@@ -145,25 +177,17 @@ final class KeyHistories {
   void sweep(Lane lane, long floorMs, long nowMs) {
     sweepCredit += sweep.size();
     for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
-      if (leftInSweep-- == 0) {
-        // Each round counts the histories anew.
-        historyBytes = Math.max(sweptBytes, (long) HISTORY_BYTES * sweep.size());
-        sweptBytes = 0;
-        leftInSweep = sweep.size() - 1;
-      }
       KeyHistory history = sweep.remove();
       history.forgetBefore(store.firstSeq(), floorMs, lane);
       history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
       if (history.isBlank()) {
         histories.remove(history.key);
-        bucketOf(history).histories.remove(history);
+        List<KeyHistory> sorted = bucketOf(history).histories;
+        sorted.remove(Collections.binarySearch(sorted, history, BY_SLOT));
+        historyBytes -= history.countedBytes;
       } else {
         sweep.add(history);
-        sweptBytes +=
-            HISTORY_BYTES
-                + history.key.length()
-                + (long) SENT_BYTES * history.sentCount()
-                + (history.load == null ? 0 : history.load.heldBytes());
+        recount(history);
       }
     }
   }
@@ -174,8 +198,9 @@ final class KeyHistories {
     if (history == null) {
       history = new KeyHistory(key, seenMs);
       histories.put(key, history);
-      bucketOf(history).histories.add(history);
-      historyBytes += HISTORY_BYTES + key.length();
+      List<KeyHistory> sorted = bucketOf(history).histories;
+      sorted.add(-Collections.binarySearch(sorted, history, BY_SLOT) - 1, history);
+      recount(history);
       sweep.add(history);
     }
     return history;

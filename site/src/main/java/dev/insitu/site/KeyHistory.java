@@ -9,6 +9,7 @@ import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One key in one lane at this site: its terms, and which of its events have been pushed. */
@@ -33,6 +34,9 @@ final class KeyHistory {
   long oldestSentMs = Time.MAX_TIME;
 
   long newestSentMs = Time.MIN_TIME;
+
+  /** What it took when it was last counted. */
+  int countedBytes;
 
   private @Nullable Long2ObjectMap<Sent> sent;
 
@@ -103,6 +107,16 @@ final class KeyHistory {
     if (sent.put(seq, how) == null && sentByTime != null) {
       sentByTime.add(seq, timeMs);
     }
+  }
+
+  /** These events no longer count as pushed, so the bounds on the unsent ones no longer hold. */
+  void markUnsent(LongPredicate isTakenBack) {
+    if (sent != null) {
+      sent.keySet().removeIf(isTakenBack);
+      sent = sent.isEmpty() ? null : sent;
+    }
+    sentByTime = null;
+    load = null;
   }
 
   /** Forgets the events with lower numbers, and the terms before an instant. */

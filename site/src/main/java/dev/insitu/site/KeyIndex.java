@@ -24,6 +24,7 @@ final class KeyIndex {
   private final List<KeyTable> tables = new ArrayList<>();
   private final Tape tape;
   private long spanMs;
+  private long mostTableBytes = Long.MAX_VALUE;
   private boolean tableEnded;
 
   // The last table's newest events wait here until it is read. Nearly every bucket is a cache miss,
@@ -41,6 +42,11 @@ final class KeyIndex {
 
   void setSpan(long laterSpanMs) {
     spanMs = laterSpanMs;
+  }
+
+  /** No table that is begun from now on grows much larger. */
+  void limitTables(long bytes) {
+    mostTableBytes = bytes;
   }
 
   /** Makes the next event begin a table. */
@@ -169,8 +175,20 @@ final class KeyIndex {
   /** Moves a table with nothing from this instant on to the tape, if there is a full one. */
   void shelveBefore(long timeMs) {
     for (int i = 0; i < tables.size() - 1 && tables.get(i).newestMs < timeMs; i++) {
-      if (tables.get(i).heldBytes() > 0) {
+      if (!tables.get(i).isShelved()) {
         tables.get(i).shelve();
+        return;
+      }
+    }
+  }
+
+  /** Moves the oldest table that is in memory to the tape, even if it is not full. */
+  void shelveOldest() {
+    link();
+    for (int i = 0; i < tables.size(); i++) {
+      if (!tables.get(i).isShelved()) {
+        tables.get(i).shelve();
+        tableEnded |= i == tables.size() - 1;
         return;
       }
     }
@@ -197,10 +215,8 @@ final class KeyIndex {
       return last;
     }
     long expected = Math.min(events * spanMs / Math.max(1, ageMs), MOST_GROWTH * events);
-    return open(
-        saved,
-        (int) Math.max(FEWEST_EVENTS, Math.min(expected, KeyTable.MOST_EVENTS)),
-        last.newestMs);
+    long most = Math.min(KeyTable.MOST_EVENTS, mostTableBytes / KeyTable.BYTES_PER_EVENT);
+    return open(saved, (int) Math.max(FEWEST_EVENTS, Math.min(expected, most)), last.newestMs);
   }
 
   private KeyTable open(SavedEvent first, int events, long newestMs) {

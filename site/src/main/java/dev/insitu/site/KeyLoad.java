@@ -3,6 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
@@ -39,6 +40,7 @@ final class KeyLoad {
   long summedMs = Time.MIN_TIME;
 
   private long fromMs;
+  private int recurringBytes;
 
   /** How many events the last reading took, and how many have been added since. */
   private int read;
@@ -114,11 +116,17 @@ final class KeyLoad {
     Object2LongMap<Object> known = recurring.computeIfAbsent(subject, unused -> values);
     values.object2LongEntrySet().forEach(value -> known.put(value.getKey(), value.getLongValue()));
     known.values().removeIf((long sinceMs) -> sinceMs < oldestMs);
+    recurringBytes =
+        recurring.values().stream()
+            .flatMap(ofSubject -> ofSubject.keySet().stream())
+            .mapToInt(value -> 100 + (value instanceof Value.Text text ? text.text().length() : 0))
+            .sum();
   }
 
   /** Must be called when an event is pushed. */
   void forgetRecurring() {
     recurring = null;
+    recurringBytes = 0;
   }
 
   /** Adds a new event under each filter of a rule that it is relevant to. */
@@ -162,10 +170,6 @@ final class KeyLoad {
   }
 
   int heldBytes() {
-    return 56
-        + Float.BYTES * bounds.length
-        + (recurring == null
-            ? 0
-            : recurring.values().stream().mapToInt(values -> 100 * values.size()).sum());
+    return 56 + Float.BYTES * bounds.length + recurringBytes;
   }
 }

@@ -3,9 +3,15 @@ package dev.insitu.site;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Writes what the site has said of one key: a {@link Statement.Resend}, pushed events, and terms.
@@ -19,6 +25,14 @@ final class KeyRestatement {
   /** A fetch gets about so many events, the latest, and the asker then fetches the ones before. */
   private static final int MOST_FETCHED = 4 * MOST_SCANNED;
 
+  /** An answer can't end within a millisecond, so it takes up to so many events of one. */
+  private static final int MOST_IN_INSTANT = 4 * MOST_FETCHED;
+
+  // The same three limits for large events, by EventStore.bytesOf.
+  private static final int SCANNED_BYTES = 128 << 10;
+  private static final int FETCHED_BYTES = 2 * SCANNED_BYTES;
+  private static final int INSTANT_BYTES = 2 * FETCHED_BYTES;
+
   private KeyRestatement() {}
 
   /** With the pushed events from an instant on. It replaces all that the reader has of the key. */
@@ -31,6 +45,10 @@ final class KeyRestatement {
     } else {
       seqs = between(state, seqs, firstMs, Time.MAX_TIME);
     }
+    if (state.store().exceed(LongList.of(seqs), SCANNED_BYTES)) {
+      firstMs = history.newestSentMs + 1;
+      seqs = new long[0];
+    }
     return write(
         state,
         new Statement.Resend(
@@ -38,8 +56,13 @@ final class KeyRestatement {
         seqs);
   }
 
-  /** With the pushed events in the span that is asked for, or in the latest part of that. */
-  static List<Statement> forFetch(SiteState state, Request.Fetch fetch) {
+  /**
+   * With the pushed events in the span that is asked for, or in the latest part of that. If its
+   * latest millisecond alone is too much for a message, nothing is written, and the span that must
+   * be {@linkplain KeyFilter#takeBack taken back} is handed on.
+   */
+  static List<Statement> forFetch(
+      SiteState state, Request.Fetch fetch, Consumer<Request.Fetch> oversized) {
     LaneCache cache = state.lane(fetch.lane());
     KeyHistory history = cache == null ? null : cache.find(fetch.key());
     long firstMs =
@@ -54,9 +77,14 @@ final class KeyRestatement {
                     : history.sentByTime.latestBefore(fetch.untilMs(), MOST_FETCHED),
                 firstMs,
                 fetch.untilMs());
-    if (seqs.length > MOST_FETCHED) {
-      long[] times = Arrays.stream(seqs).map(seq -> timeOf(state, seq)).sorted().toArray();
-      firstMs = times[times.length - MOST_FETCHED];
+    if (seqs.length > MOST_FETCHED || state.store().exceed(LongList.of(seqs), FETCHED_BYTES)) {
+      NavigableMap<Long, LongList> byTime = byTime(state, seqs);
+      firstMs = firstThatFits(state, byTime);
+      if (firstMs == Time.MAX_TIME) {
+        oversized.accept(
+            new Request.Fetch(fetch.lane(), fetch.key(), byTime.lastKey(), fetch.untilMs(), true));
+        return List.of();
+      }
       seqs = between(state, seqs, firstMs, fetch.untilMs());
     }
     return write(
@@ -64,6 +92,34 @@ final class KeyRestatement {
         new Statement.Resend(
             fetch.lane(), fetch.key(), firstMs, fetch.untilMs(), false, Time.MAX_TIME),
         seqs);
+  }
+
+  private static NavigableMap<Long, LongList> byTime(SiteState state, long[] seqs) {
+    NavigableMap<Long, LongList> byTime = new TreeMap<>();
+    for (long seq : seqs) {
+      byTime.computeIfAbsent(state.store().timeOf(seq), unused -> new LongArrayList(2)).add(seq);
+    }
+    return byTime;
+  }
+
+  /** The instant from which the events fit one answer, or {@link Time#MAX_TIME} if none do. */
+  private static long firstThatFits(SiteState state, NavigableMap<Long, LongList> byTime) {
+    long firstMs = Time.MAX_TIME;
+    long events = 0;
+    long bytes = 0;
+    for (Map.Entry<Long, LongList> instant : byTime.descendingMap().entrySet()) {
+      LongList seqs = instant.getValue();
+      if (events >= MOST_FETCHED
+          || bytes >= FETCHED_BYTES
+          || seqs.size() > MOST_IN_INSTANT
+          || state.store().exceed(seqs, INSTANT_BYTES)) {
+        break;
+      }
+      firstMs = instant.getKey();
+      events += seqs.size();
+      bytes += seqs.longStream().map(state.store()::bytesOf).sum();
+    }
+    return firstMs;
   }
 
   private static List<Statement> write(SiteState state, Statement.Resend head, long[] seqs) {
@@ -76,19 +132,14 @@ final class KeyRestatement {
     return statements;
   }
 
+  /** An event that has expired is in no span. */
   private static long[] between(SiteState state, long[] seqs, long fromMs, long untilMs) {
     return Arrays.stream(seqs)
         .filter(
             seq -> {
-              long timeMs = timeOf(state, seq);
+              long timeMs = state.store().timeOf(seq);
               return timeMs >= fromMs && timeMs < untilMs;
             })
         .toArray();
-  }
-
-  /** An event that has expired is in no span. */
-  private static long timeOf(SiteState state, long seq) {
-    SavedEvent saved = state.store().get(seq);
-    return saved == null ? Time.MAX_TIME : saved.event().time();
   }
 }

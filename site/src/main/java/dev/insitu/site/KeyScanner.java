@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link Scan}, a page at a time. Each page shows its keys as they are then. */
 final class KeyScanner {
@@ -27,7 +28,18 @@ final class KeyScanner {
    */
   private static final int FEW_EVENTS = 64;
 
+  /** A page goes on to the end of a slot, unless it has grown so much larger than it should be. */
+  private static final int MOST_EXCESS_BYTES = 64 << 10;
+
+  /** Callers can choose keys that crowd one bucket, so only this many are looked at at once. */
+  private static final int MOST_SELECTED = 2_048;
+
   private record Found(LaneCache cache, KeyHistory history) {}
+
+  private static final Comparator<Found> ORDER =
+      Comparator.<Found>comparingInt(key -> key.history().slot)
+          .thenComparingInt(key -> key.cache().lane().id())
+          .thenComparing(key -> key.history().key);
 
   private final SiteState state;
   private final Scan scan;
@@ -38,6 +50,11 @@ final class KeyScanner {
 
   private int nextSlot;
   private int bytesLeft;
+
+  /** The last key that was restated, if the next slot is only partly done. */
+  private @Nullable Found passed;
+
+  private int nextPart;
 
   KeyScanner(SiteState state, Scan scan) {
     this.state = state;
@@ -59,12 +76,15 @@ final class KeyScanner {
   /** Adds the statements of the next page. */
   Scan.Page addPage(List<Statement> statements) {
     int firstSlot = nextSlot;
-    int room = Math.min(PAGE_BYTES, bytesLeft);
+    int firstPart = nextPart;
+    // A request can only name a slot, so an answer must not end within one.
+    int room = Math.min(PAGE_BYTES, passed == null ? bytesLeft : Math.max(1, bytesLeft));
     int bytes = 0;
     for (skipUnwanted(); nextSlot < Slots.END && bytes < room; skipUnwanted()) {
       bytes += addFromBucket(statements, room - bytes);
     }
     bytesLeft -= scan.isUrgent() ? 0 : bytes;
+    nextPart = passed == null ? 0 : nextSlot == firstSlot ? firstPart + 1 : 1;
     boolean sumsUp = isOfNews() && firstSlot == 0;
     if (sumsUp) {
       statements.addAll(state.allowances());
@@ -74,9 +94,11 @@ final class KeyScanner {
         scan.shards(),
         firstSlot,
         nextSlot,
-        nextSlot == Slots.END || bytesLeft <= 0,
+        nextSlot == Slots.END || bytesLeft <= 0 && passed == null,
         sumsUp ? lateMinutes() : 0,
-        sumsUp ? allowancesChangedFromMs() : Time.MAX_TIME);
+        sumsUp ? allowancesChangedFromMs() : Time.MAX_TIME,
+        firstPart,
+        nextPart);
   }
 
   private boolean isOfNews() {
@@ -99,43 +121,63 @@ final class KeyScanner {
   private int addFromBucket(List<Statement> statements, int room) {
     int endSlot = (nextSlot | KeyHistories.SLOTS_PER_BUCKET - 1) + 1;
     int bytes = 0;
-    int lastSlot = -1;
-    for (Found key : select(endSlot)) {
-      if (bytes >= room && key.history().slot != lastSlot) {
-        endSlot = key.history().slot;
-        break;
+    List<Found> selected = select(endSlot);
+    for (Found key : selected) {
+      passed = passed != null && passed.history().slot == key.history().slot ? passed : null;
+      nextSlot = key.history().slot;
+      if (bytes >= (passed == null ? room : room + MOST_EXCESS_BYTES)) {
+        return bytes;
       }
       List<Statement> own = statementsOn(key.cache(), key.history());
       statements.addAll(own);
       bytes += Notes.guessBytes(own);
-      lastSlot = key.history().slot;
+      passed = key;
     }
-    nextSlot = endSlot;
+    if (selected.size() < MOST_SELECTED) {
+      nextSlot = endSlot;
+      passed = null;
+    }
     return bytes;
   }
 
-  /** The wanted keys of all lanes from the next slot until the end of its bucket, in order. */
+  /** The next wanted keys of all lanes before the end of the next slot's bucket, in order. */
   private List<Found> select(int endSlot) {
     int first = indexOfWanted(nextSlot);
     int end = indexOfWanted(endSlot);
     List<Found> found = new ArrayList<>();
     for (LaneCache cache : state.lanes()) {
-      for (KeyHistory history : cache.bucketOf(nextSlot, isOfNews() ? sinceMs : Time.MIN_TIME)) {
+      List<KeyHistory> bucket = cache.bucketOf(nextSlot, isOfNews() ? sinceMs : Time.MIN_TIME);
+      int enough = found.size() + MOST_SELECTED;
+      for (int i = countPassed(cache, bucket); i < bucket.size() && found.size() < enough; i++) {
+        KeyHistory history = bucket.get(i);
         boolean selected =
             switch (scan.scope()) {
               case MENTIONS, MISSED -> history.changedFromMs(sinceMs) < Time.MAX_TIME;
               case LOOKUP -> Arrays.binarySearch(wanted, first, end, history.slot) >= 0;
               case SNAPSHOT -> true;
             };
-        if (selected
-            && history.slot >= nextSlot
-            && (history.hasSaidAnything() || scan.scope() == Scan.Scope.MISSED)) {
+        if (selected && (history.hasSaidAnything() || scan.scope() == Scan.Scope.MISSED)) {
           found.add(new Found(cache, history));
         }
       }
     }
-    found.sort(Comparator.comparingInt(key -> key.history().slot));
-    return found;
+    found.sort(ORDER);
+    return found.subList(0, Math.min(found.size(), MOST_SELECTED));
+  }
+
+  /** How many keys at the start of a lane's bucket the scan has left behind. */
+  private int countPassed(LaneCache cache, List<KeyHistory> bucket) {
+    int low = 0;
+    for (int high = bucket.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      Found key = new Found(cache, bucket.get(middle));
+      if (passed == null ? key.history().slot < nextSlot : ORDER.compare(key, passed) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private int indexOfWanted(int slot) {

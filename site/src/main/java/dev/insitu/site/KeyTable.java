@@ -2,7 +2,7 @@ package dev.insitu.site;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
-import java.util.Objects;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +11,21 @@ import org.jspecify.annotations.Nullable;
  * <p>It is one array of words. First comes a word for each event, with the place of the one before
  * it in its bucket and its key's fingerprint. Then come two for each bucket: the place of its last
  * event, and the weight of all of them as a float. Places count from 1, since 0 ends a chain.
+ *
+ * <p>The array is cut into pages, and each is made when it is first written to. The places are the
+ * numbers of all the site's events, so a quiet stream's table has few pages.
  */
 final class KeyTable {
   private static final int FINGERPRINT_BITS = 9;
   private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
   private static final int EVENTS_PER_BUCKET = 8;
+
+  private static final int WORDS_PER_PAGE = 4096;
+
+  /** What each place takes once all pages are made. */
+  static final int BYTES_PER_EVENT = Integer.BYTES + 2 * Integer.BYTES / EVENTS_PER_BUCKET;
+
+  private static final long BLANK = -1;
 
   static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
 
@@ -30,10 +40,13 @@ final class KeyTable {
   private final Tape tape;
   private final int buckets;
 
-  /** Null once they lie on the tape, at {@link #position}. */
-  private @Nullable ByteBuffer words;
+  /** A page is null while it is blank, and once it lies on the tape. */
+  private final @Nullable ByteBuffer[] pages;
 
-  private long position;
+  /** Where the pages lie on the tape, once they do. */
+  private long @Nullable [] positions;
+
+  private long heldBytes;
 
   KeyTable(Tape tape, SavedEvent first, int capacity, long newestMs) {
     this.tape = tape;
@@ -42,11 +55,15 @@ final class KeyTable {
     this.capacity = capacity;
     this.newestMs = newestMs;
     this.buckets = capacity / EVENTS_PER_BUCKET;
-    this.words = ByteBuffer.allocate(Integer.BYTES * (capacity + 2 * buckets));
+    this.pages = new ByteBuffer[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1];
   }
 
   long heldBytes() {
-    return words == null ? 0 : words.capacity();
+    return heldBytes;
+  }
+
+  boolean isShelved() {
+    return positions != null;
   }
 
   /** Makes an event part of this stretch. It can be found once it has been linked. */
@@ -82,8 +99,12 @@ final class KeyTable {
 
   /** Nothing can be added afterward. */
   void shelve() {
-    position = tape.append(Objects.requireNonNull(words).array());
-    words = null;
+    positions =
+        Arrays.stream(pages)
+            .mapToLong(page -> page == null ? BLANK : tape.append(page.array()))
+            .toArray();
+    Arrays.fill(pages, null);
+    heldBytes = 0;
   }
 
   private int bucketOf(long hash) {
@@ -91,13 +112,26 @@ final class KeyTable {
   }
 
   private int word(int index) {
-    int offset = Integer.BYTES * index;
-    return words != null
-        ? words.getInt(offset)
+    int offset = Integer.BYTES * (index % WORDS_PER_PAGE);
+    ByteBuffer page = pages[index / WORDS_PER_PAGE];
+    if (page != null) {
+      return page.getInt(offset);
+    }
+    long position = positions == null ? BLANK : positions[index / WORDS_PER_PAGE];
+    return position == BLANK
+        ? 0
         : ByteBuffer.wrap(tape.read(position + offset, Integer.BYTES)).getInt();
   }
 
   private void set(int index, int word) {
-    Objects.requireNonNull(words).putInt(Integer.BYTES * index, word);
+    int number = index / WORDS_PER_PAGE;
+    ByteBuffer page = pages[number];
+    if (page == null) {
+      int words = Math.min(WORDS_PER_PAGE, capacity + 2 * buckets - number * WORDS_PER_PAGE);
+      page = ByteBuffer.allocate(Integer.BYTES * words);
+      pages[number] = page;
+      heldBytes += page.capacity();
+    }
+    page.putInt(Integer.BYTES * (index % WORDS_PER_PAGE), word);
   }
 }

@@ -3,6 +3,7 @@ package dev.insitu.site;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
@@ -10,6 +11,7 @@ import dev.insitu.rules.Event;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -32,6 +34,9 @@ final class LaneCache {
   /** How many events a follower reads for each report, to keep the loads of busy keys fresh. */
   private static final int READ_PER_REPORT = 16_384;
 
+  /** Events with more columns are held without those that no rule of the lane reads. */
+  private static final int FEW_COLUMNS = 32;
+
   private final EventStore store;
   private final LaneIndex index;
   private final Map<Integer, RuleState> rules = new TreeMap<>();
@@ -42,6 +47,7 @@ final class LaneCache {
   private EventWeigher weigher = new EventWeigher(List.of(), 0, null);
   private final List<RuleState> doubted = new ArrayList<>();
   private Lane lane;
+  private Projection readColumns = new Projection(new BitSet());
   private boolean filtered;
   private long indexed;
   private int slots;
@@ -82,6 +88,12 @@ final class LaneCache {
       state.rule = rule;
     }
     ruleList = List.copyOf(rules.values());
+    BitSet read = new BitSet();
+    for (LaneRule rule : later.members()) {
+      read.or(rule.columns().columns());
+      read.or(rule.rule().key().columns());
+    }
+    readColumns = new Projection(read);
     if (slots > 16 + 2 * later.members().stream().mapToInt(rule -> rule.filters().size()).sum()) {
       slots = 0;
       ruleList.forEach(this::assignSlots);
@@ -113,6 +125,10 @@ final class LaneCache {
 
   @Nullable RuleState rule(int id) {
     return rules.get(id);
+  }
+
+  EventStore store() {
+    return store;
   }
 
   FloodingKeys floods() {
@@ -289,7 +305,7 @@ final class LaneCache {
     List<SavedEvent> events = new ArrayList<>();
     LongList candidates = index.numbered(key, fromSeq, untilSeq);
     for (int i = candidates.size() - 1; i >= 0; i--) {
-      SavedEvent saved = store.get(candidates.getLong(i));
+      SavedEvent saved = read(candidates.getLong(i));
       if (saved != null && key.equals(lane.keyOf(saved.event()))) {
         events.add(saved);
       }
@@ -297,17 +313,28 @@ final class LaneCache {
     return events;
   }
 
+  /** The event as the lane's rules need it. Columns that none of them reads may be missing. */
   @Nullable SavedEvent read(long seq) {
-    return store.get(seq);
+    SavedEvent saved = store.get(seq);
+    if (saved == null || saved.event().values().size() <= FEW_COLUMNS) {
+      return saved;
+    }
+    Event whole = saved.event();
+    return new SavedEvent(
+        seq,
+        saved.savedAtMs(),
+        new Event(whole.time(), whole.site(), readColumns.apply(whole.values())));
   }
 
   /** Those of these events that have not expired. */
   List<SavedEvent> read(LongList seqs) {
-    return seqs.longStream().mapToObj(store::get).filter(Objects::nonNull).toList();
+    return seqs.longStream().mapToObj(this::read).filter(Objects::nonNull).toList();
   }
 
   void keepLoad(String key, KeyLoad load, long nowMs) {
-    histories.open(key, nowMs).load = load;
+    KeyHistory history = histories.open(key, nowMs);
+    history.load = load;
+    histories.recount(history);
   }
 
   /** Notes that this member has itself read the keys that are in doubt, as their leader. */
@@ -353,6 +380,9 @@ final class LaneCache {
     if (statement instanceof Statement.OfKey ofKey) {
       KeyHistory history = histories.open(ofKey.key(), nowMs);
       history.terms = history.terms.after(ofKey);
+      if (ofKey instanceof Statement.Resend takenBack) {
+        histories.markUnsent(history, takenBack.fromMs(), takenBack.untilMs());
+      }
       histories.mention(history, nowMs, ofKey.raisesFromMs());
     } else if (statement instanceof Statement.Allowance given) {
       RuleState state = Objects.requireNonNull(rules.get(given.rule()));

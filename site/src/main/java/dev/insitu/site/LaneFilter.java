@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,14 +87,16 @@ final class LaneFilter {
       GiantKey.answer(cache, rule, filterOf(slice.pull().key()), slice);
     }
     for (KeyHistory history : visited) {
-      if (isIdle(history) && !enforced.isEmpty()) {
+      if (isIdle(history) && !enforced.isEmpty() && responder(history.key).isCheapToRead()) {
         responder(history.key).release();
       }
     }
     int notRescanned = keys.size();
     withdraw(rescans);
     List<Note> notes = new ArrayList<>();
-    for (KeyFilter key : keys.values()) {
+    // Each key is let go at once, as it holds all the events that were read for it.
+    for (Iterator<KeyFilter> each = keys.values().iterator(); each.hasNext(); each.remove()) {
+      KeyFilter key = each.next();
       int before = notes.size();
       key.finish(notes);
       if (notRescanned-- <= 0) {
@@ -103,7 +106,6 @@ final class LaneFilter {
         together.recordLightClaim();
       }
     }
-    keys.clear();
     cache.markFiltered();
     account(requests.size(), notes);
 
@@ -282,6 +284,8 @@ final class LaneFilter {
         boolean stray = responder(pull.key()).pull(rule, pull);
         strays.merge(rule, stray ? 1 : 0, Integer::sum);
         onlyStrays &= stray;
+      } else if (request instanceof Request.Fetch oversized) {
+        filterOf(oversized.key()).takeBack(oversized);
       } else if (request instanceof Request.Shrink shrink && !enforced.isEmpty()) {
         responder(shrink.key()).shrink(shrink.level());
       } else if (request instanceof Request.Rest rest && enforcedRule(rest.rule()) != null) {

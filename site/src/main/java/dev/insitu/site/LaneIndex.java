@@ -22,6 +22,7 @@ final class LaneIndex {
   private final KeyIndex index;
   private Lane lane;
   private long resumeSeq;
+  private long mostTableBytes = Long.MAX_VALUE;
   private boolean built;
 
   /** From this number on the index has every event, unless it {@link #isSparse}. */
@@ -125,6 +126,7 @@ final class LaneIndex {
       earlierResumeSeq = earlierFromSeq;
     }
     KeyIndex stretch = earlier;
+    stretch.limitTables(mostTableBytes);
     long untilSeq = Math.min(firstSeq, earlierResumeSeq + events);
     store.scan(
         lane.stream(),
@@ -139,6 +141,7 @@ final class LaneIndex {
     earlierResumeSeq = untilSeq;
     if (untilSeq == firstSeq) {
       index.replace(earlierFromSeq, firstSeq, stretch);
+      index.forgetBefore(store.firstSeq());
       firstSeq = earlierFromSeq;
       earlier = null;
       lane.members().stream()
@@ -187,6 +190,17 @@ final class LaneIndex {
   void sweep(long nowMs) {
     index.forgetBefore(store.firstSeq());
     index.shelveBefore(nowMs - lane.withinMs() - Time.EARLIEST_MS);
+  }
+
+  /** No table that is begun from now on grows much larger. */
+  void limitTables(long bytes) {
+    mostTableBytes = bytes;
+    index.limitTables(bytes);
+  }
+
+  /** Frees the memory of one table, which is then read from the tape. */
+  void shelveOldest() {
+    (earlier != null && earlier.heldBytes() > 0 ? earlier : index).shelveOldest();
   }
 
   long heldBytes() {

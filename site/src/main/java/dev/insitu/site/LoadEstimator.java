@@ -33,6 +33,12 @@ final class LoadEstimator {
   /** A longer event counts as several pushes. */
   private static final double BYTES_PER_PUSH = 32;
 
+  /** Each lane hashes, logs and keeps its key, so the characters beyond these are charged for. */
+  private static final int SHORT_KEY_CHARS = 64;
+
+  /** This lets a beat bring a few megabytes of keys, which is little beside any cache's budget. */
+  private static final int KEY_CHAR_UNITS = 64;
+
   private record LaneKey(int lane, String key) {}
 
   private final SplittableRandom random = new SplittableRandom(0);
@@ -51,9 +57,9 @@ final class LoadEstimator {
     int pushed = 0;
     for (; sampled < wanted && units < WorkBudget.UNITS_PER_MILLISECOND; sampled++) {
       Event event = events.get(random.nextInt(events.size()));
-      units += EVENT_UNITS;
+      units += EVENT_UNITS + WorkSlice.widthUnits(event);
       for (LaneCache cache : lanes) {
-        units += addUnits(cache, event, unitsByRule);
+        units += addUnits(cache, event, unitsByRule) + keyUnits(cache.lane(), event);
       }
       pushed +=
           lanes.stream()
@@ -76,6 +82,12 @@ final class LoadEstimator {
   private static boolean reads(Lane lane, Batch batch) {
     return lane.stream().name().equals(batch.stream().name())
         && lane.stream().columns().size() <= batch.stream().columns().size();
+  }
+
+  private static long keyUnits(Lane lane, Event event) {
+    return lane.hasKey(event)
+        ? (long) KEY_CHAR_UNITS * Math.max(0, lane.keyOf(event).length() - SHORT_KEY_CHARS)
+        : 0;
   }
 
   private static long addUnits(LaneCache cache, Event event, Map<String, Long> unitsByRule) {

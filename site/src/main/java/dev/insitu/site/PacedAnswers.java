@@ -101,6 +101,16 @@ final class PacedAnswers {
     return true;
   }
 
+  /** The key's events that are taken back are missing from its queues, so those begin anew. */
+  void onTakenBack(LaneCache cache, String key) {
+    for (RuleState rule : cache.rules()) {
+      Transfer transfer = transfers.get(new Subject(cache.lane().id(), key, rule.id()));
+      if (transfer != null) {
+        transfer.queue = new UnsentQueue(cache, rule, key, transfer.queue.fromMs);
+      }
+    }
+  }
+
   /** Whether some pull has yet to be answered. */
   boolean hasWaiting() {
     return transfers.values().stream().anyMatch(transfer -> transfer.waiting != null);

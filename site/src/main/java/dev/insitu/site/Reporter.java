@@ -191,6 +191,11 @@ final class Reporter {
           .filter(slice -> slice.pull().lane() == cache.lane().id())
           .forEach(filter::answer);
       notes.addAll(filter.report(own, urgent, carry(cache, carried), rescans));
+      for (Request request : own) {
+        if (request instanceof Request.Fetch takenBack) {
+          paced.onTakenBack(cache, takenBack.key());
+        }
+      }
     }
 
     split(notes, carried);

@@ -119,10 +119,10 @@ final class Rescanner {
   /** Returns false if the leader must stop before this event. */
   private boolean visit(Rescan leader, SavedEvent saved) {
     if (!leader.needs(saved)) {
-      slice.chargeSkip();
+      slice.chargeSkip(saved.event());
       return true;
     }
-    slice.chargeReads(1);
+    slice.chargeReads(saved.event(), 1);
     if (!cache.lane().hasKey(saved.event())) {
       return true;
     }
@@ -183,7 +183,7 @@ final class Rescanner {
         }
       }
     }
-    slice.chargeReads(filter.events().size());
+    slice.chargeReads(first.event(), filter.events().size());
     recheck(filter, leader, due);
     report.close(filter);
     return true;

@@ -4,6 +4,7 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,12 +112,16 @@ final class Responder {
     return unsent.peak(pull.fromMs(), Time.MAX_TIME) <= Level.weight(pull.level());
   }
 
-  private static long withinQuota(Request.Pull pull, UnsentEvents unsent) {
+  private long withinQuota(Request.Pull pull, UnsentEvents unsent) {
     int quota = pull.quota() > 0 ? Math.min(pull.quota(), MOST_PER_ANSWER) : MOST_PER_ANSWER;
-    long last = (long) unsent.indexOf(pull.fromMs()) + quota - 1;
-    return last < unsent.size()
-        ? Math.min(pull.untilMs(), unsent.timeMs((int) last) + 1)
-        : pull.untilMs();
+    long bytes = 0;
+    for (int i = unsent.indexOf(pull.fromMs()); i < unsent.size(); i++) {
+      bytes += cache.store().bytesOf(unsent.get(i).seq());
+      if (--quota == 0 || bytes >= Reporter.BYTES_PER_REPORT) {
+        return Math.min(pull.untilMs(), unsent.timeMs(i) + 1);
+      }
+    }
+    return pull.untilMs();
   }
 
   private void limit(RuleFilter rule, long fromMs, long untilMs, int level) {
@@ -143,8 +148,9 @@ final class Responder {
     }
   }
 
-  private boolean isCheapToRead() {
-    return cache.index().newest(key, Time.MIN_TIME, MOST_TIDIED + 1).size() <= MOST_TIDIED;
+  boolean isCheapToRead() {
+    LongList seqs = cache.index().newest(key, Time.MIN_TIME, MOST_TIDIED + 1);
+    return seqs.size() <= MOST_TIDIED && !GiantKey.areTooLarge(cache, seqs);
   }
 
   /**

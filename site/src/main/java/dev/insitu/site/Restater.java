@@ -26,6 +26,9 @@ final class Restater {
   /** About a tenth of a 1 Mbit/s line. */
   private static final int SLOW_NOTES_PER_BEAT = 4 * NOTES_PER_MESSAGE;
 
+  /** A large statement counts as several notes. */
+  private static final int BYTES_PER_NOTE = 64;
+
   /** Further scans are dropped, and their senders ask again. */
   private static final int MOST_SCANS = 1024;
 
@@ -41,6 +44,7 @@ final class Restater {
   private final Map<LaneKey, Request.Fetch> slowFetches = new LinkedHashMap<>();
   private final Map<Long, KeyScanner> scans = new LinkedHashMap<>();
   private final Map<Long, KeyScanner> slowScans = new LinkedHashMap<>();
+  private final List<Request> oversized = new ArrayList<>();
   private long slowBeat;
   private int slowNotesInBeat;
 
@@ -53,7 +57,7 @@ final class Restater {
         .merge(new LaneKey(fetch.lane(), fetch.key()), fetch, Restater::merge);
   }
 
-  private static Request.Fetch merge(Request.Fetch one, Request.Fetch other) {
+  static Request.Fetch merge(Request.Fetch one, Request.Fetch other) {
     return new Request.Fetch(
         one.lane(),
         one.key(),
@@ -92,19 +96,29 @@ final class Restater {
         queue.put(page.id(), scanner);
       }
     } else {
-      serve(slowFetches, statements);
-      slowNotesInBeat = statements.size() + (beat == slowBeat ? slowNotesInBeat : 0);
+      slowNotesInBeat = serve(slowFetches, statements) + (beat == slowBeat ? slowNotesInBeat : 0);
       slowBeat = beat;
     }
     return new Message.Restatements(
         state.backlog().next(), state.reportedBeat(), state.catalogVersion(), page, statements);
   }
 
-  private void serve(Map<LaneKey, Request.Fetch> queue, List<Statement> statements) {
+  /** Moves the fetches that no message can answer to a list. They are for the filter. */
+  void takeOversized(List<Request> taken) {
+    taken.addAll(oversized);
+    oversized.clear();
+  }
+
+  /** Returns how many notes the answers count as. */
+  private int serve(Map<LaneKey, Request.Fetch> queue, List<Statement> statements) {
+    int notes = 0;
     for (Iterator<Request.Fetch> each = queue.values().iterator();
-        each.hasNext() && statements.size() < NOTES_PER_MESSAGE;
+        each.hasNext() && notes < NOTES_PER_MESSAGE;
         each.remove()) {
-      statements.addAll(KeyRestatement.forFetch(state, each.next()));
+      List<Statement> answer = KeyRestatement.forFetch(state, each.next(), oversized::add);
+      statements.addAll(answer);
+      notes += Math.max(answer.size(), Notes.guessBytes(answer) / BYTES_PER_NOTE);
     }
+    return notes;
   }
 }

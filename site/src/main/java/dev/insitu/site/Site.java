@@ -61,6 +61,7 @@ public final class Site {
   /** What a gateway last gave as this site's incarnation, when it refused another. */
   private Message.@Nullable Incarnation registered;
 
+  private long indexBudgetBytes = Long.MAX_VALUE;
   private boolean caughtUp;
   private boolean leading;
   private long nowMs = Time.MIN_TIME;
@@ -209,6 +210,14 @@ public final class Site {
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
+  /** Keeps the indexes within so much memory, by moving their oldest parts to the {@link Pages}. */
+  public void limitIndexes(long bytes) {
+    indexBudgetBytes = bytes;
+    if (state != null) {
+      state.indexer().setBudget(bytes);
+    }
+  }
+
   // The log.
 
   /** Takes the next committed entry. For an entry of batches, returns their receipts. */
@@ -229,6 +238,7 @@ public final class Site {
       reset();
       state =
           new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, start);
+      state.indexer().setBudget(indexBudgetBytes);
       inTurn = true;
     } else {
       inTurn = state != null && state.apply(move);
@@ -412,6 +422,10 @@ public final class Site {
       feeds.clear();
     } else {
       feeds.pump(nowMs);
+      List<Request> oversized = feeds.takeOversized();
+      if (!oversized.isEmpty()) {
+        current.receive(new Message.Requests(true, oversized));
+      }
     }
     Entry.Move move = inFlight == null ? current.next(nowMs, feeds.areUpToDate()) : null;
     if (move != null) {

@@ -5,6 +5,7 @@ import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Value;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.function.UnaryOperator;
  * read whatever becomes of the catalog. Rules see it with the columns of the current catalog.
  */
 final class StreamVersions {
+  /** About what a value takes besides its text. */
+  private static final int VALUE_BYTES = 4;
+
   private final Map<ByteBuffer, Version> byEncoding = new HashMap<>();
   private List<Schema> current = List.of();
 
@@ -23,6 +27,7 @@ final class StreamVersions {
   static final class Version {
     final Schema schema;
     private UnaryOperator<Event> toCurrent = UnaryOperator.identity();
+    private int fixedBytes;
 
     private Version(Schema schema) {
       this.schema = schema;
@@ -33,9 +38,20 @@ final class StreamVersions {
       return toCurrent.apply(saved);
     }
 
+    /** About what each event takes for its columns, and for the defaults of those added since. */
+    int fixedBytes() {
+      return fixedBytes;
+    }
+
     private Version aimAt(List<Schema> streams) {
-      toCurrent =
-          SchemaEvolution.projection(schema, Schema.named(schema.name(), streams).orElse(schema));
+      Schema wanted = Schema.named(schema.name(), streams).orElse(schema);
+      toCurrent = SchemaEvolution.projection(schema, wanted);
+      fixedBytes = VALUE_BYTES * Math.max(schema.columns().size(), wanted.columns().size());
+      for (Schema.Column column : wanted.columns()) {
+        if (column.whenMissing() instanceof Value.Text text && schema.indexOf(column.name()) < 0) {
+          fixedBytes += text.text().length();
+        }
+      }
       return this;
     }
   }

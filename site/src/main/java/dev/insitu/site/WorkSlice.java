@@ -13,6 +13,11 @@ final class WorkSlice {
   /** What reading an event costs, besides the rules' tests. */
   static final int READ_UNITS = 1_000;
 
+  /** Reading an event with more columns than these costs so much more for each. */
+  private static final int FEW_COLUMNS = 32;
+
+  private static final int COLUMN_UNITS = 40;
+
   /** The rules' cost is looked up for one event in so many. */
   private static final int SAMPLED = 8;
 
@@ -28,13 +33,18 @@ final class WorkSlice {
     this.units = units;
   }
 
+  /** What reading this event costs beyond an ordinary one. */
+  static long widthUnits(Event event) {
+    return (long) COLUMN_UNITS * Math.max(0, event.values().size() - FEW_COLUMNS);
+  }
+
   boolean isOver() {
     return spent >= units;
   }
 
   /** Pays for reading an event and testing it against these rules. */
   void charge(Event event, Iterable<RuleState> rules) {
-    spent += READ_UNITS;
+    spent += READ_UNITS + widthUnits(event);
     // An odd shift each round keeps the sample from falling in step with the traffic.
     if ((events + events / SAMPLED) % SAMPLED == 0) {
       for (RuleState rule : rules) {
@@ -49,13 +59,14 @@ final class WorkSlice {
     spent += events * rule.rule.units(sample);
   }
 
-  void chargeReads(int events) {
-    spent += (long) events * READ_UNITS;
+  /** Pays for reading so many events, which are as wide as this one. */
+  void chargeReads(Event sample, int events) {
+    spent += events * (READ_UNITS + widthUnits(sample));
   }
 
   /** Pays for an event that was decoded among its neighbours, and passed over. */
-  void chargeSkip() {
-    spent += READ_UNITS / 4;
+  void chargeSkip(Event event) {
+    spent += READ_UNITS / 4 + widthUnits(event);
   }
 
   void end() {

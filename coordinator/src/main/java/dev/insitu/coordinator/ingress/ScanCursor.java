@@ -29,6 +29,10 @@ final class ScanCursor {
   private long shards;
 
   private int nextSlot;
+
+  /** How many pages have come that end within the next slot. A new answer begins that slot anew. */
+  private int nextPart;
+
   private boolean setBack;
   private long sinceBeat;
 
@@ -157,14 +161,18 @@ final class ScanCursor {
    * @param usable false if the page is out of its place in the site's reports
    */
   boolean receive(Scan.Page page, boolean usable, long nowMs) {
-    if (!usable || page.firstSlot() > nextSlot || (shards & ~page.shards()) != Shards.NONE) {
+    boolean skips =
+        page.firstSlot() > nextSlot
+            || page.firstSlot() == nextSlot && page.firstPart() > 0 && page.firstPart() != nextPart;
+    if (!usable || skips || (shards & ~page.shards()) != Shards.NONE) {
       askAnew();
       return false;
     }
-    if (page.nextSlot() <= nextSlot) {
+    if (page.nextSlot() < nextSlot || page.nextSlot() == nextSlot && page.nextPart() == 0) {
       return false;
     }
     nextSlot = page.nextSlot();
+    nextPart = page.nextPart();
     progressMs = nowMs;
     asked &= !page.last();
     if (repeated && page.last()) {
@@ -177,6 +185,7 @@ final class ScanCursor {
 
   private void askAnew() {
     id = 0;
+    nextPart = 0;
     asked = false;
   }
 }

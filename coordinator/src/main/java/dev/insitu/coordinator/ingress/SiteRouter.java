@@ -8,10 +8,13 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.KeyedHash;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,6 +23,11 @@ import java.util.function.Supplier;
 
 /** Finds the way for what sites say and are told: to this coordinator, or on through it. */
 public final class SiteRouter {
+  /** Requests are sent in several messages once they take so much, with a byte for a character. */
+  private static final int BYTES_PER_MESSAGE = 512 << 10;
+
+  private static final int REQUEST_BYTES = 16;
+
   /** A request's own hash is made from {@link String#hashCode}, which callers can make collide. */
   private record Gathered(Request request) {
     @Override
@@ -102,15 +110,25 @@ public final class SiteRouter {
   }
 
   public void flush() {
-    requests.forEach(
-        (site, gathered) ->
-            send(
-                site,
-                new Message.Requests(
-                    urgent.contains(site), gathered.stream().map(Gathered::request).toList())));
+    requests.forEach(this::sendInParts);
     requests.clear();
     urgent.clear();
     gateway.flush();
+  }
+
+  private void sendInParts(SiteId site, Set<Gathered> gathered) {
+    List<Request> part = new ArrayList<>();
+    int bytes = 0;
+    for (Iterator<Gathered> each = gathered.iterator(); each.hasNext(); ) {
+      Request request = each.next().request();
+      part.add(request);
+      bytes += REQUEST_BYTES + (request instanceof Request.OfKey ofKey ? ofKey.key().length() : 0);
+      if (bytes >= BYTES_PER_MESSAGE || !each.hasNext()) {
+        send(site, new Message.Requests(urgent.contains(site), List.copyOf(part)));
+        part.clear();
+        bytes = 0;
+      }
+    }
   }
 
   private void relay(String carrier, Message.Relay relay, long nowMs) {

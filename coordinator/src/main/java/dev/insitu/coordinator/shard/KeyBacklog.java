@@ -121,19 +121,19 @@ final class KeyBacklog {
   /** Pauses or resumes the key. The windows that end before the instant are decided. */
   void keepWithin(MemoryBudget budget, long openFromMs, EvaluationContext context) {
     checkedMs = context.nowMs();
-    if (!budget.mayHold(state.events().size()) && context.unheard().isEmpty()) {
+    if (!budget.mayHold(state.heldEvents()) && context.unheard().isEmpty()) {
       // A pulled event has the window before its own looked at again.
       state.evictBefore(
           Time.floor(
               Math.min(openFromMs, context.nowMs())
                   - 2 * (context.lane().withinMs() + Time.GRAIN_MS)));
     }
-    int events = state.events().size();
+    int events = state.heldEvents();
     if (!budget.mayHold(events)) {
       pausedEvents = Math.max(pausedEvents, events);
       dropped = new HashSet<>(dropped);
       dropped.addAll(state.evictMost());
-      budget.release(events - state.events().size());
+      budget.release(events - state.heldEvents());
     } else if (isPaused() && budget.reserveRetry(pausedEvents)) {
       dropped = Set.of();
     }
@@ -177,7 +177,7 @@ final class KeyBacklog {
       delays.remove(rule);
       return;
     }
-    boolean large = environment.memory().isLarge(state.events().size());
+    boolean large = environment.memory().isLarge(state.heldEvents());
     List<SiteId> holders =
         sitesAbove(
             large ? Level.NONE : Level.UNLIMITED - 1,

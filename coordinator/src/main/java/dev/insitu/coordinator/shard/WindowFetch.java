@@ -170,7 +170,7 @@ final class WindowFetch {
   }
 
   private List<SiteId> holdersOfFlood() {
-    boolean large = environment.memory().isLarge(lane.peek(key).events().size());
+    boolean large = environment.memory().isLarge(lane.peek(key).heldEvents());
     return KeyBacklog.sitesAbove(
         large ? Level.NONE : Level.UNLIMITED - 1, ceilings(), span, lane.context());
   }
@@ -181,7 +181,7 @@ final class WindowFetch {
    */
   private boolean mayGather(boolean urgent) {
     OpenKey open = lane.openKey(key);
-    int events = lane.peek(key).events().size();
+    int events = lane.peek(key).heldEvents();
     return (open == null || !open.backlog.isPaused() || holdersOfFlood().isEmpty())
         && (urgent
             ? !environment.memory().isLarge(events)

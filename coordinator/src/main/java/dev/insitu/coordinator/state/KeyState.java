@@ -84,6 +84,10 @@ public final class KeyState {
    */
   private int unmerged;
 
+  // What the events count for, and how many there were then. Any removal has them counted anew.
+  private long countedUnits;
+  private int countedEvents;
+
   KeyState(String key) {
     this.key = key;
   }
@@ -104,6 +108,15 @@ public final class KeyState {
       merge();
     }
     return events;
+  }
+
+  /** How many ordinary events would take as much memory as the pushed ones. */
+  public int heldEvents() {
+    if (countedEvents != events.size()) {
+      countedEvents = events.size();
+      countedUnits = events.stream().mapToLong(PushedEvent::units).sum();
+    }
+    return (int) Math.min(countedUnits, Integer.MAX_VALUE / 2);
   }
 
   /** Compares only the late events, so that it takes little longer for a key that has many. */
@@ -139,6 +152,8 @@ public final class KeyState {
           unmerged++;
         }
         events.add(pushed);
+        countedEvents++;
+        countedUnits += pushed.units();
       }
     } else if (statement instanceof Statement.Resend resend) {
       forget(party, resend);
@@ -182,6 +197,7 @@ public final class KeyState {
           && columns.matches(earlier.event(), later.event())
           && (earlier.seq() < 0 || earlier.seq() == later.seq())) {
         events.set(i, later);
+        countedUnits += later.units() - earlier.units();
         return true;
       }
     }

@@ -113,7 +113,7 @@ public final class KeyStateStore {
     for (KeyState state : objects.values()) {
       if (!state.parties.isEmpty()) {
         bySeat[state.parties.get(0).site.seat()] +=
-            (long) OBJECT_BYTES * (state.events.size() + state.parties.size());
+            (long) OBJECT_BYTES * (state.heldEvents() + state.parties.size());
       }
     }
   }

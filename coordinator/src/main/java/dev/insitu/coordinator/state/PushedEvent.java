@@ -3,6 +3,7 @@ package dev.insitu.coordinator.state;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,5 +88,22 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
     return firstMs > lastMs
         ? List.of()
         : events.subList(indexOf(events, firstMs), indexOf(events, lastMs + 1));
+  }
+
+  /** As how many ordinary events it counts in memory. */
+  int units() {
+    int bytes = 0;
+    for (Value value : event().values()) {
+      bytes += extraBytes(value);
+    }
+    return 1 + bytes / KeyStateStore.OBJECT_BYTES;
+  }
+
+  /** A reference, a byte for each character, and the objects of each outcome. */
+  private static int extraBytes(Value value) {
+    if (value instanceof Value.Choice choice) {
+      return choice.outcomes().stream().mapToInt(outcome -> 48 + extraBytes(outcome.value())).sum();
+    }
+    return Integer.BYTES + (value instanceof Value.Text text ? text.text().length() : 0);
   }
 }

@@ -36,6 +36,24 @@ class ScanCursorTest {
   }
 
   @Test
+  void aSlotThatComesInPartsIsAskedForAgainIfOneIsLost() {
+    ScanCursor cursor = stream.snapshot;
+    cursor.add(Shards.ALL, Scan.Scope.SNAPSHOT, 0);
+    cursor.request(() -> 1, 0, 0, 1_000, 0);
+
+    assertThat(cursor.receive(partOfSlotSeven(0, 0), true, 10)).isTrue();
+    assertThat(cursor.receive(partOfSlotSeven(7, 1), true, 20)).isTrue();
+    assertThat(cursor.receive(partOfSlotSeven(7, 3), true, 30)).isFalse();
+
+    assertThat(cursor.isAsked()).isFalse();
+    assertThat(cursor.request(() -> 2, 0, 0, 1_000, 40).fromSlot()).isEqualTo(7);
+  }
+
+  private static Scan.Page partOfSlotSeven(int firstSlot, int part) {
+    return new Scan.Page(1, Shards.ALL, firstSlot, 7, false, 0, Time.MAX_TIME, part, part + 1);
+  }
+
+  @Test
   void twoCoordinatorsNeverGiveTheSameIdWhicheverMembersTheyStartedWith() {
     Topology first =
         new Topology(

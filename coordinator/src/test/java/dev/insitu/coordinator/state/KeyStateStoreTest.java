@@ -14,6 +14,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -80,6 +81,20 @@ class KeyStateStoreTest {
   @Test
   void anEventOfAKeyThatIsTooLargeToPack() {
     measure(i -> push(phone(i / 1_000), i % 2, i));
+  }
+
+  @Test
+  void largeEventsOfAKeyThatIsTooLargeToPackCountByTheirSize() {
+    Value.Outcome outcome = new Value.Outcome(new Value.Text("x".repeat(1_000)), 0.125);
+    List<Value> values =
+        List.of(Value.ABSENT, new Value.Choice(Collections.nCopies(8, outcome)), Value.ABSENT);
+    for (int i = 0; i < 1_000; i++) {
+      take("wide", 0, new Statement.Push(0, "wide", i, 0, Statement.Push.NO_SEQ, values));
+    }
+    assertThat(heldBytes()).isBetween(8_000_000L, 10_000_000L);
+
+    store.expire(LANE, "wide", 500, Time.MIN_TIME);
+    assertThat(heldBytes()).isBetween(4_000_000L, 5_000_000L);
   }
 
   @Test

@@ -5,12 +5,14 @@ import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Cost;
 import dev.insitu.site.CentralCost;
 import dev.insitu.site.SavedEvent;
 import dev.insitu.site.Site;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -27,6 +29,8 @@ public final class SiteStatsReporter implements Network {
 
   /** The first half of a sample only teaches the encoder, as a link's past would have. */
   private static final int SAMPLE = 2_000;
+
+  private static final long MOST_UNITS = 100 * WorkBudget.UNITS_PER_MILLISECOND;
 
   /** The TCP/IP headers of a packet and of its acknowledgement. */
   private static final int HEADER_BYTES = 2 * 52;
@@ -93,21 +97,40 @@ public final class SiteStatsReporter implements Network {
   }
 
   private static double centralBytesPerEvent(Site site, long newEvents) {
-    long untilSeq = site.nextSeq();
-    long firstSeq = untilSeq - Math.min(newEvents, SAMPLE);
-    long middleSeq = (firstSeq + untilSeq) / 2;
-    Map<String, List<Rule>> rulesByStream =
-        site.rules().stream().collect(Collectors.groupingBy(rule -> rule.stream().name()));
-    long bytes = 0;
-    for (Map.Entry<String, List<Rule>> stream : rulesByStream.entrySet()) {
-      List<SavedEvent> sample =
-          site.read(stream.getKey(), firstSeq, SAMPLE).as(stream.getValue().get(0).stream());
-      CentralCost cost = new CentralCost(stream.getValue());
-      cost.add(sample.stream().filter(saved -> saved.seq() < middleSeq).toList());
-      bytes -= cost.flush();
-      cost.add(sample.stream().filter(saved -> saved.seq() >= middleSeq).toList());
-      bytes += cost.flush();
+    long firstSeq = site.nextSeq() - Math.min(newEvents, SAMPLE);
+    return site.rules().stream()
+        .collect(Collectors.groupingBy(rule -> rule.stream().name()))
+        .values()
+        .stream()
+        .mapToDouble(rules -> centralBytesPerEvent(site, rules, firstSeq))
+        .sum();
+  }
+
+  /** The first events, as many as can be tested against these rules without holding the site up. */
+  private static List<SavedEvent> affordable(List<SavedEvent> events, List<Rule> rules) {
+    List<Cost> costs = rules.stream().map(Cost::of).toList();
+    int count = 0;
+    for (long units = 0; count < events.size() && units < MOST_UNITS; count++) {
+      for (Cost cost : costs) {
+        units += cost.units(events.get(count).event());
+      }
     }
-    return bytes / (double) Math.max(1, untilSeq - middleSeq);
+    return events.subList(0, count);
+  }
+
+  /** One stream's part. Its sample ends early if its events are wide or its rules costly. */
+  private static double centralBytesPerEvent(Site site, List<Rule> rules, long firstSeq) {
+    Schema stream = rules.get(0).stream();
+    List<SavedEvent> sample =
+        affordable(site.read(stream.name(), firstSeq, SAMPLE).as(stream), rules);
+    long afterSeq = sample.isEmpty() ? site.nextSeq() : sample.get(sample.size() - 1).seq() + 1;
+    long untilSeq =
+        site.read(stream.name(), afterSeq, 1).events().isEmpty() ? site.nextSeq() : afterSeq;
+    long middleSeq = (firstSeq + untilSeq) / 2;
+    CentralCost cost = new CentralCost(rules);
+    cost.add(sample.stream().filter(saved -> saved.seq() < middleSeq).toList());
+    long taughtBytes = cost.flush();
+    cost.add(sample.stream().filter(saved -> saved.seq() >= middleSeq).toList());
+    return (cost.flush() - taughtBytes) / (double) Math.max(1, untilSeq - middleSeq);
   }
 }

@@ -18,6 +18,11 @@ final class EventBuilder {
   static final int MAX_EVENTS = 50_000;
   static final int MAX_TEXT_BYTES = 1024;
 
+  /** For one event's texts and outcomes, so that any message which holds it stays small. */
+  private static final int MAX_EVENT_BYTES = 256 << 10;
+
+  private static final int OUTCOME_BYTES = 16;
+
   /** Values that a sender leaves out take no room in the body, but they do in memory. */
   private static final int MAX_FILLED_BYTES = 2 << 20;
 
@@ -36,6 +41,7 @@ final class EventBuilder {
   private long line = 1;
   private Value[] values;
   private long filledBytes;
+  private long eventBytes;
   private boolean timed;
   private long timeMs;
 
@@ -102,6 +108,9 @@ final class EventBuilder {
     if (filledBytes > MAX_FILLED_BYTES) {
       throw bad("the batch is too large with its NULL and DEFAULT values: send it in parts");
     }
+    if (eventBytes > MAX_EVENT_BYTES) {
+      throw bad("the event is too large: its texts and outcomes may take 256 KiB together");
+    }
     if (events.size() == MAX_EVENTS) {
       throw bad("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
     }
@@ -113,6 +122,7 @@ final class EventBuilder {
     events.add(event);
     values = new Value[values.length];
     timed = false;
+    eventBytes = 0;
   }
 
   private void checkSums(Event event) {
@@ -147,6 +157,7 @@ final class EventBuilder {
     if (bytes > MAX_TEXT_BYTES) {
       throw bad(column, "is longer than " + MAX_TEXT_BYTES + " bytes");
     }
+    eventBytes += bytes;
     return new Value.Text(text);
   }
 
@@ -189,6 +200,7 @@ final class EventBuilder {
     if (Math.abs(sum - 1) > SUM_TOLERANCE) {
       throw bad(column, "has probabilities that sum to " + sum + ", not 1");
     }
+    eventBytes += (long) OUTCOME_BYTES * outcomes.size();
     return new Value.Choice(List.copyOf(outcomes));
   }
 

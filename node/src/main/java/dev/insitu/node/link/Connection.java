@@ -3,6 +3,7 @@ package dev.insitu.node.link;
 import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.wire.WireException;
 import dev.insitu.protocol.wire.link.LinkContext;
 import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.protocol.wire.link.LinkEncoder;
@@ -108,13 +109,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         bytes > LARGE_BYTES,
         () -> encode(message, peer.counters),
         payload -> {
+          // First, or a message that fails would leave the link congested for good.
+          peer.outbox.adjust(-bytes);
           if (payload != null && channel.isOpen()) {
             transport().send(payload, routine);
           } else {
             peer.counters.add(Count.DROPPED_MESSAGES, 1);
             refuse("a message could not be encoded");
           }
-          peer.outbox.adjust(-bytes);
           if (bytes > LARGE_BYTES) {
             transport().flush();
           }
@@ -256,6 +258,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     byte[] payload;
     try {
       payload = encoder.encode(message);
+      WireException.require(payload.length <= Frames.LIMIT_BYTES, "the message is too long");
     } catch (RuntimeException unfit) {
       LOG.warn("A {} can't be sent: {}", message.getClass().getSimpleName(), unfit.toString());
       return null;

@@ -59,6 +59,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
    */
   private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 8;
 
+  /** And how much for the indexes. What they need beyond that is read from the disk. */
+  private static final long INDEX_BYTES = CACHE_BUDGET_BYTES / 2;
+
   /** How long one poll may spend on indexing after a replay, when no client is waiting. */
   private static final long CATCH_UP_MS = 200;
 
@@ -101,6 +104,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             pages,
             statsReporter,
             entry -> chassis.appends().watch(chassis.log().appendAsLeader(entry)));
+    site.limitIndexes(INDEX_BYTES);
     saves = new SaveQueue(this::append, chassis::monotonicMs);
     NodeMetrics metrics = chassis.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);

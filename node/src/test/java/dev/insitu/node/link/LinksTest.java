@@ -25,6 +25,7 @@ import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,18 @@ class LinksTest {
     assertThat(site.links().distant().get(Count.MESSAGES)).isEqualTo(1000);
     assertThat(site.links().distant().get(Count.FRAMES)).isLessThan(1000);
     assertThat(site.links().near().get(Count.SENT_BYTES)).isZero();
+  }
+
+  @Test
+  void aMessageThatNoFrameHoldsLeavesTheLinkUncongested() throws Exception {
+    End site = nodes.open("s0a");
+    coordinatorOf(site);
+    ByteBuffer tooLong = ByteBuffer.allocate(Frames.LIMIT_BYTES + 1);
+
+    site.links().send("c0", new Message.SnapshotPart(0, 0, 0, "", tooLong));
+
+    TestLinks.await(() -> site.links().distant().get(Count.DROPPED_MESSAGES) > 0);
+    TestLinks.await(() -> !site.links().isCongested("c0"));
   }
 
   @Test

@@ -46,6 +46,11 @@ record BitField(int firstBit, int bits, long least, long step) {
     }
   }
 
+  /** No row has a higher number. It is meant for lengths, which are far from overflowing. */
+  long most() {
+    return least + step * ((1L << bits) - 1);
+  }
+
   int endBit() {
     return firstBit + bits;
   }

@@ -29,12 +29,22 @@ public final class Plain {
   private static final int RESTATE = 5;
   private static final int ALLOWANCE = 6;
   private static final int SURVEY = 7;
+  private static final int RESEND = 8;
+
+  /** Added to a kind, it says that the key is that of the statement before. */
+  private static final int SAME_KEY = 64;
 
   private Plain() {}
 
   public static void writeStatement(ByteWriter out, Statement statement) {
+    writeStatement(out, statement, null);
+  }
+
+  /** Leaves out a key that is the same as before, since a long one may have many statements. */
+  public static void writeStatement(
+      ByteWriter out, Statement statement, @Nullable Statement before) {
     if (statement instanceof Statement.Push push) {
-      writeHead(out, PUSH, push);
+      writeHead(out, PUSH, push, before);
       out.writeSignedLong(push.timeMs());
       out.writeSignedLong(push.savedBeat());
       out.writeSignedLong(push.seq());
@@ -42,18 +52,18 @@ public final class Plain {
       writeProjection(out, push.columns());
       writeReplaced(out, push.replaces());
     } else if (statement instanceof Statement.Claim claim) {
-      writeHead(out, CLAIM, claim);
+      writeHead(out, CLAIM, claim, before);
       out.writeSignedLong(claim.rule());
       out.writeSignedLong(claim.fromMs());
       out.writeByte(claim.level());
     } else if (statement instanceof Statement.Limit limit) {
-      writeHead(out, LIMIT, limit);
+      writeHead(out, LIMIT, limit, before);
       out.writeVarLong(limit.rule());
       out.writeSignedLong(limit.fromMs());
       out.writeSignedLong(limit.untilMs());
       out.writeByte(limit.level());
     } else if (statement instanceof Statement.Release release) {
-      writeHead(out, RELEASE, release);
+      writeHead(out, RELEASE, release, before);
       out.writeSignedLong(release.fromMs());
       out.writeByte(release.level());
       out.writeList(
@@ -63,15 +73,21 @@ public final class Plain {
             out.writeByte(exception.level());
           });
     } else if (statement instanceof Statement.Lift lift) {
-      writeHead(out, LIFT, lift);
+      writeHead(out, LIFT, lift, before);
       out.writeVarLong(lift.rule());
       out.writeSignedLong(lift.fromMs());
       out.writeSignedLong(lift.untilMs());
     } else if (statement instanceof Statement.Restate restate) {
-      writeHead(out, RESTATE, restate);
+      writeHead(out, RESTATE, restate, before);
       writeTerms(out, restate.terms());
+    } else if (statement instanceof Statement.Resend resend) {
+      writeHead(out, RESEND, resend, before);
+      out.writeSignedLong(resend.fromMs());
+      out.writeSignedLong(resend.untilMs());
+      out.writeBoolean(resend.cutShort());
+      out.writeSignedLong(resend.changedFromMs());
     } else if (statement instanceof Statement.Allowance allowance) {
-      writeHead(out, ALLOWANCE, allowance);
+      writeHead(out, ALLOWANCE, allowance, before);
       out.writeVarLong(allowance.rule());
       writeSteps(out, allowance.level());
       out.writeSignedLong(allowance.watermark().beat());
@@ -79,20 +95,26 @@ public final class Plain {
       out.writeVarLong(allowance.watermark().pushRate());
       out.writeSignedLong(allowance.keptFromMs());
     } else {
-      writeHead(out, SURVEY, statement);
+      writeHead(out, SURVEY, statement, before);
       out.writeVarLong(((Statement.Survey) statement).rule());
       out.writeList(((Statement.Survey) statement).levels(), out::writeByte);
     }
   }
 
   public static Statement readStatement(ByteReader in) {
-    int kind = in.readByte();
+    return readStatement(in, null);
+  }
+
+  public static Statement readStatement(ByteReader in, @Nullable Statement before) {
+    int head = in.readByte();
+    int kind = head & ~SAME_KEY;
     int lane = in.readVarInt();
+    String key = kind == ALLOWANCE || kind == SURVEY ? "" : readKey(in, head != kind, before);
     return switch (kind) {
       case PUSH ->
           new Statement.Push(
               lane,
-              in.readKey(),
+              key,
               in.readSignedLong(),
               in.readSignedLong(),
               in.readSignedLong(),
@@ -101,26 +123,28 @@ public final class Plain {
               readReplaced(in));
       case CLAIM ->
           new Statement.Claim(
-              lane, in.readKey(), (int) in.readSignedLong(), in.readSignedLong(), readLevel(in));
+              lane, key, (int) in.readSignedLong(), in.readSignedLong(), readLevel(in));
       case LIMIT ->
           new Statement.Limit(
-              lane,
-              in.readKey(),
-              in.readVarInt(),
-              in.readSignedLong(),
-              in.readSignedLong(),
-              readLevel(in));
+              lane, key, in.readVarInt(), in.readSignedLong(), in.readSignedLong(), readLevel(in));
       case RELEASE ->
           new Statement.Release(
               lane,
-              in.readKey(),
+              key,
               in.readSignedLong(),
               readLevel(in),
               in.readList(() -> new Statement.RuleLevel(in.readVarInt(), readLevel(in))));
       case LIFT ->
-          new Statement.Lift(
-              lane, in.readKey(), in.readVarInt(), in.readSignedLong(), in.readSignedLong());
-      case RESTATE -> new Statement.Restate(lane, in.readKey(), readTerms(in));
+          new Statement.Lift(lane, key, in.readVarInt(), in.readSignedLong(), in.readSignedLong());
+      case RESTATE -> new Statement.Restate(lane, key, readTerms(in));
+      case RESEND ->
+          new Statement.Resend(
+              lane,
+              key,
+              in.readSignedLong(),
+              in.readSignedLong(),
+              in.readBoolean(),
+              in.readSignedLong());
       case ALLOWANCE ->
           new Statement.Allowance(
               lane,
@@ -223,12 +247,23 @@ public final class Plain {
     return steps;
   }
 
-  private static void writeHead(ByteWriter out, int kind, Statement statement) {
-    out.writeByte(kind);
+  private static void writeHead(
+      ByteWriter out, int kind, Statement statement, @Nullable Statement before) {
+    String key = statement instanceof Statement.OfKey ofKey ? ofKey.key() : null;
+    boolean same = before instanceof Statement.OfKey last && last.key().equals(key);
+    out.writeByte(same ? kind | SAME_KEY : kind);
     out.writeVarLong(statement.lane());
-    if (statement instanceof Statement.OfKey ofKey) {
-      out.writeKey(ofKey.key());
+    if (key != null && !same) {
+      out.writeKey(key);
     }
+  }
+
+  private static String readKey(ByteReader in, boolean same, @Nullable Statement before) {
+    if (same && before instanceof Statement.OfKey last) {
+      return last.key();
+    }
+    require(!same, "no key came before");
+    return in.readKey();
   }
 
   private static int readLevel(ByteReader in) {

@@ -84,6 +84,29 @@ public final class RowLayout {
     return events;
   }
 
+  public int columns() {
+    return (fields.length - COLUMNS) / 2;
+  }
+
+  /** No event's values that are no numbers take more. */
+  public int mostRestBytes() {
+    return (int) fields[REST_LENGTH].most();
+  }
+
+  /** What one event's values that are no numbers take. */
+  public int restBytes(Body body, int row) {
+    return (int) fields[REST_LENGTH].get(headOf(body, row), 0);
+  }
+
+  public long timeMs(Body body, int row) {
+    return fields[TIME].get(headOf(body, row), 0);
+  }
+
+  /** The fields of a row that come before its columns. */
+  private byte[] headOf(Body body, int row) {
+    return body.read(row * rowBytes, (fields[REST_LENGTH].endBit() + 7) / Byte.SIZE);
+  }
+
   private static void split(Event event, int row, long[][] numbers, ByteWriter rest) {
     int restOffset = rest.size();
     int field = COLUMNS;
@@ -112,7 +135,7 @@ public final class RowLayout {
 
   private Event event(Body body, byte[] rows, int offset, String site) {
     ByteReader rest = null;
-    Value[] values = new Value[(fields.length - COLUMNS) / 2];
+    Value[] values = new Value[columns()];
     for (int column = 0; column < values.length; column++) {
       int kind = (int) fields[COLUMNS + 2 * column].get(rows, offset);
       if (kind == IN_REST) {

@@ -26,7 +26,9 @@ final class ReportsModel {
     SCAN_SHARDS,
     FIRST_SLOT,
     SLOTS,
-    ALLOWANCES_ROSE
+    ALLOWANCES_ROSE,
+    FIRST_PART,
+    NEXT_PART
   }
 
   private enum Flag {
@@ -108,7 +110,9 @@ final class ReportsModel {
         nextSlot,
         flags.code(Flag.LAST.ordinal(), given.last()),
         (int) field(Field.LATE_MINUTES, given.lateMinutes()),
-        field(Field.ALLOWANCES_ROSE, given.allowancesChangedFromMs()));
+        field(Field.ALLOWANCES_ROSE, given.allowancesChangedFromMs()),
+        (int) field(Field.FIRST_PART, given.firstPart()),
+        (int) field(Field.NEXT_PART, given.nextPart()));
   }
 
   private long field(Field field, long given) {

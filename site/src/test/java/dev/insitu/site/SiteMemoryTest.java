@@ -1,0 +1,132 @@
+package dev.insitu.site;
+
+import static dev.insitu.site.WideSite.event;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.SiteTest.Harness;
+import dev.insitu.site.admission.AdmissionControl;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Input that is within all limits must not take more of the heap than the site counts. */
+class SiteMemoryTest {
+  private static final String TWO_STREAMS =
+      "CREATE STREAM pings (phone INT); CREATE STREAM swaps (sim TEXT);"
+          + IntStream.rangeClosed(1, 8)
+              .mapToObj(
+                  i ->
+                      "CREATE RULE r%d ON swaps PARTITION BY LEFT(sim, 10%d) WITHIN 24 HOURS"
+                              .formatted(i, i)
+                          + " HAVING COUNT(*) >= 100000;")
+              .collect(joining());
+
+  private static final int COLUMNS = 1_000;
+  private static final String WIDE_STREAM =
+      "CREATE STREAM calls (caller TEXT"
+          + IntStream.range(1, COLUMNS).mapToObj(i -> ", c" + i + " TEXT").collect(joining())
+          + "); CREATE RULE many ON calls PARTITION BY caller WITHIN 10 MINUTES"
+          + " HAVING COUNT(*) >= 100000;";
+
+  @Test
+  void theSecondEventOfAQuietStreamTakesNoRoomForTheEventsOfABusyOne() {
+    WideSite site = new WideSite(TWO_STREAMS);
+    site.save(1, List.of(event(1, new Value.Text("1"))));
+    site.save(0, Collections.nCopies(200_000, event(1, new Value.Int(1))));
+    site.save(1, List.of(event(1, new Value.Text("2"))));
+    for (int beat = 0; beat < 50; beat++) {
+      site.harness.pass(500);
+    }
+
+    assertThat(site.harness.site.heldBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void indexesThatOutgrowTheirBudgetMoveToThePagesAndStillFindTheirEvents() {
+    WideSite unlimited = new WideSite(TWO_STREAMS);
+    WideSite limited = new WideSite(TWO_STREAMS);
+    limited.harness.site.limitIndexes(64 << 10);
+
+    for (WideSite site : List.of(unlimited, limited)) {
+      for (int beat = 0; beat < 10; beat++) {
+        site.save(
+            1,
+            IntStream.range(0, 1_000)
+                .mapToObj(i -> event(5_000, new Value.Text("" + i % 10)))
+                .toList());
+      }
+      site.harness.said.clear();
+      site.ask(new Request.Pull(WideSite.LANE, "7", 0, 0, 20_000, Level.NONE, 0));
+      assertThat(site.harness.said.stream().filter(Statement.Push.class::isInstance).count())
+          .isEqualTo(1_000);
+    }
+    assertThat(unlimited.bytesBesidePages()).isGreaterThan(400 << 10);
+    assertThat(limited.bytesBesidePages()).isLessThan(200 << 10);
+  }
+
+  @Test
+  void longKeysStayCountedWhileTheyAreSwept() {
+    Harness harness = new Harness();
+    harness.pass(1_000);
+    int keys = 0;
+    for (int beat = 0; beat < 300; beat++) {
+      for (int i = 0; i < 10; i++) {
+        String key = keys++ + "k".repeat(4_000);
+        harness.append(harness.entry(null, SiteTest.call(harness.nowMs, key, 0.2)));
+      }
+      harness.pass(500);
+      // Each key lies on the tape once, and in its history once more.
+      assertThat(harness.site.heldBytes()).isGreaterThan(2 * 4_000L * (keys - 10));
+    }
+  }
+
+  @Test
+  void aBatchThatBringsTooManyLongKeysMustBeSplit() {
+    WideSite site =
+        new WideSite(
+            "CREATE STREAM s (t TEXT); CREATE RULE r ON s PARTITION BY t, t, t, t"
+                + " WITHIN 1 MINUTE HAVING COUNT(*) >= 1000;");
+    Batch batch =
+        site.batch(0, Collections.nCopies(3_000, event(1, new Value.Text("\1".repeat(1_000)))));
+
+    assertThat(AdmissionControl.partsNeeded(site.harness.site.estimate(batch, 3 << 20).load()))
+        .isGreaterThan(1);
+  }
+
+  @Test
+  void aBusyKeyOfAWideStreamIsNotReadAllAtOnce() {
+    WideSite site = busyWideSite();
+    site.harness.said.clear();
+
+    site.ask(new Request.Pull(WideSite.LANE, "0", 0, 0, 20_000, Level.NONE, 0));
+
+    // Only the answer for a giant key is spread over reports, a slice of work for each.
+    assertThat(site.harness.said.stream().filter(Statement.Push.class::isInstance).count())
+        .isLessThan(1_000);
+  }
+
+  @Test
+  void aPageOfAWideStreamEndsEarly() {
+    assertThat(busyWideSite().harness.site.read("calls", 0, 2_000).events()).hasSizeBetween(1, 500);
+  }
+
+  private static WideSite busyWideSite() {
+    WideSite site = new WideSite(WIDE_STREAM);
+    Value[] values = new Value[COLUMNS];
+    Arrays.fill(values, new Value.Text("0"));
+    List<Event> events = Collections.nCopies(1_500, event(5_000, values));
+    site.save(0, events);
+    for (int beat = 0; beat < 20; beat++) {
+      site.harness.pass(500);
+    }
+    return site;
+  }
+}
