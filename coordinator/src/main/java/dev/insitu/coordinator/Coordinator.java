@@ -3,6 +3,7 @@ package dev.insitu.coordinator;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.ingress.CatalogBootstrap;
+import dev.insitu.coordinator.ingress.CatalogSigner;
 import dev.insitu.coordinator.ingress.Checkpointer;
 import dev.insitu.coordinator.ingress.FilterPlanner;
 import dev.insitu.coordinator.ingress.GapTracker;
@@ -118,7 +119,8 @@ public final class Coordinator {
       Network network,
       AlertLogStateMachine alertLog,
       AlertProposer proposer,
-      Workers workers) {
+      Workers workers,
+      CatalogSigner signer) {
     this.node = node;
     this.topology = topology;
     this.network = network;
@@ -129,7 +131,7 @@ public final class Coordinator {
     liveness = new LivenessTracker(node, topology, network);
     siteList = topology.siteList();
     listing = new SiteListing(siteList, alertLog, proposer);
-    bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer);
+    bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer, signer);
     queryClient = new QueryClient(this::send);
     view = liveness.view();
     makeParts(topology);
@@ -304,6 +306,7 @@ public final class Coordinator {
     dispatcher.followCatalog();
     followView(nowMs);
     gateway.poll(nowMs);
+    receiver.leaveOutStalledSites(view.assignment());
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
     recovery.passOnProgress();

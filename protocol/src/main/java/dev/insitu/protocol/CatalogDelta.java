@@ -57,6 +57,11 @@ public final class CatalogDelta {
                             .toList()))
             .toList();
     return new Message.Catalog(
-        catalog.version(), catalog.changedMs(), catalog.streams(), lanes, catalog.wantedWindowMs());
+        catalog.version(),
+        catalog.changedMs(),
+        catalog.streams(),
+        lanes,
+        catalog.wantedWindowMs(),
+        catalog.signature());
   }
 }

@@ -88,6 +88,14 @@ public sealed interface Message {
               shards, greets, first, next, closedBeat, lateMinutes, catalog, answers, statements);
     }
 
+    /** What a site has closed up to some beat, it has also closed up to any earlier one. */
+    public Reports closingBy(long beat) {
+      return closedBeat <= beat
+          ? this
+          : new Reports(
+              shards, greeting, first, next, beat, lateMinutes, catalog, answers, statements);
+    }
+
     public Reports share(long some, List<Statement> theirs) {
       return new Reports(
           some, greeting, first, next, closedBeat, lateMinutes, catalog, answers, theirs);
@@ -104,6 +112,10 @@ public sealed interface Message {
   record Restatements(
       long next, long closedBeat, long catalog, Scan.Page page, List<Statement> statements)
       implements Message {
+    public Restatements closingBy(long beat) {
+      return closedBeat <= beat ? this : new Restatements(next, beat, catalog, page, statements);
+    }
+
     public Restatements share(long some, List<Statement> theirs) {
       return new Restatements(next, closedBeat, catalog, page.forShards(some), theirs);
     }
@@ -246,15 +258,35 @@ public sealed interface Message {
    * @param changedMs when an operator last changed a stream or a rule
    * @param wantedWindowMs the longest window of the rules that were refused for want of events, or
    *     0. Sites keep the events for it, so that the rule can be put again later.
+   * @param signature by the coordinator that sent it to a site, which only keeps it. It is empty
+   *     among coordinators.
    */
   record Catalog(
-      long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes, long wantedWindowMs)
+      long version,
+      long changedMs,
+      List<Schema> streams,
+      List<LaneSpec> lanes,
+      long wantedWindowMs,
+      String signature)
       implements Message {
     /** What a node has until the cluster is founded. */
     public static final Catalog NONE = new Catalog(0, Time.MIN_TIME, List.of(), List.of());
 
     public Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes) {
       this(version, changedMs, streams, lanes, 0);
+    }
+
+    public Catalog(
+        long version,
+        long changedMs,
+        List<Schema> streams,
+        List<LaneSpec> lanes,
+        long wantedWindowMs) {
+      this(version, changedMs, streams, lanes, wantedWindowMs, "");
+    }
+
+    public Catalog signed(String other) {
+      return new Catalog(version, changedMs, streams, lanes, wantedWindowMs, other);
     }
   }
 
@@ -270,6 +302,11 @@ public sealed interface Message {
    * Asks a site to send its catalog back, because the coordinators' log doesn't know its version.
    */
   record CatalogRequest() implements Message {}
+
+  /**
+   * Asks any member of a site for its {@link Incarnation}, because one of them has named another.
+   */
+  record IncarnationRequest() implements Message {}
 
   /**
    * To every member of a site: a coordinator is behind or short of memory, so admit fewer events

@@ -341,11 +341,17 @@ public final class Site {
     } else if (content instanceof Message.Incarnation known) {
       registered = known;
     }
-    if (!leading || state == null || state.isResuming()) {
+    if (state == null || state.isResuming()) {
       return;
     }
     Feeds.Path path =
         new Feeds.Path(message instanceof Message.Relay relay ? relay.from() : from, from);
+    if (content instanceof Message.IncarnationRequest) {
+      feeds.send(path, state.incarnation());
+    }
+    if (!leading) {
+      return;
+    }
     if (content instanceof Message.Subscribe subscription) {
       if (subscription.action() == Message.Subscribe.Action.TRY) {
         feeds.send(path, state.incarnation());

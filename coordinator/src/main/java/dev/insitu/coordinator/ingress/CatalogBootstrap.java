@@ -2,6 +2,7 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A site's version may be unknown here only because this coordinator lags behind the log. No
  * timer has to tell the two cases apart. The site's catalog goes through the log, and by its turn
- * there every version that was not lost has been applied.
+ * there every version that was not lost has been applied. Only a catalog that a coordinator has
+ * signed is taken back, so an unknown version proves a loss.
  */
 public final class CatalogBootstrap {
   private final String node;
@@ -29,7 +31,13 @@ public final class CatalogBootstrap {
   private final Plan plan;
   private final AlertLogStateMachine alertLog;
   private final AlertProposer proposer;
+  private final CatalogSigner signer;
   private final Map<Long, AlertProposer.Ticket> recoveries = new HashMap<>();
+
+  /** By member, when it last sent a forgery. Checking a signature takes milliseconds. */
+  private final Map<String, Long> forgedMs = new HashMap<>();
+
+  private Message.Catalog signed = Message.Catalog.NONE;
   private AlertProposer.@Nullable Ticket vote;
 
   public CatalogBootstrap(
@@ -39,6 +47,18 @@ public final class CatalogBootstrap {
       Plan plan,
       AlertLogStateMachine alertLog,
       AlertProposer proposer) {
+    this(node, topology, file, plan, alertLog, proposer, CatalogSigner.NONE);
+  }
+
+  public CatalogBootstrap(
+      String node,
+      Topology topology,
+      Script file,
+      Plan plan,
+      AlertLogStateMachine alertLog,
+      AlertProposer proposer,
+      CatalogSigner signer) {
+    this.signer = signer;
     this.node = node;
     this.topology = topology;
     this.file = file;
@@ -61,17 +81,37 @@ public final class CatalogBootstrap {
     }
   }
 
+  /** The log's catalog as sites are to get it. */
+  Message.Catalog signedCatalog() {
+    Message.Catalog latest = alertLog.catalog();
+    signed = latest.version() == signed.version() ? signed : signer.sign(latest);
+    return signed;
+  }
+
   /** Takes a site's answer to a {@link Message.CatalogRequest}. */
-  void receive(String site, Message.Catalog catalog, long nowMs) {
+  void receive(String site, String member, Message.Catalog catalog, long nowMs) {
     recoveries.values().removeIf(ticket -> ticket.isDone());
     if (alertLog.isFounded()
-        && alertLog.ruleSet().readableSince(catalog.version()) == Long.MAX_VALUE) {
+        && alertLog.ruleSet().readableSince(catalog.version()) == Long.MAX_VALUE
+        && !recoveries.containsKey(catalog.version())
+        && isGenuine(member, catalog, nowMs)) {
       // An alert that was raised after the site was last settled may end up to an hour earlier.
       long lostFromMs =
           Math.max(0, topology.timeOf(alertLog.settledBeat(site)) - Time.EVALUATED_MS);
-      recoveries.computeIfAbsent(
-          catalog.version(),
-          version -> proposer.propose(new Command.Recover(catalog, lostFromMs, nowMs)));
+      recoveries.put(
+          catalog.version(), proposer.propose(new Command.Recover(catalog, lostFromMs, nowMs)));
     }
+  }
+
+  private boolean isGenuine(String member, Message.Catalog catalog, long nowMs) {
+    if (Math.abs(nowMs - forgedMs.getOrDefault(member, Time.MIN_TIME))
+        < Timeouts.ALERT_DEADLINE_MS) {
+      return false;
+    }
+    boolean genuine = signer.isGenuine(catalog);
+    if (!genuine) {
+      forgedMs.put(member, nowMs);
+    }
+    return genuine;
   }
 }

@@ -1,16 +1,19 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Restatements;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +41,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
   /** The streams with early messages, so that an idle poll looks at no others. */
   private final Set<SiteStream> busy = new LinkedHashSet<>();
 
+  private final StalledSites stalled = new StalledSites();
+
   private long nowMs;
+  private long judgedBeat;
 
   public ReportReceiver(
       Topology topology,
@@ -71,6 +77,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   @Override
   public void receive(SiteId site, Message share) {
     SiteStream stream = streams.of(site);
+    stream.sharedMs = nowMs;
     // A deposed leader may have named a lost catalog, which the site can no longer hand over.
     stream.early.removeIf(
         waiting ->
@@ -105,6 +112,21 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (!busy.isEmpty()) {
       List.copyOf(busy).forEach(this::drain);
       busy.removeIf(stream -> stream.early.isEmpty());
+    }
+  }
+
+  /** Such a site is taken back as one that was unreachable is: when it has caught up. */
+  public void leaveOutStalledSites(Assignment assignment) {
+    long beat = topology.beatOf(nowMs);
+    if (dispatcher.owned() == Shards.NONE) {
+      stalled.clear();
+    } else if (beat != judgedBeat) {
+      judgedBeat = beat;
+      for (SiteStream stream : stalled.find(streams.all(), assignment, beat, nowMs)) {
+        stream.backSinceMs = nowMs;
+        streams.setHeard(stream, false, nowMs);
+        dispatcher.onChanged();
+      }
     }
   }
 
@@ -166,12 +188,24 @@ public final class ReportReceiver implements SiteGateway.Owner {
         return;
       }
       stream.early.remove();
-      if (next instanceof Reports reports) {
+      // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
+      if (next instanceof Reports reports && areSound(stream, reports.statements())) {
         take(stream, reports);
-      } else if (next instanceof Restatements restated) {
+      } else if (next instanceof Restatements restated && areSound(stream, restated.statements())) {
         take(stream, restated);
       }
     }
+  }
+
+  private boolean areSound(SiteStream stream, List<Statement> statements) {
+    long lastBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
+    for (Statement statement : statements) {
+      Lane lane = dispatcher.lane(statement.lane());
+      if (lane != null && !StatementCheck.isSound(statement, lane, stream.site.name(), lastBeat)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void take(SiteStream stream, Reports reports) {

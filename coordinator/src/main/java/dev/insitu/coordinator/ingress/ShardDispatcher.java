@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands statements to the shards that this coordinator owns. It gathers them until the reports of a
@@ -280,6 +281,12 @@ public final class ShardDispatcher {
     changed &= owned & ~due;
     withUnrevised &= ~(due & moved);
     moved &= ~due;
+  }
+
+  /** Null if the lane has ended. */
+  @Nullable Lane lane(int id) {
+    LaneEntry entry = lanes.get(id);
+    return entry == null ? null : entry.lane;
   }
 
   boolean canRead(long siteCatalog) {

@@ -11,6 +11,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,9 +134,11 @@ public final class SiteGateway {
       subscription.onHello(member, via);
     } else if (message instanceof Message.Incarnation incarnation) {
       incarnations.receive(site.name(), member, incarnation).ifPresent(subscription::sendToAll);
-    } else if (!incarnations.admits(site.name(), member, nowMs)) {
+      admits(subscription, member, via, nowMs);
+    } else if (!admits(subscription, member, via, nowMs)) {
       return;
-    } else if (message instanceof Message.Reports reports) {
+    } else if (message instanceof Message.Reports claimed && isBeat(claimed.closedBeat())) {
+      Message.Reports reports = claimed.closingBy(lastCredibleBeat(nowMs));
       long sinceBeatMs = nowMs - topology.timeOf(reports.closedBeat());
       Message.Reports next =
           subscription.receive(
@@ -148,11 +151,34 @@ public final class SiteGateway {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
     } else if (message instanceof Message.Catalog catalog) {
       subscription.onCatalog(clock.awakeMs());
-      bootstrap.receive(site.name(), catalog, nowMs);
-    } else if (message instanceof Message.Restatements restated
-        && subscription.onRestatements(member, via, restated, clock.awakeMs())) {
+      bootstrap.receive(site.name(), member, catalog, nowMs);
+    } else if (message instanceof Message.Restatements claimed
+        && isBeat(claimed.closedBeat())
+        && subscription.onRestatements(member, via, claimed, clock.awakeMs())) {
+      Message.Restatements restated = claimed.closingBy(lastCredibleBeat(nowMs));
       deal(site, member, restated.page().shards(), restated.statements(), restated::share);
     }
+  }
+
+  private boolean admits(SiteSubscription subscription, String member, String via, long nowMs) {
+    return incarnations.admits(
+        topology.sites().get(subscription.position),
+        member,
+        () -> subscription.sendToAll(via, new Message.IncarnationRequest()),
+        nowMs);
+  }
+
+  /** Whether its time can be worked out without an overflow. */
+  private boolean isBeat(long beat) {
+    return beat > Time.MIN_TIME / topology.beatMs();
+  }
+
+  /**
+   * A report may claim to close any beat. If a future one were believed, the true reports would
+   * look stale until then.
+   */
+  private long lastCredibleBeat(long nowMs) {
+    return topology.beatOf(nowMs) + 1;
   }
 
   /** Takes what an owner in this location has for a site. */
@@ -272,7 +298,7 @@ public final class SiteGateway {
   }
 
   private void checkCatalog(SiteSubscription subscription, long version, long nowMs) {
-    Message.Catalog latest = alertLog.catalog();
+    Message.Catalog latest = bootstrap.signedCatalog();
     catalogs.remember(latest);
     if (alertLog.ruleSet().readableSince(version) == Long.MAX_VALUE) {
       subscription.sendAboutCatalog(new Message.CatalogRequest(), clock.awakeMs());

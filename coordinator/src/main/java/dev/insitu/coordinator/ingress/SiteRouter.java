@@ -143,7 +143,8 @@ public final class SiteRouter {
       }
     } else if (origin == null && target != null && near) {
       gateway.toSite(target, relay.message());
-    } else if ((origin == null) != (target == null)) {
+    } else if ((origin == null) != (target == null) && !isNeighbour.test(relay.to())) {
+      // A teammate would take it for its share of what a gateway has checked.
       network.send(relay.to(), relay);
     }
   }

@@ -36,6 +36,9 @@ final class SiteStream {
   /** The least time that the site has taken to begin an answer to a scan, by its present path. */
   long leastRoundTripMs = Long.MAX_VALUE;
 
+  /** When its gateway last passed on a message, whatever that was worth. */
+  long sharedMs = Time.MIN_TIME;
+
   int reconnections;
   long reconnectedMs = Time.MIN_TIME;
   long busyMs = Time.MIN_TIME;

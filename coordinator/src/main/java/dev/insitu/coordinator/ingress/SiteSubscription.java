@@ -245,7 +245,11 @@ final class SiteSubscription {
   }
 
   void sendToAll(Message message) {
-    members.forEach(member -> send(path, member, message));
+    sendToAll(path, message);
+  }
+
+  void sendToAll(String via, Message message) {
+    members.forEach(member -> send(via, member, message));
   }
 
   /** Sends a message about the catalog, unless the last one may still be queued or answered. */

@@ -158,6 +158,7 @@ final class CoordinatorMachine extends Machine implements Workers {
         this,
         new AlertLogStateMachine(world.topology, new InMemoryStore()),
         proposer,
-        this);
+        this,
+        world.signer);
   }
 }

@@ -40,6 +40,7 @@ final class World {
   final Map<String, List<SiteMachine>> sites = new LinkedHashMap<>();
   final List<CoordinatorMachine> coordinators = new ArrayList<>();
   final ModelLog alertLog;
+  final ModelSigner signer = new ModelSigner();
 
   /** The sites whose members all follow the log. If none will fail, one is enough, and faster. */
   final Predicate<String> replays;

@@ -29,6 +29,7 @@ import dev.insitu.node.console.OverviewCollector;
 import dev.insitu.node.health.HealthCollector;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
+import dev.insitu.node.link.CertifiedCatalogs;
 import dev.insitu.node.replication.ReplicatedLog;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
@@ -91,7 +92,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private volatile boolean ready;
   private volatile boolean filesDisagree;
 
-  public CoordinatorNode(Chassis chassis) {
+  public CoordinatorNode(Chassis chassis) throws IOException {
     this.chassis = chassis;
     logService = new AlertLogService(chassis);
     workers =
@@ -142,7 +143,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
   }
 
-  private Coordinator newCoordinator() {
+  private Coordinator newCoordinator() throws IOException {
     NodeConfig config = chassis.config();
     return new Coordinator(
         config.name(),
@@ -153,7 +154,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         chassis.links(),
         logService.state(),
         logService.proposer(),
-        workers);
+        workers,
+        new CertifiedCatalogs(config.tls(), chassis::topology));
   }
 
   /** The alert log, for a question about rules. */

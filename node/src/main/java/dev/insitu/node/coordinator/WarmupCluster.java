@@ -6,6 +6,7 @@ import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.ingress.CatalogSigner;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.Workers;
@@ -99,7 +100,8 @@ final class WarmupCluster implements Workers {
         new Links(COORDINATOR),
         alertLog,
         proposer,
-        this);
+        this,
+        CatalogSigner.NONE);
   }
 
   /** It takes some seconds, which a node that restarts must not lose. Once a process is enough. */

@@ -83,7 +83,10 @@ public final class LinkSecurity {
 
   /** The common name in the verified certificate at the other end. */
   public static String peerName(SslHandler handler) throws SSLPeerUnverifiedException {
-    var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+    return nameIn((X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
+  }
+
+  static String nameIn(X509Certificate certificate) throws SSLPeerUnverifiedException {
     for (String part : certificate.getSubjectX500Principal().getName().split("(?<!\\\\),")) {
       if (part.startsWith("CN=")) {
         return part.substring("CN=".length());
@@ -95,7 +98,7 @@ public final class LinkSecurity {
   /**
    * Netty would read the file with Bouncy Castle, which takes over two seconds of a core to load.
    */
-  private static PrivateKey readKey(Path file) throws IOException, GeneralSecurityException {
+  static PrivateKey readKey(Path file) throws IOException, GeneralSecurityException {
     String pem = Files.readString(file, StandardCharsets.ISO_8859_1);
     String body = pem.replaceFirst("(?s).*-----BEGIN PRIVATE KEY-----(.*?)-----END.*", "$1");
     var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body));
@@ -109,7 +112,7 @@ public final class LinkSecurity {
     throw new InvalidKeySpecException("it is no EC or RSA key in PKCS #8 form");
   }
 
-  private static X509Certificate[] readCertificates(Path file)
+  static X509Certificate[] readCertificates(Path file)
       throws IOException, GeneralSecurityException {
     try (InputStream pem = Files.newInputStream(file)) {
       return CertificateFactory.getInstance("X.509")

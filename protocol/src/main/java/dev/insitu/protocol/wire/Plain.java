@@ -163,6 +163,7 @@ public final class Plain {
     writeStreams(out, catalog.streams());
     out.writeList(catalog.lanes(), lane -> writeLane(out, lane));
     out.writeVarLong(catalog.wantedWindowMs());
+    out.writeString(catalog.signature());
   }
 
   public static Message.Catalog readCatalog(ByteReader in) {
@@ -171,7 +172,8 @@ public final class Plain {
         in.readSignedLong(),
         readStreams(in),
         in.readList(() -> readLane(in)),
-        in.readVarLong());
+        in.readVarLong(),
+        in.readString());
   }
 
   static void writeStreams(ByteWriter out, List<Schema> streams) {

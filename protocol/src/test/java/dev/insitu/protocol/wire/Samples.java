@@ -101,7 +101,7 @@ final class Samples {
               : flag()
                   ? new Message.Backpressure(250)
                   : flag()
-                      ? new Message.Probe()
+                      ? flag() ? new Message.Probe() : new Message.IncarnationRequest()
                       : new Message.ProbeAck(oneOf(Message.ProbeAck.State.values()));
       case 1 ->
           flag()
@@ -188,7 +188,8 @@ final class Samples {
         time(),
         few(this::stream),
         few(() -> new LaneSpec(lane(), oneOf(Plan.values()), few(member))),
-        Math.abs((long) integer()));
+        Math.abs((long) integer()),
+        text());
   }
 
   private Schema stream() {

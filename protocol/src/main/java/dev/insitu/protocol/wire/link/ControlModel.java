@@ -128,7 +128,8 @@ final class ControlModel {
         counts.list(
             0, given.streams(), BLANK_STREAM, stream -> Plain.parseStream(text(stream.text()))),
         counts.list(0, given.lanes(), BLANK_LANE, this::lane),
-        number(Field.WANTED_WINDOW, given.wantedWindowMs()));
+        number(Field.WANTED_WINDOW, given.wantedWindowMs()),
+        text(given.signature()));
   }
 
   CatalogConfirmation code(CatalogConfirmation given) {

@@ -35,6 +35,7 @@ final class MessageModel {
           new Message.CatalogConfirmation(0, 0),
           new Message.CatalogRequest(),
           new Message.Incarnation(0, 0),
+          new Message.IncarnationRequest(),
           BLANK,
           new Message.Relay("", "", BLANK),
           new Message.KeyQuery(0, "", ""),
@@ -147,6 +148,7 @@ final class MessageModel {
       return new Message.Backpressure((int) rates.get().code(0, pressure.leastRate()));
     } else if (given instanceof Message.Hello
         || given instanceof Message.Probe
+        || given instanceof Message.IncarnationRequest
         || given instanceof Message.CatalogRequest) {
       return given;
     }

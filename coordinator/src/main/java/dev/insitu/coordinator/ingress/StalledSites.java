@@ -1,0 +1,56 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.coordinator.liveness.Timeouts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the sites that are alive but hold the watermark back: their reports close no beat, can't be
+ * read, or leave a scan unanswered. No probe shows that, so an owner judges them by their progress.
+ *
+ * <p>A slow coordinator is never a reason to leave a site out. So a site counts as stalled only for
+ * as long as another that comes by the same gateway keeps up. If it is its gateway's only site, any
+ * other will do, provided that its own messages do get through.
+ */
+final class StalledSites {
+  /** Longer than it takes to replace a leader, a gateway or a path, or to give up a silent site. */
+  static final long STALL_MS = 5 * Timeouts.ALERT_DEADLINE_MS / 2;
+
+  private final Map<SiteStream, Long> stalledSinceMs = new HashMap<>();
+
+  /** Call it once in each beat, with the streams in the order of the topology. */
+  List<SiteStream> find(List<SiteStream> streams, Assignment assignment, long beat, long nowMs) {
+    Map<String, List<SiteStream>> byGateway = new HashMap<>();
+    for (int position = 0; position < streams.size(); position++) {
+      byGateway
+          .computeIfAbsent(assignment.gatewayOf(position), unused -> new ArrayList<>())
+          .add(streams.get(position));
+    }
+    List<SiteStream> stalled = new ArrayList<>(0);
+    for (int position = 0; position < streams.size(); position++) {
+      SiteStream stream = streams.get(position);
+      List<SiteStream> beside = byGateway.getOrDefault(assignment.gatewayOf(position), List.of());
+      boolean arrives = nowMs - stream.sharedMs <= Timeouts.ALERT_DEADLINE_MS;
+      List<SiteStream> witnesses = beside.size() == 1 && arrives ? streams : beside;
+      if (!stream.heard
+          || keepsUp(stream, beat)
+          || witnesses.stream().noneMatch(other -> keepsUp(other, beat))) {
+        stalledSinceMs.remove(stream);
+      } else if (nowMs - stalledSinceMs.computeIfAbsent(stream, unused -> nowMs) >= STALL_MS) {
+        stalled.add(stream);
+      }
+    }
+    return stalled;
+  }
+
+  void clear() {
+    stalledSinceMs.clear();
+  }
+
+  private static boolean keepsUp(SiteStream stream, long beat) {
+    return stream.isComplete() && stream.isCurrent(beat);
+  }
+}

@@ -1,0 +1,260 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.LaneSpec;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.RuleWatermark;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Value;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A follower of s0 says whatever it likes. That may harm only its own site, and only meanwhile. */
+class StolenMemberTest {
+  private static final long FAR_REPORT = 1L << 50;
+  private static final long YEAR_MS = 365 * 86_400_000L;
+
+  private Stage stage = new Stage(Stage.RULES);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void aCatalogThatNoCoordinatorMadeChangesNoRule(int filter) {
+    stage.pass(2_000);
+    Message.Catalog before = catalog();
+    String rule = "CREATE RULE z ON calls WITHIN 1 MINUTES HAVING COUNT(*) >= 5;";
+    LaneSpec.Member member = new LaneSpec.Member(0, rule, 1, filter, 0, Time.MAX_TIME, false);
+    List<LaneSpec> lanes = List.of(new LaneSpec(50, Plan.ADAPTIVE, List.of(member)));
+
+    // The report makes the gateway ask for the catalog.
+    forge(new Message.Reports(Shards.ALL, true, 1, 2, beat() + 2, 0, 12345, false, List.of()));
+    stage.pass(300);
+    forge(new Message.Catalog(12345, nowMs(), before.streams(), lanes));
+    stage.pass(5_000);
+
+    assertThat(catalog()).isEqualTo(before);
+    assertThat(stage.gaps()).isEmpty();
+    assertOwnSiteWorks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, YEAR_MS})
+  void aLossThatOnlyOneMemberClaimsIsNotAccepted(long aheadMs) {
+    stage.pass(2_000);
+    Message.Catalog before = catalog();
+    repeat(
+        40,
+        turn -> {
+          forge(new Message.Incarnation(nowMs() + aheadMs, nowMs()));
+          forge(new Message.Announcement(0));
+        });
+    stage.restartCoordinators();
+    stage.pass(10_000);
+
+    assertThat(catalog()).isEqualTo(before);
+    assertThat(stage.gaps()).isEmpty();
+    assertOwnSiteWorks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aReportThatClosesAFutureBeatDoesNotSilenceTheSite(int teamSize) {
+    stage = new Stage(Stage.RULES, teamSize);
+    stage.pass(2_000);
+    forge(reports(true, FAR_REPORT, beat() + YEAR_MS / 500));
+    stage.pass(5_000);
+
+    assertOwnSiteWorks();
+  }
+
+  /** An owner takes what a teammate relays for the share that a gateway has checked. */
+  @Test
+  void aReportCannotGoAroundTheGatewayByWayOfATeammate() {
+    stage = new Stage(Stage.RULES, 2);
+    stage.pass(2_000);
+    Message reports = reports(true, FAR_REPORT, beat() + YEAR_MS / 500);
+    for (CoordinatorMachine owner : stage.world.coordinators) {
+      forge(new Message.Relay(stolen().name, owner.name, reports));
+    }
+    stage.pass(5_000);
+
+    assertOwnSiteWorks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reportsThatNeverCloseABeatHoldUpNoOtherSite(int teamSize) {
+    stage = new Stage(Stage.RULES, teamSize);
+    stage.pass(2_000);
+    long stuck = beat() + 4;
+    assertOthersGoOnDuring(
+        turn -> {
+          forge(reports(turn == 0, FAR_REPORT + turn, stuck));
+          forge(new Message.Announcement(1_000_000));
+        });
+  }
+
+  @Test
+  void reportsThatKeepJumpingHoldUpNoOtherSite() {
+    stage.pass(2_000);
+    assertOthersGoOnDuring(turn -> forge(reports(true, FAR_REPORT + 10 * turn, beat() + 1)));
+  }
+
+  @Test
+  void reportsUnderAnUnknownCatalogHoldUpNoOtherSite() {
+    stage.pass(2_000);
+    assertOthersGoOnDuring(
+        turn -> {
+          long first = FAR_REPORT + turn;
+          forge(
+              new Message.Reports(
+                  Shards.ALL, turn == 0, first, first + 1, beat() + 2, 0, 99, true, List.of()));
+        });
+  }
+
+  /** Its leader answers every probe, so no location finds the site silent. */
+  @Test
+  void aSiteThatAnswersProbesButReportsNothingHoldsUpNoOtherSite() {
+    stage.pass(2_000);
+    Message stop = new Message.Subscribe(Message.Subscribe.Action.STOP, 0, 0);
+    stage.world.sites.get("s0").forEach(member -> stage.active().send(member.name, stop));
+    stage.world.fabric.lose(
+        (to, message) ->
+            to.startsWith("s0")
+                && (message instanceof Message.Subscribe || message instanceof Message.Relay));
+    assertOthersGoOnDuring(turn -> {});
+  }
+
+  @Test
+  @ExpectedToFail("One member's word is enough to hold a rule's watermark back at all sites")
+  void aFalseClaimThatARuleLagsHoldsUpNoOtherSite() {
+    stage.pass(2_000);
+    Statement lag = new Statement.Allowance(lane(), 0, Steps.NONE, new RuleWatermark(beat(), 1, 0));
+    long[] next = {0};
+    stage.world.fabric.lose(
+        (to, message) -> {
+          if (to.startsWith("s0") && message instanceof Message.Subscribe subscribe) {
+            next[0] = Math.max(next[0], subscribe.next());
+          }
+          return to.startsWith("s0");
+        });
+    // It learns the site's place from the gateway's subscriptions, and goes on from there.
+    Message stop = new Message.Subscribe(Message.Subscribe.Action.STOP, 0, 0);
+    stage.world.sites.get("s0").forEach(member -> member.receive(stage.active().name, stop));
+    stage.pass(1_500);
+    assertOthersGoOnDuring(turn -> forge(reports(turn == 0, next[0]++, beat(), lag)));
+  }
+
+  static Stream<List<Value>> unfitValues() {
+    Value.Outcome half = new Value.Outcome(new Value.Int(1), 0.5);
+    return Stream.of(
+        List.of(),
+        List.of(Value.ABSENT, new Value.Text("premium")),
+        List.of(Value.ABSENT, new Value.Chance(7)),
+        List.of(Value.ABSENT, new Value.Chance(Double.NaN)),
+        List.of(Value.ABSENT, new Value.Choice(List.of(half, half))),
+        List.of(Value.ABSENT, new Value.Chance(1), new Value.Int(1)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("unfitValues")
+  void aPushThatDoesNotFitItsStreamIsNeverEvaluated(List<Value> values) {
+    stage.pass(2_000);
+    Statement push = new Statement.Push(lane(), "+9", nowMs(), beat(), 1, values);
+    forge(reports(true, FAR_REPORT, beat() + 2, push, push));
+    stage.pass(8_000);
+
+    assertThat(stage.alerts()).isEmpty();
+    assertOwnSiteWorks();
+  }
+
+  /** Matches that lie wholly at the other sites are on time once s0 has been found to stall. */
+  private void assertOthersGoOnDuring(LongConsumer attack) {
+    repeat(
+        240,
+        turn -> {
+          attack.accept(turn);
+          if (turn == 200) {
+            match("s1", "s2", "+2");
+          }
+        });
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+2");
+    stage.world.fabric.lose((to, message) -> false);
+    // An announcement buys up to 8 s of silence.
+    stage.pass(10_000);
+    assertOwnSiteWorks();
+  }
+
+  private void assertOwnSiteWorks() {
+    match("s0", "s1", "+1");
+    stage.pass(2_000);
+    assertThat(stage.alerts())
+        .filteredOn(alert -> alert.key().equals("+1"))
+        .singleElement()
+        .satisfies(alert -> assertThat(alert.unheard()).isEmpty());
+  }
+
+  private void match(String one, String other, String key) {
+    long timeMs = nowMs();
+    stage.save(one, List.of(key), 0.9, timeMs);
+    stage.save(other, List.of(key), 0.9, timeMs);
+  }
+
+  private void repeat(int turns, LongConsumer action) {
+    for (int turn = 0; turn < turns; turn++) {
+      action.accept(turn);
+      stage.pass(50);
+    }
+  }
+
+  private Message reports(boolean greeting, long first, long closedBeat, Statement... statements) {
+    return new Message.Reports(
+        Shards.ALL,
+        greeting,
+        first,
+        first + 1,
+        closedBeat,
+        0,
+        catalog().version(),
+        true,
+        List.of(statements));
+  }
+
+  private void forge(Message message) {
+    stage.world.coordinators.forEach(coordinator -> stolen().send(coordinator.name, message));
+  }
+
+  private SiteMachine stolen() {
+    return stage.world.sites.get("s0").stream()
+        .filter(it -> it.site().probeAck(nowMs()).state() == Message.ProbeAck.State.FOLLOWING)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Message.Catalog catalog() {
+    return stage.active().coordinator().alertLog().catalog();
+  }
+
+  private int lane() {
+    return catalog().lanes().get(0).id();
+  }
+
+  private long nowMs() {
+    return stage.world.sites.get("s1").get(0).nowMs();
+  }
+
+  private long beat() {
+    return stage.world.topology.beatOf(nowMs());
+  }
+}

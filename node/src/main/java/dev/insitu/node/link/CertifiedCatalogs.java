@@ -1,0 +1,112 @@
+package dev.insitu.node.link;
+
+import dev.insitu.coordinator.ingress.CatalogSigner;
+import dev.insitu.node.config.TlsFiles;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.Plain;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Signs catalogs with the key that a coordinator has for its links. A signature comes with the
+ * signer's certificate, so it can be checked after that machine has been replaced, and whatever the
+ * date is by then.
+ */
+public final class CertifiedCatalogs implements CatalogSigner {
+  /** Keeps a signature of a catalog from passing for one of anything else. */
+  private static final String PURPOSE = "Insitu catalog";
+
+  private final PrivateKey key;
+  private final X509Certificate certificate;
+  private final List<X509Certificate> authorities;
+  private final Supplier<Topology> topology;
+
+  public CertifiedCatalogs(TlsFiles files, Supplier<Topology> topology) throws IOException {
+    this.topology = topology;
+    try {
+      key = LinkSecurity.readKey(files.key());
+      certificate = LinkSecurity.readCertificates(files.certificate())[0];
+      authorities = List.of(LinkSecurity.readCertificates(files.authority()));
+    } catch (GeneralSecurityException unusable) {
+      throw new IOException("can't sign with the key " + files.key(), unusable);
+    }
+  }
+
+  @Override
+  public Message.Catalog sign(Message.Catalog catalog) {
+    try {
+      Signature signature = Signature.getInstance(algorithmFor(certificate));
+      signature.initSign(key);
+      signature.update(contentOf(catalog));
+      Base64.Encoder base64 = Base64.getEncoder();
+      return catalog.signed(
+          base64.encodeToString(certificate.getEncoded())
+              + " "
+              + base64.encodeToString(signature.sign()));
+    } catch (GeneralSecurityException unsupported) {
+      throw new IllegalStateException("this Java can't sign with the node's key", unsupported);
+    }
+  }
+
+  @Override
+  public boolean isGenuine(Message.Catalog catalog) {
+    String[] parts = catalog.signature().split(" ", 3);
+    if (parts.length != 2) {
+      return false;
+    }
+    try {
+      Base64.Decoder base64 = Base64.getDecoder();
+      X509Certificate signer =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(base64.decode(parts[0])));
+      if (authorities.stream().noneMatch(authority -> hasIssued(authority, signer))
+          || !isCoordinator(LinkSecurity.nameIn(signer))) {
+        return false;
+      }
+      Signature signature = Signature.getInstance(algorithmFor(signer));
+      signature.initVerify(signer.getPublicKey());
+      signature.update(contentOf(catalog));
+      return signature.verify(base64.decode(parts[1]));
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException forged) {
+      return false;
+    }
+  }
+
+  /** The signer may have been removed since. No site's member is ever given such a name. */
+  private boolean isCoordinator(String name) {
+    Topology now = topology.get();
+    return now.coordinators().contains(name)
+        || name.matches("c[0-9]+") && Topology.indexOf(now.sites(), name) < 0;
+  }
+
+  private static boolean hasIssued(X509Certificate authority, X509Certificate issued) {
+    try {
+      issued.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException foreign) {
+      return false;
+    }
+  }
+
+  private static String algorithmFor(X509Certificate signer) {
+    return signer.getPublicKey().getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA";
+  }
+
+  private static byte[] contentOf(Message.Catalog catalog) {
+    ByteWriter content = new ByteWriter();
+    content.writeString(PURPOSE);
+    Plain.writeCatalog(content, catalog.signed(""));
+    return content.toByteArray();
+  }
+}
