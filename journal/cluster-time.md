@@ -1,5 +1,7 @@
 # Cluster time through restarts
 
+Later changes: [a guess no longer moves a site's log](fast-wall-clock.md), and [one member no longer moves the time](false-time-from-a-member.md).
+
 ## The problem
 
 Cluster time lived only in running processes. [The independent check](independent-check.md) showed twice

@@ -61,7 +61,7 @@ The clock is read when a request's head is decoded, before its body. The HTTP th
 request can neither found an estimate nor challenge one. It is still saved if it agrees with the
 estimate or the estimate is fresh, so a collector's pause refuses nothing that a busy sender sends.
 
-Estimates are not replicated. A member that sees a source for the first time takes that request's
+Estimates are not replicated, but [the last shift is](misdated-events.md). A member of a site that has not seen a source takes that request's
 sample, and a later, faster request corrects it.
 
 ## Order

@@ -108,6 +108,7 @@ public final class Coordinator {
   private LongConsumer alertLatencies = latencyMs -> {};
   private long round;
   private boolean ready;
+  private boolean timeConfirmed = true;
 
   /** The rules and the plan count only if the log has none yet. */
   public Coordinator(
@@ -299,6 +300,13 @@ public final class Coordinator {
 
   // Time.
 
+  /**
+   * While the time is a mere proposal that may yet be taken back, it settles and expires nothing.
+   */
+  public void setTimeConfirmed(boolean confirmed) {
+    timeConfirmed = confirmed;
+  }
+
   /** Lets cluster time pass. Call it every few milliseconds. */
   public void poll(long nowMs) {
     followSites(nowMs);
@@ -409,7 +417,7 @@ public final class Coordinator {
     Assignment assignment = view.assignment();
     boolean lead =
         assignment.active() && assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
-    supervisor.poll(lead, nowMs);
+    supervisor.poll(lead && timeConfirmed, nowMs);
     if (!assignment.active()) {
       return;
     }
@@ -417,7 +425,9 @@ public final class Coordinator {
     Shards.forEach(dispatcher.owned(), shard -> dispatcher.shard(shard).tick());
     checkpointer.poll(nowMs);
 
-    gaps.poll(lead && alertLog.isFounded(), dispatcher, nowMs);
+    if (timeConfirmed) {
+      gaps.poll(lead && alertLog.isFounded(), dispatcher, nowMs);
+    }
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =
         alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));

@@ -15,9 +15,18 @@ public record ClockMemory(long clusterMs, String boot, long bootMs, long wallMs)
         || Math.abs(later.wallMs - wallMs - passedMs) > 2 * Time.CLOCK_NOISE_MS;
   }
 
+  /** What cluster time has surely reached, whatever the wall clock says. */
+  long provenMs(Moment now) {
+    return clusterMs + (isOfThisBoot(now) ? now.bootMs() - bootMs : 0);
+  }
+
+  private boolean isOfThisBoot(Moment now) {
+    return !boot.isEmpty() && boot.equals(now.boot()) && now.bootMs() >= bootMs;
+  }
+
   ClockOffsetEstimate recall(Moment now) {
     long ranMs = now.bootMs() - bootMs;
-    if (!boot.isEmpty() && boot.equals(now.boot()) && ranMs >= 0) {
+    if (isOfThisBoot(now)) {
       // An older memory may have drifted too far, or be from an old copy of the disk.
       return recollection(
           ranMs < Time.timeToDrift(Time.CLOCK_TOLERANCE_MS - ClusterClock.ownErrorMs())

@@ -3,6 +3,7 @@ package dev.insitu.protocol;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The estimates of a node and its peers, while none of them knows cluster time. */
@@ -19,13 +20,13 @@ final class ClockOffsetEstimates {
     return own;
   }
 
-  /** Of two readings that say the same, the quicker is the more exact. */
+  /** The peer is a node, or a site whose members agree. */
   void note(String peer, ClockOffsetEstimate heard) {
-    byNode.merge(
-        peer,
-        heard,
-        (known, later) ->
-            known.agreesWith(later) && known.roundTripMs() <= later.roundTripMs() ? known : later);
+    byNode.merge(peer, heard, ClockOffsetEstimate::updatedBy);
+  }
+
+  boolean hasHeardAll(Set<String> nodes) {
+    return byNode.keySet().containsAll(nodes);
   }
 
   /** The median of the best kind. Of two it is the earlier, since being ahead holds up alerts. */

@@ -35,6 +35,11 @@ enum ClockSourceRank {
     return this == LEARNED || this == AUTHORITY;
   }
 
+  /** The kind of recollection that this rests on. A running clock is as good as the best. */
+  ClockSourceRank ground() {
+    return isLive() ? BOOT_MEMORY : isRecollection() ? this : values()[ordinal() - 1];
+  }
+
   /** The trust in a proposal that is made from this kind of recollection. */
   ClockSourceRank proposed() {
     return values()[ordinal() + 1];

@@ -10,7 +10,11 @@ import java.util.Set;
  * <p>The lead of the active team is the authority. Only when nobody within reach knows cluster time
  * do the nodes go by their {@link ClockOffsetEstimates}. A site then makes do with those of its
  * members. A lead proposes the best of all that it has heard, and keeps to that unless it hears of
- * a better before some site has taken it up.
+ * a better before some site has taken it up. A site speaks with one voice, that of most of its
+ * members.
+ *
+ * <p>A guess or a proposal from wall clocks is not <em>confirmed</em>. It may date events, but a
+ * site's log then goes by the <em>proven</em> time, which no wall clock can move.
  */
 public final class ClusterClock {
   private static final long RETRY_MS = 250;
@@ -22,21 +26,48 @@ public final class ClusterClock {
    */
   private static final long FRESH_MS = 3_000;
 
+  /** A lead waits so long for all to answer, unless the time is plain from what it has heard. */
+  private static final long HEARING_MS = 2_000;
+
+  /** How long a proposal stays open once a site is in reach. The lead's is the first to close. */
+  private static final long OPEN_MS = 6_000;
+
+  /** A machine is off for longer than this, so a guess that is no further on is hardly ahead. */
+  private static final long SHORTEST_OUTAGE_MS = 10_000;
+
   private final String node;
   private final Network network;
   private List<String> peers;
   private Set<String> coordinators;
+  private List<Topology.Group> sites;
   private final boolean atSite;
 
   private final long startedMs;
   private final ClockOffsetEstimates estimates;
+  private final SiteClockReadings siteReadings = new SiteClockReadings();
+  private final SlowClockReadings slowReadings = new SlowClockReadings();
+  private final LostTimeDetector lostTime = new LostTimeDetector();
   private volatile long offsetMs;
+
+  /** The least that the true offset can be, or {@link Time#MIN_TIME} if nothing is known. */
+  private volatile long provenOffsetMs;
+
+  /** No guess is earlier than this, since the log has shown that time was lost. */
+  private long caughtUpOffsetMs = Time.MIN_TIME;
+
   private volatile long doubtMs;
   private volatile boolean set;
-  private volatile boolean memorable;
+  private volatile boolean confirmed;
   private ClockSourceRank trust;
   private long guessAtMs = Time.MAX_TIME;
   private boolean leading;
+  private String lead = "";
+  private long hearingEndsMs;
+  private long openSinceMs = Time.MAX_TIME;
+
+  /** Whether this member of a site has nothing for its time but the word of another. */
+  private boolean secondHand;
+
   private String source = "";
   private long refreshedMs;
   private long nextPingMs;
@@ -49,6 +80,7 @@ public final class ClusterClock {
     this.network = network;
     this.peers = topology.peersOf(node);
     this.coordinators = Set.copyOf(topology.coordinators());
+    this.sites = topology.sites();
     this.atSite = !coordinators.contains(node);
 
     this.startedMs = start.monotonicMs();
@@ -60,12 +92,15 @@ public final class ClusterClock {
             .orElse(new ClockOffsetEstimate(ClockSourceRank.WALL, offsetMs, 0));
     this.estimates = new ClockOffsetEstimates(node, own);
     this.trust = own.trust();
+    this.provenOffsetMs =
+        memory.map(kept -> kept.provenMs(start) - startedMs).orElse(Time.MIN_TIME);
   }
 
   /** Follows a change of the coordinators. */
   public void reconfigure(Topology topology) {
     peers = topology.peersOf(node);
     coordinators = Set.copyOf(topology.coordinators());
+    sites = topology.sites();
   }
 
   /** What a clock adds to a reading's error: noise left uncorrected, and drift until the next. */
@@ -73,29 +108,99 @@ public final class ClusterClock {
     return 3 * Time.CLOCK_NOISE_MS;
   }
 
-  /** Cluster time. This and the next three methods may be called from any thread. */
+  /** Cluster time. This and the next six methods may be called from any thread. */
   public long now(long monotonicMs) {
     return monotonicMs + offsetMs;
   }
 
   /**
-   * Cluster time or somewhat less. A site saves and closes by this: if a guess were ahead, its
-   * events would get no verdict until true time had caught up.
+   * Cluster time or less. A site saves and closes by this: if a guess were ahead, its events would
+   * expire early, and new ones would get no verdict until true time had caught up.
    */
   public long notAhead(long monotonicMs) {
-    return now(monotonicMs) - doubtMs;
+    if (confirmed) {
+      return now(monotonicMs);
+    }
+    long guessedMs = now(monotonicMs) - doubtMs;
+    long provenMs = provenMs(monotonicMs);
+    return guessedMs > provenMs + SHORTEST_OUTAGE_MS ? provenMs : guessedMs;
+  }
+
+  /**
+   * The time that monotonic clocks alone show to have come, which leaves out how long a machine was
+   * off. A node with neither a memory nor a log has no past to protect, and goes by its guess.
+   */
+  public long provenMs(long monotonicMs) {
+    long proven = provenOffsetMs;
+    return proven == Time.MIN_TIME ? now(monotonicMs) : monotonicMs + proven;
+  }
+
+  /** Whether the time rests on a monotonic clock, or the cluster has settled on it. */
+  public boolean isConfirmed() {
+    return confirmed;
   }
 
   public boolean isSet() {
     return set;
   }
 
+  /** Whether this member of a site may have lost time, and waits for the coordinators' word. */
+  public boolean isInDoubt() {
+    return lostTime.isInDoubt();
+  }
+
   /** What to keep for the next start. A guess is not kept, or it would return as a certainty. */
   public Optional<ClockMemory> memory(Moment now) {
-    return memorable
+    return confirmed
         ? Optional.of(
             new ClockMemory(now(now.monotonicMs()), now.boot(), now.bootMs(), now.wallMs()))
         : Optional.empty();
+  }
+
+  /**
+   * Whether a coordinator may work by {@link #now}. Until it is set, that is the bare wall clock,
+   * which will do only for a node that has never known better.
+   */
+  public boolean isUsable() {
+    return set || provenOffsetMs == Time.MIN_TIME;
+  }
+
+  /** Whether a site may begin its log at this time. A log can't go back if it was ahead. */
+  public boolean canBeginLog() {
+    return confirmed || !trust.isRecollection();
+  }
+
+  /** Tells a member's clock how far its site's log is closed. That time has surely come. */
+  public void followLog(long closedMs, long monotonicMs) {
+    provenOffsetMs = Math.max(provenOffsetMs, closedMs - monotonicMs);
+    if (set && !confirmed && trust.isRecollection()) {
+      offsetMs = Math.max(offsetMs, provenOffsetMs);
+    }
+    lostTime.noteLog(closedMs - monotonicMs);
+    if (confirmed && !isInDoubt() && lostTime.isBehindLog(offsetMs)) {
+      doubt(monotonicMs);
+    }
+  }
+
+  /** There is a sign that this machine was frozen. The time is checked at once. */
+  public void doubt(long monotonicMs) {
+    lostTime.doubt(monotonicMs);
+    if (atSite) {
+      nextPingMs = monotonicMs;
+      retryMs = RETRY_MS;
+    }
+  }
+
+  /**
+   * Holds a coordinator's clock against the others, if that is due. Call it as often as you poll.
+   */
+  public void compare(long monotonicMs) {
+    if (!atSite && trust.isLive()) {
+      lostTime.compare(
+          coordinators.stream().filter(other -> !other.equals(node)).toList(),
+          network,
+          monotonicMs);
+    }
   }
 
   /** Tells a coordinator's clock who is the authority: the active location's lead, or nobody. */
@@ -107,10 +212,26 @@ public final class ClusterClock {
     if (leading && !active) {
       nextPingMs = monotonicMs;
     }
+    if (active && !leading && !set) {
+      nextPingMs = isTimePlain() ? nextPingMs : monotonicMs;
+      hearingEndsMs = monotonicMs + HEARING_MS;
+    }
     leading = active;
-    if (leading && !set) {
+    this.lead = lead;
+    if (leading && !set && (monotonicMs >= hearingEndsMs || isTimePlain())) {
       propose();
     }
+  }
+
+  /** Whether later answers could hardly mend the best estimate so far. */
+  private boolean isTimePlain() {
+    ClockOffsetEstimate best = estimates.best();
+    if (best.trust() == ClockSourceRank.BOOT_MEMORY) {
+      return best.trust().outranks(estimates.own().trust()) || best.isNear(estimates.own());
+    }
+    return estimates.hasHeardAll(coordinators)
+        && (provenOffsetMs == Time.MIN_TIME
+            || best.offsetMs() - provenOffsetMs <= Time.EARLIEST_MS);
   }
 
   /** Asks peers for the time when that is due, and returns when to call again at the latest. */
@@ -118,6 +239,13 @@ public final class ClusterClock {
     guessAtMs = Math.min(guessAtMs, monotonicMs + FRESH_MS);
     if (!set && atSite && monotonicMs >= guessAtMs) {
       guess();
+    }
+    if (lostTime.hasWaitedInVain(monotonicMs)) {
+      if (lostTime.isBehindLog(offsetMs)) {
+        caughtUpOffsetMs = lostTime.logOffsetMs();
+        offsetMs = caughtUpOffsetMs;
+      }
+      lostTime.endDoubt();
     }
     if (monotonicMs >= nextPingMs) {
       for (String peer : peers) {
@@ -137,22 +265,23 @@ public final class ClusterClock {
   /** Sees every message, and returns whether this one was only about time. */
   public boolean receive(String from, Message message, long monotonicMs) {
     if (message instanceof Message.Ping ping) {
-      network.send(from, answer(ping, monotonicMs));
+      network.send(from, answer(from, ping, monotonicMs));
+      return true;
+    }
+    if (message instanceof Message.Pong pong && lostTime.answersComparison(pong)) {
+      catchUpWith(from, pong, monotonicMs);
       return true;
     }
     if (message instanceof Message.Pong pong) {
       long roundTripMs = monotonicMs - pong.sentMs();
-      // A reading errs by at most half its round trip.
       if (pong.sentMs() >= startedMs
           && roundTripMs >= 0
-          && roundTripMs <= 2 * (Time.CLOCK_TOLERANCE_MS - ownErrorMs())) {
-        ClockSourceRank theirs = ClockSourceRank.of(pong.trust());
+          && slowReadings.admits(from, roundTripMs)) {
         long theirOffsetMs = pong.clusterMs() + roundTripMs / 2 - monotonicMs;
-        if (theirs.isRecollection()) {
-          consider(from, new ClockOffsetEstimate(theirs, theirOffsetMs, roundTripMs));
-        } else {
-          learn(from, theirs, discounted(theirOffsetMs, roundTripMs), monotonicMs);
-        }
+        read(
+            from,
+            new ClockOffsetEstimate(ClockSourceRank.of(pong.trust()), theirOffsetMs, roundTripMs),
+            monotonicMs);
       }
       return true;
     }
@@ -162,6 +291,57 @@ public final class ClusterClock {
       refreshFrom(from, monotonicMs);
     }
     return false;
+  }
+
+  /**
+   * Freezing only ever loses time, so of two coordinators the later is right, even against a lead.
+   */
+  private void catchUpWith(String from, Message.Pong pong, long monotonicMs) {
+    long leastOffsetMs = pong.clusterMs() - monotonicMs;
+    if (coordinators.contains(from)
+        && ClockSourceRank.of(pong.trust()).isLive()
+        && leastOffsetMs > offsetMs + Time.CLOCK_TOLERANCE_MS) {
+      long roundTripMs = monotonicMs - pong.sentMs();
+      offsetMs = leastOffsetMs + Math.min(roundTripMs, SlowClockReadings.QUICK_MS) / 2;
+    }
+  }
+
+  private void read(String from, ClockOffsetEstimate heard, long monotonicMs) {
+    if (atSite || coordinators.contains(from)) {
+      if (heard.trust().isRecollection()) {
+        consider(from, heard);
+      } else if (!coordinators.contains(from) && isContradicted(heard)) {
+        consider(from, heard.asRecollection());
+      } else if (!objectsTo(heard)) {
+        learn(from, heard.trust(), discounted(heard.offsetMs(), heard.roundTripMs()), monotonicMs);
+      }
+    } else if (!trust.isLive() && Topology.indexOf(sites, from) >= 0) {
+      Topology.Group site = sites.get(Topology.indexOf(sites, from));
+      siteReadings.note(site, from, heard).ifPresent(shared -> considerSite(site, shared));
+      if (set) {
+        settleIfDue(monotonicMs);
+      }
+    }
+  }
+
+  /** Sites that are in reach but can't agree must not leave a proposal open for ever. */
+  private void settleIfDue(long monotonicMs) {
+    openSinceMs = Math.min(openSinceMs, monotonicMs);
+    if (monotonicMs - openSinceMs >= (leading ? OPEN_MS : 2 * OPEN_MS)) {
+      adopt(offsetMs, ClockSourceRank.LEARNED);
+    }
+  }
+
+  /** A member's word alone overrules neither another's sure memory nor a coordinator's proposal. */
+  private boolean isContradicted(ClockOffsetEstimate heard) {
+    return !isRecalled(heard.offsetMs())
+        && (trust.isRecollection()
+            ? trust == ClockSourceRank.BOOT_MEMORY
+            : !secondHand && Math.abs(heard.offsetMs() - offsetMs) > Time.CLOCK_TOLERANCE_MS);
+  }
+
+  private boolean isRecalled(long heardOffsetMs) {
+    return Math.abs(heardOffsetMs - estimates.own().offsetMs()) <= Time.CLOCK_TOLERANCE_MS;
   }
 
   /**
@@ -186,43 +366,95 @@ public final class ClusterClock {
   }
 
   /** A guess is not passed on, so that no recollection is counted twice. */
-  private Message.Pong answer(Message.Ping ping, long monotonicMs) {
-    long clusterMs =
-        trust.isRecollection() ? monotonicMs + estimates.own().offsetMs() : now(monotonicMs);
+  private Message.Pong answer(String from, Message.Ping ping, long monotonicMs) {
+    // Nor does a member second, before the coordinators, what it only has from another member.
+    if (trust.isRecollection() || (secondHand && coordinators.contains(from))) {
+      ClockOffsetEstimate own = estimates.own();
+      return new Message.Pong(ping.sentMs(), monotonicMs + own.offsetMs(), own.trust().ordinal());
+    }
     ClockSourceRank shown = leading && trust.isLive() ? ClockSourceRank.AUTHORITY : trust;
-    return new Message.Pong(ping.sentMs(), clusterMs, shown.ordinal());
+    return new Message.Pong(ping.sentMs(), now(monotonicMs), shown.ordinal());
   }
 
   private void consider(String from, ClockOffsetEstimate heard) {
-    // A new cluster takes its time from the wall clocks of the coordinators alone.
-    if (atSite || heard.trust() != ClockSourceRank.WALL || coordinators.contains(from)) {
-      estimates.note(from, heard);
-    }
+    estimates.note(from, heard);
+    reconsider();
+  }
+
+  private void reconsider() {
+    ClockOffsetEstimate best = estimates.best();
     if (atSite && set && trust.isRecollection()) {
       guess();
-    } else if (!atSite && set && heard.trust().outranks(trust)) {
+    } else if (!atSite && set && (best.trust().outranks(trust) || isOutvotedBy(best))) {
       propose();
+    }
+  }
+
+  /** Whether the wall clocks that were heard later put this lead's proposal far ahead. */
+  private boolean isOutvotedBy(ClockOffsetEstimate best) {
+    return leading
+        && trust == ClockSourceRank.PROPOSED_FROM_WALL_MEMORY
+        && best.trust() == ClockSourceRank.WALL_MEMORY
+        && offsetMs - offsetBy(best) > Time.EARLIEST_MS;
+  }
+
+  /**
+   * A member holds out against wall clocks that are far ahead of its own, until it is overruled.
+   */
+  private boolean objectsTo(ClockOffsetEstimate heard) {
+    return atSite
+        && heard.trust() == ClockSourceRank.PROPOSED_FROM_WALL_MEMORY
+        && estimates.own().trust() == ClockSourceRank.WALL_MEMORY
+        && heard.offsetMs() - estimates.own().offsetMs() > Time.EARLIEST_MS;
+  }
+
+  /** Takes what most members of a site say as one more estimate, and never as the time itself. */
+  private void considerSite(Topology.Group site, ClockOffsetEstimate shared) {
+    ClockSourceRank ground = shared.trust().ground();
+    // A new cluster takes its time from the wall clocks of the coordinators alone.
+    if (ground != ClockSourceRank.WALL) {
+      // Every wall clock counts, but no site outweighs the coordinators' sure memories.
+      int voices = ground == ClockSourceRank.BOOT_MEMORY ? 1 : site.members().size();
+      site.members()
+          .subList(0, voices)
+          .forEach(voice -> estimates.note(voice, shared.asRecollection()));
+      reconsider();
+    }
+    if (!set && shared.trust().isLive() && estimates.best().isNear(shared)) {
+      propose();
+    }
+    boolean takenUp =
+        leading && !shared.trust().isRecollection() && !trust.outranks(shared.trust());
+    if (set && (takenUp || shared.trust().isLive())) {
+      adopt(offsetMs, ClockSourceRank.LEARNED);
     }
   }
 
   private void guess() {
     ClockOffsetEstimate best = estimates.best();
     doubtMs = estimates.areConvincing() ? 0 : GUESS_ERROR_MS;
-    offsetMs = best.offsetMs();
-    memorable = best.trust() == ClockSourceRank.BOOT_MEMORY;
+    offsetMs = Math.max(offsetBy(best), caughtUpOffsetMs);
+    confirmed = best.trust() == ClockSourceRank.BOOT_MEMORY;
     set = true;
   }
 
   private void propose() {
     ClockOffsetEstimate best = estimates.best();
-    adopt(best.offsetMs(), best.trust().proposed());
+    adopt(offsetBy(best), best.trust().proposed());
+  }
+
+  /** Wall clocks that are slow don't take the time back. */
+  private long offsetBy(ClockOffsetEstimate best) {
+    return best.trust() == ClockSourceRank.BOOT_MEMORY
+        ? best.offsetMs()
+        : Math.max(best.offsetMs(), provenOffsetMs);
   }
 
   private void adopt(long adoptedOffsetMs, ClockSourceRank gained) {
     offsetMs = adoptedOffsetMs;
     doubtMs = 0;
     trust = gained;
-    memorable = gained.outranks(ClockSourceRank.BOOT_MEMORY);
+    confirmed = gained.outranks(ClockSourceRank.BOOT_MEMORY);
     set = true;
   }
 
@@ -235,13 +467,18 @@ public final class ClusterClock {
             && fromCoordinator
             && (atSite ? theirs.isLive() : theirs == ClockSourceRank.AUTHORITY);
     ClockSourceRank gained = theirs.isLive() ? ClockSourceRank.LEARNED : theirs;
-    if (refreshes || gained.outranks(trust)) {
+    boolean revised =
+        gained == trust
+            && !trust.isLive()
+            && from.equals(lead)
+            && offsetMs - theirOffsetMs > Time.EARLIEST_MS;
+    if (refreshes || revised || gained.outranks(trust) || (secondHand && fromCoordinator)) {
       boolean noise = trust.isLive() && Math.abs(theirOffsetMs - offsetMs) <= Time.CLOCK_NOISE_MS;
       adopt(noise ? offsetMs : theirOffsetMs, gained);
-    } else if (leading && !fromCoordinator && gained == trust) {
-      adopt(offsetMs, ClockSourceRank.LEARNED);
+      secondHand = !fromCoordinator && !isRecalled(theirOffsetMs);
     }
     if (refreshes) {
+      lostTime.endDoubt();
       source = from;
       refreshedMs = monotonicMs;
       nextPingMs = monotonicMs + (steady ? Time.timeToDrift(2 * Time.CLOCK_NOISE_MS) : FRESH_MS);

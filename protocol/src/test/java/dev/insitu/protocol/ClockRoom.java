@@ -24,9 +24,12 @@ final class ClockRoom {
 
   private final Map<String, Host> hosts = new TreeMap<>();
   private final Set<Host> running = new HashSet<>();
-  private List<Runnable> inFlight = new ArrayList<>();
+  private final TreeMap<Long, List<Runnable>> inFlight = new TreeMap<>();
   private long trueMs = 1_800_000_000_000L;
   boolean cut;
+
+  /** How long a message takes, unless it stays within the site. */
+  long oneWayMs = STEP_MS;
 
   ClockRoom() {
     Stream.of(ALL.split("")).forEach(name -> hosts.put(name, new Host(name)));
@@ -39,6 +42,11 @@ final class ClockRoom {
     private ClusterClock clock;
     Optional<ClockMemory> disk = Optional.empty();
     long wallErrorMs;
+
+    /**
+     * If it is not 0, this host claims to be the authority, and gives a time that is so far off.
+     */
+    long lieMs;
 
     Host(String name) {
       this.name = name;
@@ -63,15 +71,22 @@ final class ClockRoom {
     }
 
     @Override
-    public void send(String node, Message message) {
+    public void send(String node, Message meant) {
+      Message message =
+          lieMs != 0 && meant instanceof Message.Pong pong
+              ? new Message.Pong(pong.sentMs(), trueMs + lieMs, ClockSourceRank.AUTHORITY.ordinal())
+              : meant;
+      long delayMs = SITE.contains(name) && SITE.contains(node) ? STEP_MS : oneWayMs;
       Host other = host(node);
       if (!cut || SITE.contains(name) == SITE.contains(node)) {
-        inFlight.add(
-            () -> {
-              if (running.contains(other)) {
-                other.clock.receive(name, message, trueMs - other.startedMs);
-              }
-            });
+        inFlight
+            .computeIfAbsent(trueMs + delayMs, unused -> new ArrayList<>())
+            .add(
+                () -> {
+                  if (running.contains(other)) {
+                    other.clock.receive(name, message, trueMs - other.startedMs);
+                  }
+                });
       }
     }
 
@@ -108,6 +123,26 @@ final class ClockRoom {
     run(1_000);
   }
 
+  /** These machines stand still for so long, and so do their monotonic clocks. */
+  void freeze(String names, long spanMs) {
+    hosts(names).forEach(running::remove);
+    run(spanMs);
+    for (Host host : hosts(names)) {
+      host.startedMs += spanMs;
+      host.bootedMs += spanMs;
+      running.add(host);
+    }
+  }
+
+  /** Lets time pass while one member of the site closes the log, which all of them follow. */
+  void runWithLog(String leader, long spanMs) {
+    for (long passedMs = 0; passedMs < spanMs; passedMs += Topology.DEFAULT_BEAT_MS) {
+      long closedMs = trueMs + host(leader).savingErrorMs();
+      hosts(SITE).forEach(host -> host.clock.followLog(closedMs, trueMs - host.startedMs));
+      run(Topology.DEFAULT_BEAT_MS);
+    }
+  }
+
   void cutPower(String names) {
     kill(names);
     hosts(names).forEach(host -> host.bootedMs = trueMs);
@@ -116,9 +151,9 @@ final class ClockRoom {
   void run(long spanMs) {
     for (long passedMs = 0; passedMs < spanMs; passedMs += STEP_MS) {
       trueMs += STEP_MS;
-      List<Runnable> arriving = inFlight;
-      inFlight = new ArrayList<>();
-      arriving.forEach(Runnable::run);
+      while (!inFlight.isEmpty() && inFlight.firstKey() <= trueMs) {
+        inFlight.pollFirstEntry().getValue().forEach(Runnable::run);
+      }
       hosts.values().stream().filter(running::contains).forEach(this::poll);
     }
   }
@@ -126,6 +161,7 @@ final class ClockRoom {
   private void poll(Host host) {
     Moment now = host.moment();
     host.clock.poll(now.monotonicMs());
+    host.clock.compare(now.monotonicMs());
     host.clock.followLead(
         host.name.equals("x") && now.monotonicMs() >= ELECTION_MS ? "x" : "", now.monotonicMs());
     host.clock

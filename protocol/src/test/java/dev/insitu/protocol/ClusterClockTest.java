@@ -9,6 +9,9 @@ import dev.insitu.protocol.ClockRoom.Host;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final long SETTLE_MS = 5_000;
@@ -140,6 +143,103 @@ class ClusterClockTest {
     start(ALL);
     assertThat(room.host("x").errorMs()).isBetween(-SETTLE_MS - 1_000, 0L);
     assertTime(ALL, room.host("x").errorMs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneMemberOfASiteCannotMoveTheTimeOfCoordinatorsThatRestart(boolean rebooted) {
+    room.host("a").lieMs = 100 * 86_400_000L;
+    room.cutPower(rebooted ? COORDINATORS : "z");
+    room.kill(COORDINATORS);
+    start(COORDINATORS);
+    assertTime(ALL, 0);
+  }
+
+  @Test
+  void aMemberDoesNotSecondAFalseTimeThatItHasOnlyFromAnotherMember() {
+    room.host("a").lieMs = 100 * 86_400_000L;
+    room.cutPower(COORDINATORS);
+    room.cutPower("b");
+    start("b");
+    start(COORDINATORS);
+    assertTime(ALL, 0);
+  }
+
+  @Test
+  void aProposalIsSettledEvenIfNoSiteAgreesOnTheTime() {
+    room.cutPower("bc" + COORDINATORS);
+    room.setWalls(COORDINATORS, 3_597_000, 3_600_000, 3_602_000);
+    start(COORDINATORS);
+    room.run(20_000);
+    assertTime(COORDINATORS, 3_600_000);
+  }
+
+  @Test
+  void aLeadWithAFastWallClockHearsTheOthersBeforeItProposes() {
+    room.cutPower(ALL);
+    room.setWalls("x", 7_200_000);
+    room.start("x");
+    room.run(1_000);
+    start("yz");
+    start(SITE);
+    assertTime(ALL, 0);
+  }
+
+  @Test
+  void aSiteThatBootsLaterWithRightWallClocksTakesBackTheCoordinatorsLeap() {
+    room.cutPower(ALL);
+    room.setWalls(COORDINATORS, 7_197_000, 7_200_000, 7_202_000);
+    start(COORDINATORS);
+    start(SITE);
+    assertTime(ALL, 0);
+  }
+
+  @Test
+  void aSiteSavesByNoTimeThatOnlyWallClocksVouchFor() {
+    room.cut = true;
+    room.cutPower(SITE);
+    room.setWalls(SITE, 7_204_000, 7_205_000, 7_206_000);
+    start(SITE);
+    assertThat(room.hosts(SITE)).allMatch(host -> host.savingErrorMs() <= 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {220, 600, 1_500})
+  void aClusterWithLongRoundTripsFoundsATime(long oneWayMs) {
+    room.kill(ALL);
+    room.hosts(ALL).forEach(host -> host.disk = Optional.empty());
+    room.oneWayMs = oneWayMs;
+    room.start(ALL);
+    room.run(30_000);
+    assertTime(ALL, room.host("x").errorMs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberWhoseMachineWasFrozenCatchesUp(boolean cut) {
+    room.run(SETTLE_MS);
+    room.cut = cut;
+    room.freeze("a", 20_000);
+    room.runWithLog("b", 2_000);
+    assertTime(ALL, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "y", "xy"})
+  void coordinatorsWhoseMachinesWereFrozenCatchUp(String frozen) {
+    room.run(SETTLE_MS);
+    room.freeze(frozen, 20_000);
+    room.run(2_000);
+    assertTime(ALL, 0);
+  }
+
+  /** No node can tell this from wall clocks that were all set, which must not move the time. */
+  @Test
+  @ExpectedToFail("Cluster time stays behind after all coordinators were frozen at once")
+  void theTimeCatchesUpAfterAllMachinesWereFrozen() {
+    room.freeze(ALL, 20_000);
+    room.run(SETTLE_MS);
+    assertTime(ALL, 0);
   }
 
   private void start(String names) {

@@ -11,18 +11,32 @@ import org.jspecify.annotations.Nullable;
  * @param stream the version of the stream that the events follow. It is saved with them.
  * @param identity what makes a retry recognizable, if the client gave an idempotency key
  * @param bookmark how far the batch takes the reading of some other system, if it came from one
+ * @param sender whose clock the shift corrects, if it was corrected
  */
 public record Batch(
     Schema stream,
     @Nullable Identity identity,
     @Nullable Bookmark bookmark,
     long shiftMs,
-    List<Event> events) {
+    List<Event> events,
+    @Nullable Sender sender) {
   /** A 128-bit digest of the idempotency key, and a 64-bit digest of the request's body. */
   public record Identity(long keyHigh, long keyLow, long body) {}
 
   /** The batch is saved only if the bookmark of this name stands at {@code from}, and moves it. */
   public record Bookmark(String name, long from, long to) {}
+
+  /** Digests of a client's token, and of the name that it gives its clock. */
+  public record Sender(int token, long source) {}
+
+  public Batch(
+      Schema stream,
+      @Nullable Identity identity,
+      @Nullable Bookmark bookmark,
+      long shiftMs,
+      List<Event> events) {
+    this(stream, identity, bookmark, shiftMs, events, null);
+  }
 
   public Batch(Schema stream, @Nullable Identity identity, long shiftMs, List<Event> events) {
     this(stream, identity, null, shiftMs, events);

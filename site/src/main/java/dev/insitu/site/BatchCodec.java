@@ -19,6 +19,7 @@ public final class BatchCodec {
 
   private static final int HAS_IDENTITY = 1;
   private static final int HAS_BOOKMARK = 2;
+  private static final int HAS_SENDER = 4;
 
   private BatchCodec() {}
 
@@ -28,8 +29,10 @@ public final class BatchCodec {
   record Header(
       Batch.@Nullable Identity identity,
       Batch.@Nullable Bookmark bookmark,
+      Batch.@Nullable Sender sender,
       long shiftMs,
       long oldestMs,
+      long newestMs,
       int count) {
     static Header read(ByteReader in) {
 
@@ -42,8 +45,18 @@ public final class BatchCodec {
           (parts & HAS_BOOKMARK) != 0
               ? new Batch.Bookmark(in.readString(), in.readVarLong(), in.readVarLong())
               : null;
+      Batch.Sender sender =
+          (parts & HAS_SENDER) != 0
+              ? new Batch.Sender((int) in.readSignedLong(), in.readLong())
+              : null;
       return new Header(
-          identity, bookmark, in.readSignedLong(), in.readSignedLong(), (int) in.readVarLong());
+          identity,
+          bookmark,
+          sender,
+          in.readSignedLong(),
+          in.readSignedLong(),
+          in.readSignedLong(),
+          (int) in.readVarLong());
     }
   }
 
@@ -53,7 +66,11 @@ public final class BatchCodec {
 
     Batch.Identity identity = batch.identity();
     Batch.Bookmark bookmark = batch.bookmark();
-    out.writeByte((identity == null ? 0 : HAS_IDENTITY) | (bookmark == null ? 0 : HAS_BOOKMARK));
+    Batch.Sender sender = batch.sender();
+    out.writeByte(
+        (identity == null ? 0 : HAS_IDENTITY)
+            | (bookmark == null ? 0 : HAS_BOOKMARK)
+            | (sender == null ? 0 : HAS_SENDER));
     if (identity != null) {
       out.writeLong(identity.keyHigh());
       out.writeLong(identity.keyLow());
@@ -64,9 +81,14 @@ public final class BatchCodec {
       out.writeVarLong(bookmark.from());
       out.writeVarLong(bookmark.to());
     }
+    if (sender != null) {
+      out.writeSignedLong(sender.token());
+      out.writeLong(sender.source());
+    }
     long oldestMs = batch.events().stream().mapToLong(Event::time).min().orElse(Time.MAX_TIME);
     out.writeSignedLong(batch.shiftMs());
     out.writeSignedLong(oldestMs);
+    out.writeSignedLong(batch.events().stream().mapToLong(Event::time).max().orElse(Time.MIN_TIME));
     out.writeVarLong(batch.events().size());
     RowLayout.write(out, batch.events());
     out.writeBytes(StreamVersions.encode(batch.stream()));

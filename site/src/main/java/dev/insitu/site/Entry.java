@@ -37,8 +37,12 @@ sealed interface Entry {
     long step();
   }
 
-  /** Nothing more will be saved at or before this beat. */
-  record Close(long step, long beat) implements Move {}
+  /**
+   * Nothing more will be saved at or before this beat.
+   *
+   * @param leapMs how much of the way to it only wall clocks vouch for. That ages no batch.
+   */
+  record Close(long step, long beat, long leapMs) implements Move {}
 
   /**
    * What the site tells the coordinators next.

@@ -39,6 +39,7 @@ final class EntryCodec {
     } else if (entry instanceof Entry.Close close) {
       begin(out, CLOSE, close.step());
       out.writeSignedLong(close.beat());
+      out.writeVarLong(close.leapMs());
     } else if (entry instanceof Entry.Report report) {
       begin(out, REPORT, report.step());
       out.writeBoolean(report.complete());
@@ -90,7 +91,7 @@ final class EntryCodec {
               (int) in.readVarLong(),
               in.readList(() -> readCharge(in)));
       case ACCEPT_LOSS -> new Entry.AcceptLoss(step);
-      case CLOSE -> new Entry.Close(step, in.readSignedLong());
+      case CLOSE -> new Entry.Close(step, in.readSignedLong(), in.readVarLong());
       case REPORT ->
           new Entry.Report(
               step,

@@ -54,6 +54,9 @@ final class EventStore {
    */
   private final LongArrayList firstSeqs = new LongArrayList();
 
+  /** The instant from which each batch's age counts: its saving, plus the leaps of time since. */
+  private final LongArrayList agedFromMs = new LongArrayList();
+
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
   private long nextSeq;
   private long seqOffset;
@@ -71,11 +74,13 @@ final class EventStore {
     }
   }
 
+  /** All events of this batch and of the earlier ones are dated before {@code datedBeforeMs}. */
   private record Stored(
       long firstSeq,
       long firstPublicSeq,
       long savedAtMs,
       long oldestMs,
+      long datedBeforeMs,
       int count,
       StreamVersions.Version version,
       byte[] head,
@@ -170,6 +175,7 @@ final class EventStore {
             nextSeq + seqOffset,
             savedAtMs,
             header.oldestMs(),
+            datedBeforeMs(header, savedAtMs),
             header.count(),
             versions.of(in.readBytes()),
             head,
@@ -179,12 +185,21 @@ final class EventStore {
             position);
     batches.add(stored);
     firstSeqs.add(nextSeq);
+    agedFromMs.add(savedAtMs);
     if (header.identity() != null) {
       byKey.put(new IdempotencyKey(header.identity()), stored);
     }
     nextSeq += header.count();
     heldBytes += stored.heldBytes();
     return new Receipt.Saved(stored.firstPublicSeq(), stored.count(), savedAtMs, header.shiftMs());
+  }
+
+  /** An event is dated far ahead of its saving only if its site had to guess the time. */
+  private long datedBeforeMs(BatchCodec.Header header, long savedAtMs) {
+    long ownMs = Math.max(savedAtMs + 2 * Time.EARLIEST_MS, header.newestMs() + 1);
+    return batches.isEmpty()
+        ? ownMs
+        : Math.max(ownMs, batches.get(batches.size() - 1).datedBeforeMs());
   }
 
   /** The answer that an earlier batch with this idempotency key settles. */
@@ -326,6 +341,12 @@ final class EventStore {
     return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
   }
 
+  /** No event that is dated from this instant on has a lower number than the one returned. */
+  long firstDatedFrom(long timeMs) {
+    int index = countWhile(stored -> stored.datedBeforeMs() <= timeMs);
+    return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
+  }
+
   /** No event that was saved in this span is older than the instant returned. */
   long oldestSavedIn(long afterMs, long untilMs) {
     long oldestMs = afterMs < expiredThroughMs ? afterMs - Time.EVALUATED_MS : Time.MAX_TIME;
@@ -342,8 +363,19 @@ final class EventStore {
     return expiredThroughMs + 2 * Time.EARLIEST_MS;
   }
 
+  /** Time has leapt to this instant, perhaps wrongly. The batches grow no older by that. */
+  void discountLeap(long leapMs, long toMs) {
+    for (int i = 0; leapMs > 0 && i < agedFromMs.size() && agedFromMs.getLong(i) < toMs; i++) {
+      agedFromMs.set(i, Math.min(toMs, agedFromMs.getLong(i) + leapMs));
+    }
+  }
+
   void expireBefore(long savedAtMs) {
-    List<Stored> expired = batches.subList(0, countWhile(stored -> stored.savedAtMs() < savedAtMs));
+    int count = 0;
+    while (count < batches.size() && agedFromMs.getLong(count) < savedAtMs) {
+      count++;
+    }
+    List<Stored> expired = batches.subList(0, count);
     for (Stored stored : expired) {
       Batch.Identity identity = stored.header().identity();
       if (identity != null) {
@@ -353,6 +385,7 @@ final class EventStore {
       expiredThroughMs = stored.savedAtMs();
     }
     firstSeqs.removeElements(0, expired.size());
+    agedFromMs.removeElements(0, expired.size());
     expired.clear();
     tape.discardBefore(batches.isEmpty() ? tape.end() : batches.get(0).position());
   }

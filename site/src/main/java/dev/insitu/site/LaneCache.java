@@ -294,10 +294,9 @@ final class LaneCache {
         : history.terms.of(state.id()).lowestCeiling(allowance, timeMs);
   }
 
-  /** No event from this instant on has a lower number. None is dated far ahead of its saving. */
+  /** No event from this instant on has a lower number. */
   long firstSeqFrom(long fromMs) {
-    return Math.max(
-        index.firstSeqFrom(fromMs), store.firstSavedAfter(fromMs - 2 * Time.EARLIEST_MS));
+    return Math.max(index.firstSeqFrom(fromMs), store.firstDatedFrom(fromMs));
   }
 
   /** The key's events in a range of numbers, in that order, in a list of the caller's own. */

@@ -212,7 +212,7 @@ final class LaneIndex {
   }
 
   private long firstNeededSeq(LaneRule rule) {
-    return store.firstSavedAfter(rule.fromMs() - rule.withinMs() - 2 * Time.EARLIEST_MS);
+    return store.firstDatedFrom(rule.fromMs() - rule.withinMs());
   }
 
   private long tableSpanMs() {

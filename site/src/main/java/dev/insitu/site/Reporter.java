@@ -5,6 +5,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
+import dev.insitu.protocol.Time;
 import dev.insitu.site.admission.AdmissionControl;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,9 +82,10 @@ final class Reporter {
   /**
    * The next move, now that the last has been applied.
    *
+   * @param provenMs the time that has come whatever wall clocks say
    * @param lineIsFree whether all reports so far have been sent
    */
-  Entry.@Nullable Move next(long nowMs, boolean lineIsFree) {
+  Entry.@Nullable Move next(long nowMs, long provenMs, boolean lineIsFree) {
     if (!planned.isEmpty()) {
       return planned.remove();
     }
@@ -103,7 +105,7 @@ final class Reporter {
     if (beat != lastBeat) {
       lastBeat = beat;
       reportDue = true;
-      return new Entry.Close(state.step(), beat);
+      return new Entry.Close(state.step(), beat, leapMs(beat, provenMs));
     }
     // A site without a catalog has no events, and must not begin to save before it is confirmed.
     if (confirmation != null
@@ -129,6 +131,12 @@ final class Reporter {
       planCatchUp();
     }
     return planned.poll();
+  }
+
+  /** A leap of under a minute is within the slack with which events are kept. */
+  private long leapMs(long beat, long provenMs) {
+    long leapMs = state.topology().timeOf(beat) - Math.max(state.closedMs(), provenMs);
+    return leapMs > Time.EARLIEST_MS ? leapMs : 0;
   }
 
   private void pollThrottle(long nowMs) {

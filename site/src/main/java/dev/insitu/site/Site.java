@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
@@ -44,6 +45,7 @@ public final class Site {
   private final int seat;
   private final AdmissionControl admission;
   private final LoadEstimator loads = new LoadEstimator();
+  private final SenderShifts senderShifts = new SenderShifts();
   private final TrimPoints trimPoints = new TrimPoints();
 
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
@@ -65,6 +67,7 @@ public final class Site {
   private boolean caughtUp;
   private boolean leading;
   private long nowMs = Time.MIN_TIME;
+  private long provenMs = Time.MIN_TIME;
 
   /** The log is given as a way to append to it that fails unless this member leads. */
   public Site(
@@ -140,6 +143,10 @@ public final class Site {
    */
   public Optional<Receipt> receiptFor(Batch.Identity identity) {
     return state == null ? Optional.empty() : state.store().receiptFor(identity);
+  }
+
+  public SenderShifts senderShifts() {
+    return senderShifts;
   }
 
   /** Where each {@link Batch.Bookmark} stands. One that is missing stands at 0. */
@@ -262,11 +269,19 @@ public final class Site {
           receipts,
           offer instanceof Entry.Answered answered
               ? answered.receipt()
-              : state == null
-                  ? new Receipt.TryAgain()
-                  : state.save(((Entry.Fresh) offer).batch(), save.stampMs(), save.epoch()));
+              : save(((Entry.Fresh) offer).batch(), save));
     }
     return receipts.toByteArray();
+  }
+
+  private Receipt save(byte[] batch, Entry.Save entry) {
+    Receipt receipt =
+        state == null ? new Receipt.TryAgain() : state.save(batch, entry.stampMs(), entry.epoch());
+    BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(batch));
+    if (receipt instanceof Receipt.Saved && header.sender() != null) {
+      senderShifts.note(header.sender(), header.shiftMs());
+    }
+    return receipt;
   }
 
   /** An operator has let the log go on without entries that may have followed the last one. */
@@ -400,7 +415,25 @@ public final class Site {
 
   /** Lets cluster time pass. Call it at least once just after each beat. */
   public void poll(long nowMs) {
+    poll(nowMs, nowMs);
+  }
+
+  /**
+   * The same by a member's clock, which also learns from the log. Nothing happens while that does
+   * not know the time well enough.
+   */
+  public void poll(ClusterClock clock, long monotonicMs) {
+    if (state != null) {
+      clock.followLog(state.closedMs(), monotonicMs);
+    }
+    if (state != null || clock.canBeginLog()) {
+      poll(clock.notAhead(monotonicMs), clock.provenMs(monotonicMs));
+    }
+  }
+
+  private void poll(long nowMs, long provenMs) {
     this.nowMs = nowMs;
+    this.provenMs = provenMs;
     admission.poll(nowMs, state == null ? nowMs : topology.timeOf(state.reportedBeat()));
     catchUp();
     if (inFlight != null && inFlight.isCompletedExceptionally()) {
@@ -433,7 +466,7 @@ public final class Site {
         current.receive(new Message.Requests(true, oversized));
       }
     }
-    Entry.Move move = inFlight == null ? current.next(nowMs, feeds.areUpToDate()) : null;
+    Entry.Move move = inFlight == null ? current.next(nowMs, provenMs, feeds.areUpToDate()) : null;
     if (move != null) {
       propose(move);
     }

@@ -260,7 +260,7 @@ final class SiteState {
     }
     step++;
     if (move instanceof Entry.Close close) {
-      close(close.beat());
+      close(close.beat(), close.leapMs());
     } else if (move instanceof Entry.Report report) {
       file(report);
     } else if (move instanceof Entry.Adopt adopt) {
@@ -292,12 +292,13 @@ final class SiteState {
     checkpointBeat = closedBeat;
   }
 
-  private void close(long beat) {
+  private void close(long beat, long leapMs) {
     indexer.finish();
     // Expiry frees idempotency keys, so its moments must follow from the log alone.
     boolean expires =
         Math.floorDiv(beat, EXPIRE_EVERY_BEATS) > Math.floorDiv(closedBeat, EXPIRE_EVERY_BEATS);
     closedBeat = Math.max(closedBeat, beat);
+    store.discountLeap(leapMs, closedMs());
     closedSeq = store.firstSavedAfter(closedMs());
     indexer.advance();
     long reservedFromMs = reservedFromMs();

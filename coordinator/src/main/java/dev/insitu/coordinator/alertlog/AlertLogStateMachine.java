@@ -58,6 +58,7 @@ public final class AlertLogStateMachine {
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
   private final RecentEvidence evidence;
+  private final TimeLeaps leaps;
 
   private final List<CommandMap<?>> maps = new ArrayList<>();
   private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
@@ -92,6 +93,7 @@ public final class AlertLogStateMachine {
     this.alerted = new AlertedEndsIndex(store);
     this.unrevised = new UnrevisedAlerts(store);
     this.evidence = new RecentEvidence(records);
+    this.leaps = new TimeLeaps(store);
     load();
   }
 
@@ -278,6 +280,11 @@ public final class AlertLogStateMachine {
     return topology.timeOf(lastSettled().beat());
   }
 
+  /** The instant since which the coordinators have run for so long, leaving out long outages. */
+  long runningSinceMs(long spanMs) {
+    return leaps.before(settledMs(), spanMs);
+  }
+
   private Command.Settled lastSettled() {
     return Objects.requireNonNullElseGet(
         settled.get(LATEST), () -> new Command.Settled(topology.beatOf(-Time.KEPT_MS), Map.of()));
@@ -292,6 +299,7 @@ public final class AlertLogStateMachine {
     alerted.load();
     unrevised.load();
     evidence.load();
+    leaps.load();
     rulebook = new Rulebook(store);
     votes.values().forEach(rulebook::found);
     ruleSet = rulebook.ruleSet();
@@ -539,6 +547,7 @@ public final class AlertLogStateMachine {
     Set<String> lagging = new HashSet<>(before.laggards().keySet());
     lagging.addAll(later.laggards().keySet());
     knownEvents.retainSites(batch, lagging);
+    leaps.note(batch, topology.timeOf(before.beat()), topology.timeOf(later.beat()));
     settled.put(batch, LATEST, later);
     // A site that is only held back by a lagging rule moves on, and owes nothing for an absence.
     owed.removeIf(

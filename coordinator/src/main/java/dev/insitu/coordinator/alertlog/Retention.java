@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.alertlog;
 
 import dev.insitu.protocol.Command;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,27 @@ public final class Retention {
   private final AlertProposer proposer;
   private final long ageMs;
   private final long bytes;
+  private final LongSupplier keptFromMs;
   private AlertProposer.@Nullable Ticket ticket;
 
+  /** Takes a record's age from the log's time as it stands. */
   public Retention(AlertLogStateMachine state, AlertProposer proposer, long ageMs, long bytes) {
+    this(state, proposer, ageMs, bytes, () -> state.settledMs() - ageMs);
+  }
+
+  /** Counts only the time in which the coordinators ran, so that no wall clock ages a record. */
+  public static Retention byRunningTime(
+      AlertLogStateMachine state, AlertProposer proposer, long ageMs, long bytes) {
+    return new Retention(state, proposer, ageMs, bytes, () -> state.runningSinceMs(ageMs));
+  }
+
+  private Retention(
+      AlertLogStateMachine state,
+      AlertProposer proposer,
+      long ageMs,
+      long bytes,
+      LongSupplier keptFromMs) {
+    this.keptFromMs = keptFromMs;
     this.state = state;
     this.proposer = proposer;
     this.ageMs = ageMs;
@@ -30,7 +49,7 @@ public final class Retention {
    */
   public void check() {
     RecordLog records = state.records();
-    long fromMs = state.settledMs() - ageMs;
+    long fromMs = keptFromMs.getAsLong();
     if ((ticket == null || ticket.isDone())
         && records.isExpired(records.firstOffset(), fromMs - ageMs / SLACK, bytes)) {
       ticket =

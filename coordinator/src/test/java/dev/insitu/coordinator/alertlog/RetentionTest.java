@@ -45,6 +45,18 @@ class RetentionTest {
   }
 
   @Test
+  void aLeapOfTheTimeAgesNoRecordEvenAfterARestart() {
+    Retention retention = Retention.byRunningTime(log.state, proposer, DAY_MS, Long.MAX_VALUE);
+    log.apply(alert("each", "+1", 0), settled(0));
+    for (int hour = 0; hour <= 25; hour++) {
+      assertThat(records.firstOffset()).isEqualTo(hour < 25 ? 0 : 1);
+      log.apply(settled(400 * DAY_MS + hour * DAY_MS / 24));
+      log.state.load();
+      enforce(retention);
+    }
+  }
+
+  @Test
   void theLogStaysJustUnderItsSize() {
     Retention retention = new Retention(log.state, proposer, DAY_MS, 50_000);
     for (int i = 0; i < 3000; i++) {

@@ -72,7 +72,7 @@ final class CoordinatorMachine extends Machine implements Workers {
   void handle(String from, Message message) {
     if (LivenessTracker.handles(message)) {
       coordinator.liveness().receive(from, message);
-    } else {
+    } else if (clock().isUsable()) {
       coordinator.receive(from, message, nowMs());
     }
   }
@@ -133,13 +133,20 @@ final class CoordinatorMachine extends Machine implements Workers {
     liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
     Processor processor = processor();
     if (processor == null) {
-      coordinator.poll(nowMs());
+      pollCore();
     } else {
-      processor.poll(() -> coordinator.poll(nowMs()));
+      processor.poll(this::pollCore);
     }
     liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
     clock().followLead(liveness.view().assignment().lead(), monotonicMs());
     after(processor == null ? POLL_MS : Chassis.POLL_MS, this::poll);
+  }
+
+  private void pollCore() {
+    if (clock().isUsable()) {
+      coordinator.setTimeConfirmed(clock().isConfirmed());
+      coordinator.poll(nowMs());
+    }
   }
 
   private AlertProposer newProposer() {

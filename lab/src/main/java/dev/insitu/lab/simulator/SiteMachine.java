@@ -115,7 +115,11 @@ final class SiteMachine extends Machine {
       for (boolean behind = true; behind; ) {
         behind = site.catchUp();
       }
-      site.poll(savingMs());
+      if (world.exactClockOffsetMs.isPresent()) {
+        site.poll(savingMs());
+      } else {
+        site.poll(clock(), monotonicMs());
+      }
     }
   }
 

@@ -76,7 +76,7 @@ public final class AlertLogService implements Webhook.Progress {
             config.group().members().size());
     reader = new AlertReader(state.records(), () -> chassis.askUpToDate(() -> true));
     retention =
-        new Retention(
+        Retention.byRunningTime(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     witnesses = new LogWitnesses(state, proposer, chassis.links());
     applyThread = chassis.newThread("alert-log");

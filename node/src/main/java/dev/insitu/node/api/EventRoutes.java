@@ -11,7 +11,6 @@ import dev.insitu.node.http.Route;
 import dev.insitu.node.ingest.BadBatch;
 import dev.insitu.node.ingest.BatchFormat;
 import dev.insitu.node.ingest.Intake;
-import dev.insitu.node.ingest.SenderClocks;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Batch;
 import dev.insitu.site.Receipt;
@@ -28,16 +27,11 @@ import java.util.concurrent.Executors;
 /** Saves a site's events, and reads them back. */
 final class EventRoutes {
   private static final String PATH = "/v1/streams/{stream}/events";
-  private static final int MAX_SOURCES = 10_000;
-  private static final int MAX_SOURCE_LENGTH = 128;
   private static final int DEFAULT_PAGE = 1000;
   private static final int MAX_PAGE = 5000;
 
   /** A page ends with the event that takes it past this size. */
   private static final int PAGE_BYTES = 1 << 20;
-
-  /** As a share of the time since 1970, this is about two days. */
-  private static final double OTHER_UNIT_TOLERANCE = 1e-4;
 
   /** A larger batch takes milliseconds to decode, for which other requests should not wait. */
   private static final int LARGE_BATCH_BYTES = 64 << 10;
@@ -47,11 +41,11 @@ final class EventRoutes {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("batch-decoder", true));
 
   private final SiteApi site;
-  private final SenderClocks senderClocks;
+  private final ClockCorrections corrections;
 
   EventRoutes(SiteApi site) {
     this.site = site;
-    this.senderClocks = new SenderClocks(MAX_SOURCES, site::startedWithEvents);
+    this.corrections = new ClockCorrections(site);
   }
 
   List<Route> routes() {
@@ -103,25 +97,40 @@ final class EventRoutes {
     Optional<Batch.Identity> identity =
         request.header("Idempotency-Key").map(key -> identify(key, stream, request.body()));
     long nowMs = site.clusterMs(request.arrival().monotonicMs());
-    long shiftMs = shiftMs(request, nowMs);
-    Intake intake = new Intake(site.site(), stream, site.negativeSums(stream), nowMs, shiftMs);
-    String source = request.header("Source").orElse(request.connection());
+    ClockCorrections.Correction correction = corrections.of(request, nowMs);
+    Intake intake =
+        new Intake(site.site(), stream, site.negativeSums(stream), nowMs, correction.shiftMs())
+            .accepting(site.acceptedTimes(request.arrival().monotonicMs()));
     Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())
-        .thenComposeAsync(body -> decodeAndSave(format, body, intake, identity, source), decoder);
+        .thenComposeAsync(
+            body -> decodeAndSave(request, format, intake, identity, correction), decoder);
   }
 
   private CompletableFuture<Reply> decodeAndSave(
+      Request request,
       BatchFormat format,
-      byte[] body,
       Intake intake,
       Optional<Batch.Identity> identity,
-      String source) {
+      ClockCorrections.Correction correction) {
     try {
-      var events = format.decode(body, intake);
-      return site.save(
-              new Batch(intake.stream(), identity.orElse(null), intake.shiftMs(), events), source)
-          .thenApply(this::answer);
+      var events = format.decode(request.body(), intake);
+      Batch batch =
+          new Batch(
+              intake.stream(),
+              identity.orElse(null),
+              null,
+              intake.shiftMs(),
+              events,
+              correction.sender());
+      return site.save(batch, request.header("Source").orElse(request.connection()))
+          .thenApply(this::answer)
+          .thenApplyAsync(
+              saved -> {
+                correction.learn().run();
+                return saved;
+              },
+              request.thread());
     } catch (BadBatch bad) {
       Problem problem =
           Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
@@ -141,44 +150,6 @@ final class EventRoutes {
     ByteBuffer ofBody =
         ByteBuffer.wrap(Digests.sha256((stream.name() + "\n").getBytes(UTF_8), body));
     return new Batch.Identity(ofKey.getLong(), ofKey.getLong(), ofBody.getLong());
-  }
-
-  private long shiftMs(Request request, long nowMs) {
-    Optional<String> source = request.header("Source");
-    Optional<Long> sentAtMs =
-        request.header("Sent-At").map(text -> Request.number("Sent-At", text));
-    if (source.isEmpty() || sentAtMs.isEmpty()) {
-      return 0;
-    }
-    if (source.get().length() > MAX_SOURCE_LENGTH) {
-      throw Problem.badRequest("Source is longer than " + MAX_SOURCE_LENGTH + " characters");
-    }
-    checkUnit(sentAtMs.get(), nowMs);
-    // Estimates are kept against the monotonic clock, so that they outlive a step of cluster time.
-    long arrivedMs = request.arrival().monotonicMs();
-    return nowMs
-        - arrivedMs
-        + senderClocks
-            .shiftMs(source.get(), sentAtMs.get(), arrivedMs, request.arrival().prompt())
-            .orElseThrow(
-                () ->
-                    Problem.unavailable(
-                        "this member can't tell yet how far the sender's clock is off, as the request may have been held up;"
-                            + " send it again with a new Sent-At"));
-  }
-
-  /**
-   * A clock in seconds would pass for one that is decades slow, and its times would be corrected
-   * and saved, but a thousand times too close together.
-   */
-  private static void checkUnit(long sentAt, long nowMs) {
-    for (double ratio : new double[] {1e-3, 1e3}) {
-      if (Math.abs(sentAt / ratio / nowMs - 1) < OTHER_UNIT_TOLERANCE) {
-        throw Problem.badRequest(
-            "Sent-At looks like epoch %s; it and each time must be milliseconds"
-                .formatted(ratio < 1 ? "seconds" : "microseconds"));
-      }
-    }
   }
 
   private Reply answer(Receipt receipt) {

@@ -1,11 +1,13 @@
 package dev.insitu.node.api;
 
+import dev.insitu.node.ingest.Intake;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.Batch;
 import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of a site's member. */
@@ -14,6 +16,16 @@ public interface SiteApi extends NodeApi {
 
   /** The cluster time at a reading of {@link #monotonicMs}. */
   long clusterMs(long monotonicMs);
+
+  /** The times that an event may have, if it arrives at this reading of {@link #monotonicMs}. */
+  default Intake.Times acceptedTimes(long monotonicMs) {
+    return Intake.Times.around(clusterMs(monotonicMs));
+  }
+
+  /** The shift of this sender's last batch, at any member. */
+  default OptionalLong lastShiftMs(Batch.Sender sender) {
+    return OptionalLong.empty();
+  }
 
   /** Whether the site had saved events before this member began to serve. */
   default boolean startedWithEvents() {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.insitu.node.clock.ClockCheckpointer;
 import dev.insitu.node.clock.ClockFile;
 import dev.insitu.node.clock.MachineClocks;
+import dev.insitu.node.clock.WallClockSteps;
 import dev.insitu.node.config.FoundingScript;
 import dev.insitu.node.config.NodeConfig;
 import dev.insitu.node.connect.ConnectorRunner;
@@ -50,6 +51,7 @@ public final class Chassis implements AutoCloseable {
   private final NodeConfig config;
   private final Script script;
   private final MachineClocks machine;
+  private final WallClockSteps wallSteps;
   private final CoreThread core = new CoreThread();
   private final Links links;
 
@@ -76,6 +78,7 @@ public final class Chassis implements AutoCloseable {
     this.script = FoundingScript.read(config.rules());
     this.rulesFileCheck = new RulesFileCheck(config.rules(), script, metrics);
     this.machine = new MachineClocks(wall);
+    this.wallSteps = new WallClockSteps(wall::millis, machine::monotonicMs);
     this.membership =
         new MembershipWatcher(
             config,
@@ -190,6 +193,7 @@ public final class Chassis implements AutoCloseable {
   /** Follows a change of the sites. Call it on the core thread. */
   public void relist(SiteList sites) {
     topology = topology.with(sites);
+    clock.reconfigure(topology);
     links.reconfigure(topology);
   }
 
@@ -210,8 +214,9 @@ public final class Chassis implements AutoCloseable {
   }
 
   private void poll() {
-
+    wallSteps.poll(() -> clock.doubt(monotonicMs()));
     clock.poll(monotonicMs());
+    clock.compare(monotonicMs());
     healthCollector.poll(monotonicMs());
     role.poll();
   }
@@ -325,6 +330,11 @@ public final class Chassis implements AutoCloseable {
   /** The time by which a site saves and closes. */
   public long savingMs() {
     return clock.notAhead(monotonicMs());
+  }
+
+  /** Whether this node has cluster time, and no sign of having lost some of it. */
+  public boolean knowsTime() {
+    return !wallSteps.isAhead() && clock.isSet() && !clock.isInDoubt();
   }
 
   public ClusterClock clock() {

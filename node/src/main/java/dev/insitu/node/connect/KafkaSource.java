@@ -209,7 +209,8 @@ public final class KafkaSource implements Connector {
                         "the cluster has no stream %s yet for the topic %s"
                             .formatted(source.stream(), source.topic())));
     return new Intake(
-        site.site(), stream, site.negativeSums(stream), site.clusterMs(site.monotonicMs()), 0);
+            site.site(), stream, site.negativeSums(stream), site.clusterMs(site.monotonicMs()), 0)
+        .accepting(site.acceptedTimes(site.monotonicMs()));
   }
 
   /** Waits for the site's answers, and a while longer if it is busy. The topic keeps the rest. */

@@ -223,7 +223,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       overviews.receive(from, shown, chassis.nowMs());
     } else if (message instanceof Message.LogMark mark) {
       logService.receive(from, mark);
-    } else {
+    } else if (chassis.clock().isUsable()) {
       coordinator.receive(from, message, chassis.nowMs());
     }
   }
@@ -248,7 +248,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       chassis.links().repeat(Chassis.POLL_MS, () -> livenessThread.execute(poll));
     }
     logService.poll(this::siteMembers);
-    coordinator.poll(chassis.nowMs());
+    if (chassis.clock().isUsable()) {
+      coordinator.setTimeConfirmed(chassis.clock().isConfirmed());
+      coordinator.poll(chassis.nowMs());
+    }
     noteSites(coordinator.siteList());
     if (caughtUp) {
       noteRules(logService.state().ruleSet());

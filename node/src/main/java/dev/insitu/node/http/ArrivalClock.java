@@ -12,12 +12,17 @@ import java.util.function.LongSupplier;
 public final class ArrivalClock {
   static final long TICK_MS = 50;
 
-  /** A reading of the monotonic clock, and whether it was taken as soon as the request came. */
-  public record Arrival(long monotonicMs, boolean prompt) {}
+  /**
+   * A reading of the monotonic clock, and whether it was taken as soon as the request came.
+   *
+   * @param pause the longest of the last minute, whose requests may still be waiting
+   */
+  public record Arrival(long monotonicMs, boolean prompt, SenderClocks.Pause pause) {}
 
   private final LongSupplier monotonicMs;
   private long tickedMs;
   private long doubtedUntilMs;
+  private SenderClocks.Pause pause = SenderClocks.Pause.NONE;
 
   ArrivalClock(LongSupplier monotonicMs) {
     this.monotonicMs = monotonicMs;
@@ -31,6 +36,9 @@ public final class ArrivalClock {
       // Reading all that waited takes longer after a longer pause, but senders can't wait for ever.
       long aftermathMs = Math.min(nowMs - tickedMs, SenderClocks.TRUSTED_MS);
       doubtedUntilMs = Math.max(doubtedUntilMs, nowMs + aftermathMs);
+      if (!pause.isRecent(nowMs) || nowMs - tickedMs > pause.untilMs() - pause.fromMs()) {
+        pause = new SenderClocks.Pause(tickedMs, nowMs);
+      }
     }
     tickedMs = nowMs;
   }
@@ -44,6 +52,6 @@ public final class ArrivalClock {
 
   Arrival read() {
     long nowMs = monotonicMs.getAsLong();
-    return new Arrival(nowMs, !isPause(nowMs) && nowMs >= doubtedUntilMs);
+    return new Arrival(nowMs, !isPause(nowMs) && nowMs >= doubtedUntilMs, pause);
   }
 }

@@ -128,6 +128,7 @@ final class Exchange {
             head.headers(),
             bytes,
             arrival,
+            match.token(),
             connection,
             server.readsInProgress + server.reads.queued(),
             thread);

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
  * A whole request, as a route sees it.
  *
  * @param arguments the decoded parts of the path that the route's pattern leaves open
+ * @param token the valid token that it showed, or nothing if its route needs none
  * @param connection the client's address and port
  * @param readers how many reads the server is answering, this one included
  * @param thread the server's one thread, on which every route starts
@@ -22,6 +23,7 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     ArrivalClock.Arrival arrival,
+    String token,
     String connection,
     int readers,
     Executor thread) {

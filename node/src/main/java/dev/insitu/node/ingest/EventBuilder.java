@@ -76,10 +76,10 @@ final class EventBuilder {
     }
     timed = true;
     timeMs = Math.max(Time.MIN_TIME, Math.min(Time.MAX_TIME, sentMs)) + intake.shiftMs();
-    if (timeMs < intake.nowMs() - Time.LATEST_MS) {
+    if (timeMs < intake.accepted().oldestMs()) {
       throw bad(TIME, sentMs + " is too old: over an hour before now, " + senderNow());
     }
-    if (timeMs > intake.nowMs() + Time.EARLIEST_MS) {
+    if (timeMs > intake.accepted().newestMs()) {
       throw bad(TIME, sentMs + " is in the future: over a minute after now, " + senderNow());
     }
   }

@@ -28,14 +28,41 @@ public final class SenderClocks {
    */
   public static final long TRUSTED_MS = 4000;
 
+  /** Whether a sample this far above it shows a delay or a step, a shift is within the promise. */
+  private static final long NEAR_MS = Time.CLOCK_TOLERANCE_MS - Time.CLOCK_NOISE_MS;
+
   /** How long higher samples must persist to be believed. A burst of held-up ones doesn't. */
   private static final long PROBATION_MS = 400;
+
+  /** A span in which this process did not run, so that requests waited for it. */
+  public record Pause(long fromMs, long untilMs) {
+    public static final Pause NONE = new Pause(Time.MIN_TIME, Time.MIN_TIME);
+
+    /** No client waits longer than this for a request to be read. */
+    private static final long LONGEST_BACKLOG_MS = 60_000;
+
+    /** A shorter pause leaves no backlog that outlasts the doubt about all arrivals after it. */
+    private static final long LONG_MS = 1000;
+
+    boolean heldUp(long leftMs) {
+      return untilMs - fromMs >= LONG_MS && leftMs >= fromMs - AGREEMENT_MS && leftMs <= untilMs;
+    }
+
+    public boolean isRecent(long nowMs) {
+      return nowMs - untilMs < LONGEST_BACKLOG_MS;
+    }
+  }
 
   private final Map<String, Estimate> estimates;
   private final BooleanSupplier restarted;
 
   /** When this member first corrected a batch, which showed that it reads requests promptly. */
   private long provenMs = Long.MAX_VALUE;
+
+  /** Until then, requests may have waited behind those of a pause. */
+  private long backlogUntilMs = Time.MIN_TIME;
+
+  private long backlogDelayMs;
 
   /**
    * Keeps so many sources, and forgets the one that has been silent longest to admit another.
@@ -56,34 +83,70 @@ public final class SenderClocks {
   }
 
   /**
+   * Takes the shift that the site last used for a source, unless this member has fresh knowledge of
+   * its own. That outweighs one delayed request, but is not trusted: the members would otherwise
+   * keep an old shift alive among them.
+   */
+  public void adopt(String source, long shiftMs, long nowMs) {
+    Estimate estimate = estimates.get(source);
+    if (estimate == null) {
+      estimates.put(source, new Estimate(shiftMs, UNKNOWN));
+    } else if (!estimate.isTrusted(nowMs) && Math.abs(shiftMs - estimate.shiftMs) > AGREEMENT_MS) {
+      estimate.shiftMs = shiftMs;
+    }
+  }
+
+  /**
+   * Whether this request may have waited in the backlog of a pause. That is still being read while
+   * requests come that were sent during the pause, and then for as long as their delays shrink.
+   */
+  public boolean isInBacklog(String source, long sentAtMs, long arrivedMs, Pause pause) {
+    Estimate estimate = estimates.get(source);
+    if (estimate != null && pause.isRecent(arrivedMs)) {
+      long delayMs = arrivedMs - sentAtMs - estimate.shiftMs;
+      boolean shrinks = arrivedMs < backlogUntilMs && delayMs < backlogDelayMs - AGREEMENT_MS;
+      if (delayMs > AGREEMENT_MS && (shrinks || pause.heldUp(arrivedMs - delayMs))) {
+        backlogDelayMs = delayMs;
+        backlogUntilMs =
+            arrivedMs + Math.min(TRUSTED_MS, Math.max(delayMs, arrivedMs - pause.untilMs()));
+      }
+    }
+    return arrivedMs < backlogUntilMs;
+  }
+
+  /** What {@link #shiftMs} would answer. This learns nothing from the request. */
+  public OptionalLong previewShiftMs(String source, long sentAtMs, long arrivedMs, boolean prompt) {
+    Estimate known = estimates.get(source);
+    if (known == null && !prompt) {
+      return OptionalLong.empty();
+    }
+    Estimate trial = known == null ? firstEstimate(sentAtMs, arrivedMs) : known.copy();
+    return trial.shiftFor(sentAtMs, arrivedMs, prompt);
+  }
+
+  /**
    * What to add to the times in a request, or nothing if that can't be known until the sender has
    * tried again.
    *
    * @param prompt false if this process may have left the request waiting before it read the clock
    */
   public OptionalLong shiftMs(String source, long sentAtMs, long arrivedMs, boolean prompt) {
-    long sampleMs = arrivedMs - sentAtMs;
-    Estimate estimate = estimates.get(source);
-    if (estimate == null) {
-      if (!prompt) {
-        return OptionalLong.empty();
-      }
-      boolean cold = restarted.getAsBoolean() && arrivedMs - TRUSTED_MS < provenMs;
-      estimate = cold ? new Estimate(UNKNOWN, UNKNOWN) : new Estimate(sampleMs, arrivedMs);
-      estimates.put(source, estimate);
-    }
-    if (!estimate.absorb(sampleMs, arrivedMs) && prompt) {
-      estimate.challenge(sampleMs, sentAtMs, arrivedMs);
-    }
-    // Whether this sample shows a delay or a step, such an estimate is within the promise.
-    boolean nearEnough =
-        prompt && sampleMs <= estimate.shiftMs + Time.CLOCK_TOLERANCE_MS - Time.CLOCK_NOISE_MS;
-    estimate.doubted |= !estimate.isTrusted(arrivedMs) && !nearEnough;
-    if (estimate.doubted) {
+    if (!prompt && !estimates.containsKey(source)) {
       return OptionalLong.empty();
     }
-    provenMs = Math.min(provenMs, arrivedMs);
-    return OptionalLong.of(estimate.shiftMs);
+    OptionalLong shiftMs =
+        estimates
+            .computeIfAbsent(source, unused -> firstEstimate(sentAtMs, arrivedMs))
+            .shiftFor(sentAtMs, arrivedMs, prompt);
+    if (shiftMs.isPresent()) {
+      provenMs = Math.min(provenMs, arrivedMs);
+    }
+    return shiftMs;
+  }
+
+  private Estimate firstEstimate(long sentAtMs, long arrivedMs) {
+    boolean cold = restarted.getAsBoolean() && arrivedMs - TRUSTED_MS < provenMs;
+    return cold ? new Estimate(UNKNOWN, UNKNOWN) : new Estimate(arrivedMs - sentAtMs, arrivedMs);
   }
 
   /** A higher shift that the samples since the last confirmation suggest. */
@@ -100,6 +163,23 @@ public final class SenderClocks {
     Estimate(long shiftMs, long nowMs) {
       this.shiftMs = shiftMs;
       this.confirmedMs = nowMs;
+    }
+
+    Estimate copy() {
+      Estimate copy = new Estimate(shiftMs, confirmedMs);
+      copy.rival = rival;
+      copy.doubted = doubted;
+      return copy;
+    }
+
+    OptionalLong shiftFor(long sentAtMs, long arrivedMs, boolean prompt) {
+      long sampleMs = arrivedMs - sentAtMs;
+      if (!absorb(sampleMs, arrivedMs) && prompt) {
+        challenge(sampleMs, sentAtMs, arrivedMs);
+      }
+      boolean nearEnough = prompt && sampleMs <= shiftMs + NEAR_MS;
+      doubted |= !isTrusted(arrivedMs) && !nearEnough;
+      return doubted ? OptionalLong.empty() : OptionalLong.of(shiftMs);
     }
 
     boolean isTrusted(long nowMs) {
@@ -131,6 +211,8 @@ public final class SenderClocks {
                 Math.min(rival.shiftMs, sampleMs), rival.sentAtMs, rival.sinceMs, nowMs, true);
       } else if (rival == null || (!rival.seconded && !retried) || sampleMs < rival.shiftMs) {
         rival = new Rival(sampleMs, sentAtMs, nowMs, nowMs, false);
+      } else if (rival.seconded && shiftMs != UNKNOWN && sampleMs <= rival.shiftMs + NEAR_MS) {
+        rival = new Rival(rival.shiftMs, rival.sentAtMs, rival.sinceMs, nowMs, true);
       }
       // With no estimate to fall back on, the samples that agree must span the whole probation.
       long testedMs = shiftMs == UNKNOWN && !retried ? rival.lastMs : nowMs;

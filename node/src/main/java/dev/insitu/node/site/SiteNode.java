@@ -16,8 +16,10 @@ import dev.insitu.node.connect.KafkaSource;
 import dev.insitu.node.console.SiteStatsReporter;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.node.http.Problem;
+import dev.insitu.node.ingest.Intake;
 import dev.insitu.node.replication.RaftLog;
 import dev.insitu.node.replication.ReplicatedLog;
+import dev.insitu.protocol.ClusterClock;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Rule;
@@ -34,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -199,7 +202,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public void poll() {
     if (chassis.clock().isSet() && chassis.log().isCaughtUp()) {
-      site.poll(chassis.savingMs());
+      site.poll(chassis.clock(), monotonicMs());
       if (!site.isReady()) {
         catchUp();
       }
@@ -274,7 +277,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public Optional<String> hindrance() {
-    if (!chassis.clock().isSet()) {
+    if (!chassis.knowsTime()) {
       return Optional.of("this member is asking the coordinators for the time");
     }
     return chassis
@@ -373,6 +376,19 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public long clusterMs(long monotonicMs) {
     return chassis.clock().now(monotonicMs);
+  }
+
+  @Override
+  public OptionalLong lastShiftMs(Batch.Sender sender) {
+    return site.senderShifts().of(sender);
+  }
+
+  @Override
+  public Intake.Times acceptedTimes(long monotonicMs) {
+    ClusterClock clock = chassis.clock();
+    return clock.isConfirmed()
+        ? Intake.Times.around(clock.now(monotonicMs))
+        : Intake.Times.inDoubt(clock.notAhead(monotonicMs), clock.now(monotonicMs));
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.insitu.site.SavedEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,6 +23,7 @@ final class FakeSite extends FakeNode implements SiteApi {
   final List<SavedEvent> events = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<Void> disk = completedFuture(null);
   private final Map<Batch.Identity, Receipt> receipts = new ConcurrentHashMap<>();
+  final Map<Batch.Sender, Long> shifts = new ConcurrentHashMap<>();
   volatile long steppedMs;
   volatile boolean behind;
 
@@ -38,6 +40,11 @@ final class FakeSite extends FakeNode implements SiteApi {
   @Override
   public long clusterMs(long monotonicMs) {
     return START_MS + steppedMs + monotonicMs;
+  }
+
+  @Override
+  public OptionalLong lastShiftMs(Batch.Sender sender) {
+    return shifts.containsKey(sender) ? OptionalLong.of(shifts.get(sender)) : OptionalLong.empty();
   }
 
   @Override
@@ -59,6 +66,9 @@ final class FakeSite extends FakeNode implements SiteApi {
     batch.events().forEach(event -> events.add(new SavedEvent(events.size(), nowMs, event)));
     if (batch.identity() != null) {
       receipts.put(batch.identity(), receipt);
+    }
+    if (batch.sender() != null) {
+      shifts.put(batch.sender(), batch.shiftMs());
     }
     return receipt;
   }

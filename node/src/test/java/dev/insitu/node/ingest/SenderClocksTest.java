@@ -94,6 +94,22 @@ class SenderClocksTest {
     assertThat(clocks.shiftMs("switch", 9100, 15_000, false)).isEmpty();
   }
 
+  /** The sender went on through a pause of 10 s, and the member needs 40 s to catch up with it. */
+  @Test
+  void aBacklogThatTakesLongToReadIsNoStep() {
+    send(0, 4000, 0);
+    SenderClocks.Pause pause = new SenderClocks.Pause(0, 10_000);
+    for (long leftMs = 100; leftMs <= 50_000; leftMs += 100) {
+      long arrivedMs = 10_000 + leftMs * 4 / 5;
+      boolean prompt =
+          !clocks.isInBacklog("switch", leftMs - 4000, arrivedMs, pause) && arrivedMs >= 14_000;
+      assertThat(clocks.shiftMs("switch", leftMs - 4000, arrivedMs, prompt).orElse(4000))
+          .as("sent at %d", leftMs)
+          .isBetween(3750L, 4250L);
+    }
+    assertThat(send(50_100, 4000, 0)).hasValue(4000);
+  }
+
   @Test
   void aMemberThatHasJustRestartedAsksAgainAndDoesNotGuess() {
     clocks = new SenderClocks(2, () -> true);
@@ -121,6 +137,11 @@ class SenderClocksTest {
     clocks.shiftMs("c", 0, 0, true);
     assertThat(clocks.shiftMs("a", 0, 900, true)).hasValue(0);
     assertThat(clocks.shiftMs("b", 0, 900, true)).hasValue(900);
+  }
+
+  @Test
+  void aRequestDelayedByAlmostAsMuchAsTheNextStepDoesNotProlongTheRefusals() {
+    followsAStepWithinFiveSecondsAndIsSteadyOtherwise(-21, 494, 715);
   }
 
   /** Delays are up to 80 ms, and every seventh request is held for up to 2 s. */

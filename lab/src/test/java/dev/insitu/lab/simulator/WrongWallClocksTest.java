@@ -1,0 +1,158 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import java.util.Collection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Machines lose power, and boot with wall clocks that are far off. Simulated time is true time. */
+class WrongWallClocksTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final long HOUR_MS = 60 * MINUTE_MS;
+
+  private final Stage stage = new Stage(Stage.RULES);
+  private final List<SiteMachine> site = stage.world.sites.get("s0");
+
+  @ParameterizedTest
+  @CsvSource({
+    "120, 0, 0",
+    "120, 120, 0",
+    "120, 120, 120",
+    "5, 5, 5",
+    "-120, -120, -120",
+    "600000, 120, -120"
+  })
+  void aCutOffSiteKeepsItsEventsGoesOnSavingAndWorksWhenTheLinkReturns(long a, long b, long c) {
+    stage.cut("s0");
+    fraud("+1");
+    cutPower(site, 20_000);
+    boot(site.get(0), a * MINUTE_MS);
+    stage.pass(15_000);
+    boot(site.get(1), b * MINUTE_MS);
+    boot(site.get(2), c * MINUTE_MS);
+    stage.pass(10_000);
+    fraud("+2");
+    stage.pass(40_000);
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    fraud("+3");
+    stage.pass(1_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2", "+3");
+    stage.pass(MINUTE_MS);
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 6);
+  }
+
+  @Test
+  void whatACutOffSiteSavesAfterARealOutageOfHoursIsKeptAndAlerted() {
+    stage.cut("s0");
+    cutPower(site, 80 * MINUTE_MS);
+    site.forEach(member -> boot(member, 0));
+    stage.pass(10_000);
+    fraud("+1");
+    stage.save("s0", List.of("+2"), 0.9, trueMs());
+    stage.save("s1", List.of("+2"), 0.9, trueMs());
+    stage.pass(40_000);
+
+    stage.heal("s0");
+    stage.pass(5_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+    stage.pass(MINUTE_MS);
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 3);
+    stage.pass(Time.KEPT_MS + 13 * MINUTE_MS);
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 0);
+  }
+
+  @Test
+  void eventsThatAFastGuessHasDatedAreAlertedAndHoldUpNoOthers() {
+    stage.cut("s0");
+    cutPower(site, 20_000);
+    site.forEach(member -> boot(member, 2 * HOUR_MS));
+    stage.pass(10_000);
+    stage.save("s0", List.of("+1", "+1"), 0.9, site.get(0).nowMs());
+    stage.pass(10_000);
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    fraud("+2");
+    stage.pass(1_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+  }
+
+  @Test
+  void aWholeClusterThatBootsHoursAheadKeepsItsEvents() {
+    fraud("+1");
+    cutPower(stage.world.machines(), 20_000);
+    stage.world.machines().forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(2 * MINUTE_MS);
+
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 2);
+  }
+
+  /** No node can tell this from an outage of two hours, and the logs can't go back afterwards. */
+  @Test
+  @ExpectedToFail("Cluster time stays ahead once most machines have booted with fast wall clocks")
+  void aWholeClusterThatBootedAheadReturnsToTrueTimeWhenItsWallClocksAreSetRight() {
+    cutPower(stage.world.machines(), 20_000);
+    stage.world.machines().forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(20_000);
+    stage.world.machines().forEach(machine -> machine.skew(0));
+    stage.pass(MINUTE_MS);
+
+    assertThat(site.get(0).nowMs() - trueMs()).isLessThan(Time.EARLIEST_MS);
+  }
+
+  @Test
+  void coordinatorsThatBootAheadOutOfReachOfAllSitesSettleNothingByThatTime() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    fraud("+1");
+    cutPower(stage.world.coordinators, 20_000);
+    stage.world.coordinators.forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(2 * MINUTE_MS);
+
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(3 * MINUTE_MS);
+
+    assertThat(alertedKeys()).containsExactly("+1");
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(
+            stage.world.topology.timeOf(stage.active().coordinator().alertLog().settledBeat("s1")))
+        .isBetween(trueMs() - 2 * MINUTE_MS, trueMs());
+  }
+
+  private void fraud(String phone) {
+    stage.save("s0", List.of(phone, phone), 0.9, trueMs());
+    stage.pass(1_000);
+  }
+
+  private void cutPower(Collection<? extends Machine> machines, long spanMs) {
+    machines.forEach(Machine::kill);
+    stage.pass(spanMs);
+  }
+
+  private void boot(Machine machine, long wallErrorMs) {
+    machine.reboot();
+    machine.skew(wallErrorMs);
+    machine.start();
+  }
+
+  private long trueMs() {
+    return stage.world.timeline.nowMs();
+  }
+
+  private List<String> alertedKeys() {
+    return stage.alerts().stream()
+        .filter(alert -> !alert.revision())
+        .map(Command.Alert::key)
+        .toList();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.insitu.protocol;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+
+/**
+ * Notices that a node's monotonic clock has stood still, as it does while a virtual machine is
+ * frozen. The node can't see that by itself, so it looks at who is ahead of it: a site's member at
+ * its log, and a coordinator at the other coordinators.
+ */
+final class LostTimeDetector {
+  private static final long COMPARE_EVERY_MS = 1_000;
+  private static final int MOST_COMPARISONS = 16;
+
+  /** How long a member waits for the coordinators, before it goes by its log. */
+  private static final long PATIENCE_MS = 1_000;
+
+  private final ArrayDeque<Long> comparedMs = new ArrayDeque<>();
+  private long nextComparisonMs = Time.MIN_TIME;
+  private long logOffsetMs = Time.MIN_TIME;
+
+  /** The log may rightly be so far ahead, since that has been checked. */
+  private long checkedOffsetMs = Time.MIN_TIME;
+
+  private volatile long doubtEndsMs = Time.MAX_TIME;
+
+  /** Any thread may ask. */
+  boolean isInDoubt() {
+    return doubtEndsMs != Time.MAX_TIME;
+  }
+
+  void doubt(long monotonicMs) {
+    nextComparisonMs = monotonicMs;
+    doubtEndsMs = Math.min(doubtEndsMs, monotonicMs + PATIENCE_MS);
+  }
+
+  boolean hasWaitedInVain(long monotonicMs) {
+    return monotonicMs >= doubtEndsMs;
+  }
+
+  void endDoubt() {
+    checkedOffsetMs = logOffsetMs;
+    doubtEndsMs = Time.MAX_TIME;
+  }
+
+  void noteLog(long offsetMs) {
+    logOffsetMs = Math.max(logOffsetMs, offsetMs);
+  }
+
+  long logOffsetMs() {
+    return logOffsetMs;
+  }
+
+  boolean isBehindLog(long ownOffsetMs) {
+    return logOffsetMs > Math.max(ownOffsetMs, checkedOffsetMs) + Time.CLOCK_TOLERANCE_MS;
+  }
+
+  void compare(Collection<String> peers, Network network, long monotonicMs) {
+    if (monotonicMs >= nextComparisonMs) {
+      nextComparisonMs = monotonicMs + COMPARE_EVERY_MS;
+      comparedMs.add(monotonicMs);
+      if (comparedMs.size() > MOST_COMPARISONS) {
+        comparedMs.remove();
+      }
+      peers.forEach(peer -> network.send(peer, new Message.Ping(monotonicMs)));
+    }
+  }
+
+  /** Such an answer corrects nothing but lost time, or noise would move the clock every second. */
+  boolean answersComparison(Message.Pong pong) {
+    return comparedMs.contains(pong.sentMs());
+  }
+}
