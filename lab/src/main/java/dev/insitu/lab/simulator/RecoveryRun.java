@@ -128,6 +128,7 @@ public final class RecoveryRun {
             settings.hardware(),
             spec.seed());
     world.budgetBytes = settings.budgetBytes();
+    world.wallClocksAreRight = true;
     world.reader = this::read;
     network = (QueuedNetwork) world.fabric;
     schedule = new FaultSchedule(world, settings.faults());

@@ -115,7 +115,8 @@ final class SiteMachine extends Machine {
       for (boolean behind = true; behind; ) {
         behind = site.catchUp();
       }
-      if (world.exactClockOffsetMs.isPresent()) {
+      if (world.exactClockOffsetMs.isPresent()
+          || (world.wallClocksAreRight && !clock().canBeginLog())) {
         site.poll(savingMs());
       } else {
         site.poll(clock(), monotonicMs());

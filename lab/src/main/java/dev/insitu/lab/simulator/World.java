@@ -62,6 +62,11 @@ final class World {
    */
   OptionalLong exactClockOffsetMs = OptionalLong.empty();
 
+  /**
+   * Whether sites may go by their wall clocks, as a benchmark's must if no reading gets through.
+   */
+  boolean wallClocksAreRight;
+
   Reader reader = (coordinator, offset, record) -> {};
   private final Map<String, Machine> machines = new LinkedHashMap<>();
 
