@@ -28,9 +28,9 @@ So a pattern alert costs about 180 bytes more, with the copies of its record in 
 
 ## What is still missed
 
-- If one site holds more than eight events for a step, its likeliest may be in the wrong order. Each step is then shown, but not a match.
-  The same can happen when the search takes more than 5 ms.
-- Evidence never holds an alert back for more than one pull, and all of its values must fit in 4 kB.
+- If one site holds more than eight events for a step, its likeliest may be in the wrong order. [That has since been mended](missing-step-in-evidence.md).
+- When the search takes more than 5 ms, each step is shown, but perhaps not a match.
+- All of the evidence's values must fit in 4 kB.
 
 The 0.0% had a second cause: eight of a number's 5,000 callers also prove nothing by themselves. The console now marks such figures as lower bounds,
 and leaves out those that round to nothing.

@@ -37,7 +37,7 @@ public sealed interface Request {
   /** An alert stands for this span, so the limits in it may be lifted. */
   record Rest(int lane, String key, int rule, long fromMs, long untilMs) implements OfKey {}
 
-  /** An alert would show no event, so send one that was pushed for this instant again, in full. */
+  /** An alert would show too little, so send what was pushed for this instant again, in full. */
   record Exhibit(int lane, String key, int rule, long timeMs) implements OfKey {}
 
   /** So many pulls since the last tally would have reached this site, had it an allowance. */

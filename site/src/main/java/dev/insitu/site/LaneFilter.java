@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Runs the filter of one lane for the site's leader, and writes that lane's part of each report.
  */
 final class LaneFilter {
+  /** The events of one instant among which a pattern's steps are looked for. */
+  private static final int MOST_STEP_CANDIDATES = 1024;
+
   /** A claim on a key that has not been seen for this long is given up. */
   private static final long IDLE_MS = 6 * Time.LATEST_MS;
 
@@ -315,19 +319,22 @@ final class LaneFilter {
     }
   }
 
-  /** The event that was saved first is sure to count in the alert. */
+  /** The event that was saved first is sure to count in the alert. A pattern may need others. */
   private void exhibit(LaneRule rule, Request.Exhibit wanted) {
     KeyFilter filter = filterOf(wanted.key());
-    for (long seq : filter.history().sentSeqsAround(wanted.timeMs())) {
-      SavedEvent saved = cache.read(seq);
-      if (saved != null
-          && saved.event().time() == wanted.timeMs()
-          && filter.history().isKnownTo(rule, seq)
-          && rule.isRelevant(saved.event())) {
-        filter.pushes().exhibit(rule, saved);
-        return;
-      }
-    }
+    List<SavedEvent> candidates =
+        Arrays.stream(filter.history().sentSeqsAround(wanted.timeMs()))
+            .filter(seq -> filter.history().isKnownTo(rule, seq))
+            .mapToObj(cache::read)
+            .filter(
+                saved ->
+                    saved != null
+                        && saved.event().time() == wanted.timeMs()
+                        && rule.isRelevant(saved.event()))
+            .limit(rule.patternEvidence() == null ? 1 : MOST_STEP_CANDIDATES)
+            .toList();
+    candidates.stream().limit(1).forEach(saved -> filter.pushes().exhibit(rule, saved));
+    filter.pushes().exhibitSteps(rule, candidates);
   }
 
   private @Nullable RuleFilter enforcedRule(int id) {

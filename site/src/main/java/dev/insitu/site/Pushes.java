@@ -116,12 +116,25 @@ final class Pushes {
                         && saved.event().time() < untilMs
                         && history.isKnownTo(rule, saved.seq())
                         && rule.isRelevant(saved.event()));
+    if (rule.patternEvidence() == null) {
+      sent.filter(saved -> rule.isHeavy(saved.event()))
+          .limit(MOST_EXHIBITS)
+          .forEach(saved -> exhibit(rule, saved));
+    } else {
+      exhibitSteps(rule, sent.toList());
+    }
+  }
+
+  /**
+   * Of these pushed events, sends again those that are the likeliest for each step of a pattern.
+   */
+  void exhibitSteps(LaneRule rule, List<SavedEvent> sent) {
     PatternEvidence pattern = rule.patternEvidence();
-    List<SavedEvent> wanted =
-        pattern == null
-            ? sent.filter(saved -> rule.isHeavy(saved.event())).limit(MOST_EXHIBITS).toList()
-            : pattern.likeliest(sent.toList(), SavedEvent::event, EXHIBITS_PER_STEP);
-    wanted.forEach(saved -> exhibit(rule, saved));
+    if (pattern != null) {
+      pattern
+          .likeliest(sent, SavedEvent::event, EXHIBITS_PER_STEP)
+          .forEach(saved -> exhibit(rule, saved));
+    }
   }
 
   /** Sends a pushed event again as an exhibit, unless it was sent as one. */

@@ -19,7 +19,7 @@ public final class Evidence {
   static final int MOST_BYTES = 4096;
 
   /** The search for a pattern's match settles for less after this much work. */
-  private static final long MOST_SEARCH_UNITS = 5 * WorkBudget.UNITS_PER_MILLISECOND;
+  public static final long MOST_SEARCH_UNITS = 5 * WorkBudget.UNITS_PER_MILLISECOND;
 
   private Evidence() {}
 

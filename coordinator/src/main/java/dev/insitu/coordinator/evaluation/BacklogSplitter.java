@@ -71,6 +71,7 @@ final class BacklogSplitter {
         input.proposed(),
         input.lastPull(),
         input.answeredRounds(),
-        input.mayRaise());
+        input.mayRaise(),
+        input.mayAwaitSteps());
   }
 }

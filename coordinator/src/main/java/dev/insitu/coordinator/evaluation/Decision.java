@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param waiting the ends that wait for a pull, for the watermark, or for their turn
  * @param pending the ends that only the return of unheard sites can decide
  * @param suspended the ends that only the activation of a preparing rule can decide
- * @param exhibits the events that must be sent again in full, as their alerts would else show none
+ * @param exhibits the events that must be sent again in full, as their alerts would else show none,
+ *     or not each step
  * @param needsBeat whether some end waits for something other than the pull
  * @param cutShort whether the budget ran out after some alerts, so that another turn may raise more
  * @param quietUntilMs the first instant from now on that no alert stands for

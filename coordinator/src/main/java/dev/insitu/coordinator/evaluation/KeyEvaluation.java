@@ -38,6 +38,7 @@ public final class KeyEvaluation {
    * @param lastPull the key's last pull, if it still bears on these windows
    * @param answeredRounds how many urgent pulls in a row were answered without settling the matter
    * @param mayRaise if not, the evaluation only finds out whether anything is open
+   * @param mayAwaitSteps whether a pattern's alert may wait for the events that show its steps
    */
   public record Input(
       KeySnapshot key,
@@ -46,7 +47,8 @@ public final class KeyEvaluation {
       List<Long> proposed,
       @Nullable PullPlan lastPull,
       int answeredRounds,
-      boolean mayRaise) {}
+      boolean mayRaise,
+      boolean mayAwaitSteps) {}
 
   private final Input input;
   private final LaneRule member;
@@ -129,7 +131,7 @@ public final class KeyEvaluation {
     long fromMs = ends.firstMs();
     for (Span found; (found = nextOpen(heard, new Span(fromMs, ends.lastMs()), true)) != null; ) {
       long endMs = found.firstMs();
-      if (!input.mayRaise() || alerts.size() + exhibits.size() == MOST_ALERTS) {
+      if (!input.mayRaise() || alerts.size() + exhibits.size() >= MOST_ALERTS) {
         waiting = new Span(endMs, ends.lastMs()).hull(waiting);
         needsBeat = true;
         cutShort = !alerts.isEmpty();
@@ -273,9 +275,12 @@ public final class KeyEvaluation {
 
   private boolean raise(long endMs, boolean complete) {
     List<PushedEvent> window = all.window(endMs);
+    int wanted = exhibits.size();
     for (List<PushedEvent> tail : Windows.tails(window)) {
       if (raiseOn(tail, endMs, false)) {
         return true;
+      } else if (exhibits.size() > wanted) {
+        return false;
       }
     }
     return raiseOn(window, endMs, complete);
@@ -291,7 +296,7 @@ public final class KeyEvaluation {
       return false;
     }
     List<PushedEvent> shown = hasExhibit(counted) ? counted : context.counted(all.window(endMs));
-    if (!hasExhibit(shown)) {
+    if (input.mayAwaitSteps() && exhibits.addAll(all.unshownSteps(shown)) || !hasExhibit(shown)) {
       return false;
     }
     long savedBeat = counted.stream().mapToLong(PushedEvent::savedBeat).max().orElseThrow();

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import dev.insitu.coordinator.alertlog.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -10,6 +11,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.EventSeries;
+import dev.insitu.rules.probability.PatternEvidence;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -150,6 +152,21 @@ final class Windows {
     List<PushedEvent> basis = tails(window).stream().filter(this::isHit).findFirst().orElse(window);
     List<PushedEvent> exhibits = basis.stream().filter(PushedEvent::isExhibit).toList();
     return exhibits.size() < basis.size() && !isHit(exhibits);
+  }
+
+  /**
+   * The events that must be sent again in full, so that the evidence for this hit of a pattern
+   * shows each step. There are none if its exhibits already hold a possible match.
+   */
+  List<PushedEvent> unshownSteps(List<PushedEvent> hit) {
+    PatternEvidence pattern = member.patternEvidence();
+    if (pattern == null || probability(hit.stream().filter(PushedEvent::isExhibit).toList()) > 0) {
+      return List.of();
+    }
+    WorkBudget search = WorkBudget.of(Evidence.MOST_SEARCH_UNITS);
+    List<PushedEvent> ranked = pattern.matchFirst(hit, PushedEvent::event, search);
+    work.charge(search.spent());
+    return ranked.stream().limit(pattern.steps()).filter(event -> !event.isExhibit()).toList();
   }
 
   private List<Event> between(long firstMs, long lastMs) {

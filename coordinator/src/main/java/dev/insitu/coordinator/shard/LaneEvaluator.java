@@ -304,7 +304,8 @@ final class LaneEvaluator {
             .toList(),
         pull == null ? null : pull.plan,
         PullRound.answeredRounds(pull),
-        mayRaise);
+        mayRaise,
+        key.mayAwaitExhibits(member, state.context().nowMs()));
   }
 
   private void moveToBackground(OpenKey key, KeyEvaluation.Input input) {

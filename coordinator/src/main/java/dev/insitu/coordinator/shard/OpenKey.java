@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
@@ -130,6 +131,9 @@ final class OpenKey {
 
   /** When each request for an exhibit that may still be answered was sent. */
   final Map<Request.Exhibit, Long> exhibitsAskedMs = new HashMap<>(0);
+
+  /** By rule, from the first until the last instant at which its next alert has lacked exhibits. */
+  final Map<Integer, Span> lackedExhibits = new HashMap<>(0);
 
   /** The fetch that is under way. */
   @Nullable RequestRound fetch;
@@ -313,5 +317,29 @@ final class OpenKey {
     Span pulled = pull.plan.events();
     return fresh == null
         || fresh.firstMs() >= Time.floor(pulled.firstMs()) && fresh.firstMs() <= pulled.lastMs();
+  }
+
+  /** Notes whether the rule's latest decision has held an alert back for its evidence. */
+  void noteExhibits(LaneRule rule, Decision decision, long nowMs) {
+    if (!decision.alerts().isEmpty() || lackOfExhibits(rule, nowMs) == null) {
+      lackedExhibits.remove(rule.id());
+    }
+    if (!decision.exhibits().isEmpty()) {
+      lackedExhibits.merge(rule.id(), new Span(nowMs, nowMs), (all, now) -> now.hull(all));
+    }
+  }
+
+  /**
+   * An alert that shows too little is better than none, so a site that can't help is not awaited.
+   */
+  boolean mayAwaitExhibits(LaneRule rule, long nowMs) {
+    Span lack = lackOfExhibits(rule, nowMs);
+    return lack == null || lack.lastMs() - lack.firstMs() < Timeouts.ALERT_DEADLINE_MS;
+  }
+
+  /** A lack from before some other wait, such as for a site's return, does not count. */
+  private @Nullable Span lackOfExhibits(LaneRule rule, long nowMs) {
+    Span lack = lackedExhibits.get(rule.id());
+    return lack != null && nowMs - lack.lastMs() < 5 * Timeouts.ALERT_DEADLINE_MS ? lack : null;
   }
 }

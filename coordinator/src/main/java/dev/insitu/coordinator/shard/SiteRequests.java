@@ -51,10 +51,11 @@ final class SiteRequests {
           rule.id(),
           input.key().events().size() > 1 && !plan.sparesUnlimited() ? 1L : 0,
           Long::sum);
-    } else if (plan == null && !decision.cutShort()) {
+    } else if (plan == null && !decision.cutShort() && decision.exhibits().isEmpty()) {
       // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
       key.pulls.remove(rule.id());
     }
+    key.noteExhibits(rule, decision, context.nowMs());
     askForExhibits(key, rule, decision.exhibits());
     if (pull != null) {
       pull.settlesAll =

@@ -74,6 +74,11 @@ final class TruthCheck {
     if (alert.evidence().isEmpty()) {
       report(Kind.FALSE_ALERT, alert, "shows no event");
     }
+    boolean pattern = rule.body() instanceof Rule.Pattern || rule.body() instanceof Rule.Sequence;
+    List<Event> events = alert.evidence().stream().map(Exhibit::event).toList();
+    if (pattern && !(evidence.reference.probability(events) > 0)) {
+      report(Kind.FALSE_ALERT, alert, "does not show each step, but only " + events);
+    }
     Set<Exhibit> real = new HashSet<>();
     window(alert).forEach(it -> real.add(new Exhibit(it.saved().seq(), it.saved().event())));
     for (Exhibit exhibit : alert.evidence()) {

@@ -3,6 +3,8 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Request;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,5 +33,41 @@ class EvidenceTest {
         .hasSize(40)
         .extracting(Command.Alert::evidence)
         .allSatisfy(events -> assertThat(events).hasSize(1));
+  }
+
+  /** A pull brings only the likeliest events of each step in full, and those are out of order. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPatternsAlertShowsEachStep(boolean requestsAreLost) {
+    Stage stage =
+        new Stage(
+            """
+            CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+            CREATE RULE steps ON calls PARTITION BY caller WITHIN 10 MINUTES
+            PATTERN (here there here there)
+            DEFINE here AS premium AND site = 's0', there AS premium AND site = 's1'
+            WITH PROBABILITY >= 0.8 QUIET 10 MINUTES;
+            """);
+    stage.world.fabric.lose(
+        (to, message) ->
+            requestsAreLost
+                && message instanceof Message.Requests asked
+                && asked.requests().stream().anyMatch(Request.Exhibit.class::isInstance));
+    long nowMs = stage.active().nowMs();
+    for (int call = 0; call < 40; call++) {
+      stage.call("s1", 1, 1, nowMs - 200_000 + call);
+      stage.call("s0", 1, 1, nowMs - 100_000 + call);
+    }
+    stage.call("s1", 1, 0.99, nowMs - 50_000);
+    stage.call("s0", 1, 0.99, nowMs - 40_000);
+    stage.call("s1", 1, 0.99, nowMs - 30_000);
+    stage.pass(requestsAreLost ? 6_000 : 2_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    if (!requestsAreLost) {
+      assertThat(stage.alerts().get(0).evidence())
+          .extracting(exhibit -> exhibit.event().time() - nowMs)
+          .contains(-50_000L, -40_000L, -30_000L);
+    }
   }
 }
