@@ -41,6 +41,9 @@ public sealed interface Message {
     }
   }
 
+  /** The site has no memory to prepare this version of a rule, which must therefore be refused. */
+  record NoRoom(String rule, int version) implements Message {}
+
   /** Answers a {@link Probe}. */
   record ProbeAck(State state) implements Message {
     /** From the least to the most assuring. */

@@ -75,6 +75,10 @@ final class Feeds {
         path.via(), path.isDirect() ? message : new Message.Relay(node, path.gateway(), message));
   }
 
+  void sendToAll(Message message) {
+    feeds.keySet().forEach(path -> send(path, message));
+  }
+
   /** Without a feed on this path, the gateway will subscribe and then ask again. */
   void scan(Path path, Message.Scan scan) {
     Feed feed = feeds.get(path);

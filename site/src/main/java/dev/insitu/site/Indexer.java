@@ -25,7 +25,7 @@ final class Indexer {
     mayExtend = true;
   }
 
-  /** Without room in memory, no index grows for a rule that has yet to be opened. */
+  /** Without room in memory, no index grows for a rule that is only preparing. */
   void setRoom(boolean forNewRules) {
     hasRoom = forNewRules;
   }
@@ -72,7 +72,7 @@ final class Indexer {
   }
 
   private boolean mayGrow(LaneCache cache) {
-    return hasRoom || cache.owesIndex();
+    return hasRoom || cache.owesIndex() || cache.hasUnopenedRuleInForce();
   }
 
   /** Whether a report would have to wait for the index. A new lane's can be left out of it. */

@@ -149,6 +149,11 @@ final class LaneCache {
     return false;
   }
 
+  /** Whether verdicts wait for this site to open some rule. */
+  boolean hasUnopenedRuleInForce() {
+    return ruleList.stream().anyMatch(state -> !state.isOpen() && !state.rule.isPreparing());
+  }
+
   /** Whether some rule is open whose events are not all indexed, as happens after a replay. */
   boolean owesIndex() {
     return ruleList.stream().anyMatch(state -> state.isOpen() && !index.serves(state.rule));

@@ -140,7 +140,7 @@ final class LaneFilter {
    */
   List<Note> catchUp() {
     List<RuleFilter> ready = new ArrayList<>(enforced);
-    ready.removeIf(rule -> !rule.lags() || rule.isPaused());
+    ready.removeIf(rule -> !rule.lags() || rule.isPaused() || !admission.hasRoomFor(rule.rule()));
     if (ready.stream().noneMatch(RuleFilter::mayStartCatchingUp)) {
       return List.of();
     }

@@ -122,9 +122,7 @@ final class Reporter {
     if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {
       return new Entry.Seal(state.step());
     }
-    if (!admission.hasRoomForRules()) {
-      return null;
-    } else if (state.lanes().stream().anyMatch(LaneCache::canOpen)) {
+    if (state.lanes().stream().anyMatch(LaneCache::canOpen)) {
       planReport();
     } else if (lineIsFree && filters.values().stream().anyMatch(LaneFilter::lags)) {
       pollThrottle(nowMs);

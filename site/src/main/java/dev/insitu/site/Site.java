@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Site {
   private static final byte[] NO_RESULT = {};
   private static final long NOT_LEADING = Long.MIN_VALUE;
+
+  /** A shortage of memory must last this long before a rule is declined for it. */
+  private static final long DECLINE_EVERY_MS = 5_000;
 
   private final int position;
 
@@ -66,6 +70,7 @@ public final class Site {
   private long indexBudgetBytes = Long.MAX_VALUE;
   private boolean caughtUp;
   private boolean leading;
+  private long declinedMs = Time.MIN_TIME;
   private long nowMs = Time.MIN_TIME;
   private long provenMs = Time.MIN_TIME;
 
@@ -187,12 +192,20 @@ public final class Site {
 
   /** The rules whose held events this site has yet to go through, so that their alerts wait. */
   public List<String> laggingRules() {
+    return lagging().map(rule -> rule.rule().name()).toList();
+  }
+
+  /** Those of them that can't go on for want of memory. */
+  public List<LaneRule> rulesWithoutRoom() {
+    return lagging().filter(rule -> !admission.hasRoomFor(rule)).toList();
+  }
+
+  private Stream<LaneRule> lagging() {
     return (state == null ? List.<LaneCache>of() : state.lanes())
         .stream()
             .flatMap(cache -> cache.rules().stream())
             .filter(rule -> !rule.keepsUp() && rule.rule.untilMs() > nowMs)
-            .map(rule -> rule.rule.rule().name())
-            .toList();
+            .map(rule -> rule.rule);
   }
 
   public long savedEvents() {
@@ -461,6 +474,7 @@ public final class Site {
       feeds.clear();
     } else {
       feeds.pump(nowMs);
+      declineRulesWithoutRoom();
       List<Request> oversized = feeds.takeOversized();
       if (!oversized.isEmpty()) {
         current.receive(new Message.Requests(true, oversized));
@@ -469,6 +483,20 @@ public final class Site {
     Entry.Move move = inFlight == null ? current.next(nowMs, provenMs, feeds.areUpToDate()) : null;
     if (move != null) {
       propose(move);
+    }
+  }
+
+  /** It is said again in each turn, until the version has been refused. */
+  private void declineRulesWithoutRoom() {
+    if (admission.hasRoomForRules()) {
+      declinedMs = nowMs;
+    } else if (Math.abs(nowMs - declinedMs) >= DECLINE_EVERY_MS) {
+      declinedMs = nowMs;
+      for (LaneRule rule : rulesWithoutRoom()) {
+        if (rule.isPreparing()) {
+          feeds.sendToAll(new Message.NoRoom(rule.rule().name(), rule.version()));
+        }
+      }
     }
   }
 

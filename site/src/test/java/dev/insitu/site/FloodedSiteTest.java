@@ -85,6 +85,7 @@ class FloodedSiteTest {
     int usualReads = readsOf(() -> callHarmlessly(2));
 
     harness.site.admission().setRoomForRules(false);
+    harness.site.admission().setMemoryFull(true);
     List<LaneSpec.Member> members = new ArrayList<>(lane.members());
     members.add(
         new LaneSpec.Member(

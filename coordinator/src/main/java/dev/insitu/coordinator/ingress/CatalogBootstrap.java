@@ -2,6 +2,8 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.NamedRule;
+import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
@@ -33,6 +35,7 @@ public final class CatalogBootstrap {
   private final AlertProposer proposer;
   private final CatalogSigner signer;
   private final Map<Long, AlertProposer.Ticket> recoveries = new HashMap<>();
+  private final Map<String, AlertProposer.Ticket> refusals = new HashMap<>();
 
   /** By member, when it last sent a forgery. Checking a signature takes milliseconds. */
   private final Map<String, Long> forgedMs = new HashMap<>();
@@ -100,6 +103,22 @@ public final class CatalogBootstrap {
           Math.max(0, topology.timeOf(alertLog.settledBeat(site)) - Time.EVALUATED_MS);
       recoveries.put(
           catalog.version(), proposer.propose(new Command.Recover(catalog, lostFromMs, nowMs)));
+    }
+  }
+
+  /** Keeps a version that a site can't prepare out of the catalog. The one before it stays. */
+  void refuse(String site, Message.NoRoom declined, long nowMs) {
+    refusals.values().removeIf(ticket -> ticket.isDone());
+    NamedRule rule = alertLog.ruleSet().named().get(declined.rule());
+    RuleVersion version = rule == null ? null : rule.preparing();
+    if (version != null && version.version() == declined.version() && version.rule().covers(site)) {
+      String reason =
+          "the site %s has no memory to prepare it; give its members more heap, or delete a rule, and put it again"
+              .formatted(site);
+      refusals.computeIfAbsent(
+          declined.rule(),
+          name ->
+              proposer.propose(new Command.RefuseRule(name, declined.version(), reason, nowMs)));
     }
   }
 

@@ -149,6 +149,8 @@ public final class SiteGateway {
       }
     } else if (message instanceof Message.Announcement large) {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
+    } else if (message instanceof Message.NoRoom declined) {
+      bootstrap.refuse(site.name(), declined, nowMs);
     } else if (message instanceof Message.Catalog catalog) {
       subscription.onCatalog(clock.awakeMs());
       bootstrap.receive(site.name(), member, catalog, nowMs);

@@ -77,10 +77,15 @@ final class IngestGate {
     nearlyFull = heldBytes > budgetBytes;
     full = heldBytes > budgetBytes * (1 + RESERVE);
     site.admission().setRoomForRules(heldBytes < budgetBytes * FOR_RULES);
-    List<String> waiting = site.admission().hasRoomForRules() ? List.of() : site.laggingRules();
+    site.admission().setMemoryFull(full);
+    List<String> waiting =
+        site.admission().hasRoomForRules()
+            ? List.of()
+            : site.rulesWithoutRoom().stream().map(rule -> rule.rule().name()).toList();
     if (!waitingRules.containsAll(waiting)) {
       LOG.warn(
-          "There is no memory to start the rules {}. Their alerts wait until there is", waiting);
+          "There is no memory to start the rules {}. One that is preparing is refused, and the alerts of any other wait",
+          waiting);
     }
     waitingRules = waiting;
     if (nearlyFull) {

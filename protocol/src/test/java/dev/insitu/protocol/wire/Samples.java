@@ -99,7 +99,7 @@ final class Samples {
           flag()
               ? flag() ? new Message.Hello() : new Message.Incarnation(time(), time())
               : flag()
-                  ? new Message.Backpressure(250)
+                  ? flag() ? new Message.Backpressure(250) : new Message.NoRoom(text(), integer())
                   : flag()
                       ? flag() ? new Message.Probe() : new Message.IncarnationRequest()
                       : new Message.ProbeAck(oneOf(Message.ProbeAck.State.values()));

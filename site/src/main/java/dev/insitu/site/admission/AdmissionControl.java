@@ -1,5 +1,6 @@
 package dev.insitu.site.admission;
 
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
@@ -53,6 +54,7 @@ public final class AdmissionControl {
   private final double firstRulePace;
   private double mostRulePace = FEWEST_SITE_PUSHES;
   private boolean hasRoomForRules = true;
+  private boolean memoryIsFull;
   private boolean strained;
   private long lastSource;
 
@@ -175,6 +177,19 @@ public final class AdmissionControl {
   /** Says whether the site's memory can take more indexes and claims for rules that are new. */
   public void setRoomForRules(boolean hasRoom) {
     hasRoomForRules = hasRoom;
+  }
+
+  /** Says whether even the reserve is used up, so that no batch is taken until events expire. */
+  public void setMemoryFull(boolean isFull) {
+    memoryIsFull = isFull;
+  }
+
+  /**
+   * Whether the site may work off a rule's backlog. Alerts wait for a rule that is in force, at all
+   * sites, so it may use the memory that is kept for new events, whose sources then give way.
+   */
+  public boolean hasRoomFor(LaneRule rule) {
+    return rule.isPreparing() ? hasRoomForRules : !memoryIsFull;
   }
 
   /** The site's own memory is nearly full. What is left of it is kept for light sources. */

@@ -5,6 +5,7 @@ import dev.insitu.protocol.Message.Announcement;
 import dev.insitu.protocol.Message.Catalog;
 import dev.insitu.protocol.Message.CatalogConfirmation;
 import dev.insitu.protocol.Message.Incarnation;
+import dev.insitu.protocol.Message.NoRoom;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Pong;
 import dev.insitu.protocol.Message.ProbeAck;
@@ -104,6 +105,10 @@ final class ControlModel {
 
   Incarnation code(Incarnation given) {
     return new Incarnation(number(Field.INCARNATION, given.sinceMs()), bound(given.lostFromMs()));
+  }
+
+  NoRoom code(NoRoom given) {
+    return new NoRoom(text(given.rule()), (int) number(Field.RULE_VERSION, given.version()));
   }
 
   ProbeAck code(ProbeAck given) {

@@ -36,6 +36,7 @@ final class MessageModel {
           new Message.CatalogRequest(),
           new Message.Incarnation(0, 0),
           new Message.IncarnationRequest(),
+          new Message.NoRoom("", 0),
           BLANK,
           new Message.Relay("", "", BLANK),
           new Message.KeyQuery(0, "", ""),
@@ -136,6 +137,8 @@ final class MessageModel {
       return control.get().code(confirmation);
     } else if (given instanceof Message.Incarnation incarnation) {
       return control.get().code(incarnation);
+    } else if (given instanceof Message.NoRoom declined) {
+      return control.get().code(declined);
     } else if (given instanceof Message.ForPeople shown) {
       return overviews.get().code(shown);
     } else if (given instanceof Message.OfLog ofLog) {
