@@ -12,7 +12,7 @@ With the files of one follower, a process answered restarting coordinators with 
 
 A coordinator never takes the time from a site. What most members of a site agree on (`SiteClockReadings`) is one more estimate, and
 counts for no more than one coordinator's memory of the same boot. A member that has nothing for its time but another member's word does not
-repeat it to the coordinators, and a member with a sure memory does not give that up for one other member.
+repeat it to the coordinators or write it down, and a member with a sure memory does not give that up for one other member.
 
 ## Test
 

@@ -149,9 +149,11 @@ public final class ClusterClock {
     return lostTime.isInDoubt();
   }
 
-  /** What to keep for the next start. A guess is not kept, or it would return as a certainty. */
+  /**
+   * What to keep for the next start. A guess or another member's word would return as a certainty.
+   */
   public Optional<ClockMemory> memory(Moment now) {
-    return confirmed
+    return confirmed && !secondHand
         ? Optional.of(
             new ClockMemory(now(now.monotonicMs()), now.boot(), now.bootMs(), now.wallMs()))
         : Optional.empty();
@@ -176,7 +178,7 @@ public final class ClusterClock {
     if (set && !confirmed && trust.isRecollection()) {
       offsetMs = Math.max(offsetMs, provenOffsetMs);
     }
-    lostTime.noteLog(closedMs - monotonicMs);
+    lostTime.noteLog(closedMs, monotonicMs);
     if (confirmed && !isInDoubt() && lostTime.isBehindLog(offsetMs)) {
       doubt(monotonicMs);
     }
@@ -244,8 +246,9 @@ public final class ClusterClock {
       if (lostTime.isBehindLog(offsetMs)) {
         caughtUpOffsetMs = lostTime.logOffsetMs();
         offsetMs = caughtUpOffsetMs;
+        secondHand = true;
       }
-      lostTime.endDoubt();
+      lostTime.endDoubt(monotonicMs);
     }
     if (monotonicMs >= nextPingMs) {
       for (String peer : peers) {
@@ -346,13 +349,16 @@ public final class ClusterClock {
 
   /**
    * A slow reading, as from a peer that has just started, may have waited on one way only. It moves
-   * a clock that is set no further than it proves.
+   * a clock that is set no further than it proves, unless that clock is plainly wrong.
    */
   private long discounted(long theirOffsetMs, long roundTripMs) {
     long errorMs =
         trust.isLive() && roundTripMs > Time.CLOCK_TOLERANCE_MS - ownErrorMs()
             ? roundTripMs / 2
             : 0;
+    if (Math.abs(theirOffsetMs - offsetMs) > 2 * errorMs) {
+      return theirOffsetMs;
+    }
     return Math.max(theirOffsetMs - errorMs, Math.min(theirOffsetMs + errorMs, offsetMs));
   }
 
@@ -478,7 +484,7 @@ public final class ClusterClock {
       secondHand = !fromCoordinator && !isRecalled(theirOffsetMs);
     }
     if (refreshes) {
-      lostTime.endDoubt();
+      lostTime.endDoubt(monotonicMs);
       source = from;
       refreshedMs = monotonicMs;
       nextPingMs = monotonicMs + (steady ? Time.timeToDrift(2 * Time.CLOCK_NOISE_MS) : FRESH_MS);

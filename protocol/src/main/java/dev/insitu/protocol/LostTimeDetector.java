@@ -15,12 +15,17 @@ final class LostTimeDetector {
   /** How long a member waits for the coordinators, before it goes by its log. */
   private static final long PATIENCE_MS = 1_000;
 
+  /** After a check, a log that is still ahead is left alone for so long. */
+  private static final long QUIET_MS = 3_000;
+
   private final ArrayDeque<Long> comparedMs = new ArrayDeque<>();
   private long nextComparisonMs = Time.MIN_TIME;
+  private long closedMs = Time.MIN_TIME;
+
+  /** The offset that the log's last beat shows, or the highest since a doubt began. */
   private long logOffsetMs = Time.MIN_TIME;
 
-  /** The log may rightly be so far ahead, since that has been checked. */
-  private long checkedOffsetMs = Time.MIN_TIME;
+  private long quietUntilMs = Time.MIN_TIME;
 
   private volatile long doubtEndsMs = Time.MAX_TIME;
 
@@ -38,13 +43,21 @@ final class LostTimeDetector {
     return monotonicMs >= doubtEndsMs;
   }
 
-  void endDoubt() {
-    checkedOffsetMs = logOffsetMs;
+  void endDoubt(long monotonicMs) {
+    if (isInDoubt()) {
+      quietUntilMs = monotonicMs + QUIET_MS;
+    }
+    logOffsetMs = Time.MIN_TIME;
     doubtEndsMs = Time.MAX_TIME;
   }
 
-  void noteLog(long offsetMs) {
-    logOffsetMs = Math.max(logOffsetMs, offsetMs);
+  /** Only a new beat says what time it is. A log that was ahead stands still until that comes. */
+  void noteLog(long latestClosedMs, long monotonicMs) {
+    long offsetMs = latestClosedMs - monotonicMs;
+    if (latestClosedMs > closedMs && (isInDoubt() || monotonicMs >= quietUntilMs)) {
+      logOffsetMs = isInDoubt() ? Math.max(logOffsetMs, offsetMs) : offsetMs;
+    }
+    closedMs = latestClosedMs;
   }
 
   long logOffsetMs() {
@@ -52,7 +65,7 @@ final class LostTimeDetector {
   }
 
   boolean isBehindLog(long ownOffsetMs) {
-    return logOffsetMs > Math.max(ownOffsetMs, checkedOffsetMs) + Time.CLOCK_TOLERANCE_MS;
+    return logOffsetMs > ownOffsetMs + Time.CLOCK_TOLERANCE_MS;
   }
 
   void compare(Collection<String> peers, Network network, long monotonicMs) {

@@ -137,10 +137,14 @@ final class ClockRoom {
   /** Lets time pass while one member of the site closes the log, which all of them follow. */
   void runWithLog(String leader, long spanMs) {
     for (long passedMs = 0; passedMs < spanMs; passedMs += Topology.DEFAULT_BEAT_MS) {
-      long closedMs = trueMs + host(leader).savingErrorMs();
-      hosts(SITE).forEach(host -> host.clock.followLog(closedMs, trueMs - host.startedMs));
+      closeLog(host(leader).savingErrorMs());
       run(Topology.DEFAULT_BEAT_MS);
     }
+  }
+
+  /** Shows the members a log that is closed so far ahead of true time. */
+  void closeLog(long aheadMs) {
+    hosts(SITE).forEach(host -> host.clock.followLog(trueMs + aheadMs, trueMs - host.startedMs));
   }
 
   void cutPower(String names) {

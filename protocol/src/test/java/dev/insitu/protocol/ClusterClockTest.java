@@ -233,6 +233,32 @@ class ClusterClockTest {
     assertTime(ALL, 0);
   }
 
+  @Test
+  void aMemberCatchesUpAllTheWayOverALongLine() {
+    room.oneWayMs = 200;
+    room.freeze("a", 20_000);
+    room.runWithLog("b", 20_000);
+    assertTime(ALL, 0);
+  }
+
+  @Test
+  void aLogThatWasOnceAheadHidesNoLaterFreeze() {
+    room.closeLog(9_000);
+    room.run(20_000);
+    room.freeze("a", 5_000);
+    room.runWithLog("b", 2_000);
+    assertTime(ALL, 0);
+  }
+
+  @Test
+  void aLeaderThatClosesItsLogFarAheadCannotMoveTheTimeOfCoordinatorsThatReboot() {
+    room.cutPower(COORDINATORS);
+    room.closeLog(100 * 86_400_000L);
+    room.run(SETTLE_MS);
+    start(COORDINATORS);
+    assertTime(COORDINATORS, 0);
+  }
+
   /** No node can tell this from wall clocks that were all set, which must not move the time. */
   @Test
   @ExpectedToFail("Cluster time stays behind after all coordinators were frozen at once")
