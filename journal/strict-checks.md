@@ -18,6 +18,9 @@ Runs passed in which matches had no alert. Several checks had been widened after
 | `LaggingRuleTest` | an estimate in place of a refusal; a workload without the other rule's matches | The refusals are counted again, from the first batch on. The workload is back, in a test that is expected to fail. |
 | `tools/promise-check` | a longer run, a later deletion, and a `gap` for missed matches | As it was before. |
 
+One check was wrong. `LagStatusCheck` wanted a key's window to end within a second of the question by the clock of the node that was asked. In seed 600046 that clock was 1.3 s off, and the owner's had just been set right,
+so the window ended at the true time. The check now takes either clock, with the same tolerance.
+
 ## Test
 
 `CheckerTest` shows that each excuse of the checker is gone.

@@ -22,7 +22,7 @@ final class CatchUpReport implements Rescanner.Report {
   private final SiteState state;
   private final LaneCache cache;
   private final List<RuleFilter> enforced;
-  private final WorkSlice slice = new WorkSlice(WorkSlice.UNITS / 3);
+  private final WorkSlice slice;
   private final List<Note> notes = new ArrayList<>();
 
   /** What is said of a key takes effect only with the report, so it can't be opened twice. */
@@ -35,6 +35,7 @@ final class CatchUpReport implements Rescanner.Report {
     this.state = state;
     this.cache = cache;
     this.enforced = enforced;
+    this.slice = state.limits().slice(WorkSlice.UNITS / 3);
   }
 
   /** Pulls come first, since coordinators hold their keys open. */
@@ -90,6 +91,6 @@ final class CatchUpReport implements Rescanner.Report {
 
   @Override
   public boolean hasRoomFor(RuleFilter rule) {
-    return notes.size() < MOST_NOTES && rule.mayGoOnCatchingUp();
+    return notes.size() < state.limits().items(MOST_NOTES) && rule.mayGoOnCatchingUp();
   }
 }

@@ -102,13 +102,13 @@ final class Feed {
     boolean answers = greeting;
     for (;
         next < state.backlog().next()
-            && next - first < MOST_MERGED
+            && next - first < state.limits().items(MOST_MERGED)
             && bytes < Reporter.BYTES_PER_REPORT;
         next++) {
       Backlog.Filed report = state.backlog().get(next);
       if (next > first
           && statements.size() + report.notes().size()
-              > (greeting ? NOTES_PER_GREETING : NOTES_PER_MESSAGE)) {
+              > state.limits().items(greeting ? NOTES_PER_GREETING : NOTES_PER_MESSAGE)) {
         break;
       }
       List<Statement> more = Notes.toStatements(state, report.notes());

@@ -65,7 +65,10 @@ final class Indexer {
     boolean extended =
         mayExtend
             && lanes(true).stream()
-                .anyMatch(cache -> mayGrow(cache) && cache.index().extendBack(CATCH_UP_EVENTS));
+                .anyMatch(
+                    cache ->
+                        mayGrow(cache)
+                            && cache.index().extendBack(state.limits().items(CATCH_UP_EVENTS)));
     shelveExcess();
     mayExtend &= extended || !hasRoom;
     return extended;
@@ -115,7 +118,10 @@ final class Indexer {
 
   private void indexSome(List<LaneCache> caches) {
     long fromSeq = Math.max(state.store().firstSeq(), resumeSeq(caches));
-    index(caches, fromSeq + Math.min(CATCH_UP_EVENTS, state.closedSeq() - fromSeq), true);
+    index(
+        caches,
+        fromSeq + Math.min(state.limits().items(CATCH_UP_EVENTS), state.closedSeq() - fromSeq),
+        true);
   }
 
   private long resumeSeq(List<LaneCache> caches) {
@@ -153,7 +159,7 @@ final class Indexer {
 
   /** Returns the number of the first event that it has left out. */
   private long index(Schema stream, List<LaneCache> readers, long untilSeq, boolean sliced) {
-    WorkSlice slice = new WorkSlice();
+    WorkSlice slice = state.limits().slice(WorkSlice.UNITS);
     long[] reachedSeq = {untilSeq};
     if (resumeSeq(readers) < untilSeq) {
       state

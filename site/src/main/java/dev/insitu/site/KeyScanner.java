@@ -77,8 +77,9 @@ final class KeyScanner {
   Scan.Page addPage(List<Statement> statements) {
     int firstSlot = nextSlot;
     int firstPart = nextPart;
+    int pageBytes = Math.min(PAGE_BYTES, state.limits().mostPageBytes());
     // A request can only name a slot, so an answer must not end within one.
-    int room = Math.min(PAGE_BYTES, passed == null ? bytesLeft : Math.max(1, bytesLeft));
+    int room = Math.min(pageBytes, passed == null ? bytesLeft : Math.max(1, bytesLeft));
     int bytes = 0;
     for (skipUnwanted(); nextSlot < Slots.END && bytes < room; skipUnwanted()) {
       bytes += addFromBucket(statements, room - bytes);

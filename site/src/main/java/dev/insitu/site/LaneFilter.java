@@ -155,7 +155,7 @@ final class LaneFilter {
   }
 
   private void withdraw(WorkSlice slice) {
-    int mostKeys = keys.size() + WITHDRAWN_KEYS;
+    int mostKeys = keys.size() + state.limits().items(WITHDRAWN_KEYS);
     Rescanner.advance(
         state,
         cache,

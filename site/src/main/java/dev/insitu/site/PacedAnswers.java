@@ -125,8 +125,8 @@ final class PacedAnswers {
     List<Transfer> inTurn = new ArrayList<>(transfers.values());
     inTurn.sort(Comparator.comparingDouble(transfer -> transfer.spent));
     List<Slice> slices = new ArrayList<>(0);
-    WorkSlice reading = new WorkSlice();
-    WorkSlice sending = new WorkSlice();
+    WorkSlice reading = state.limits().slice(WorkSlice.UNITS);
+    WorkSlice sending = state.limits().slice(WorkSlice.UNITS);
     for (Transfer transfer : inTurn) {
       Request.Pull pull = transfer.waiting;
       Slice slice = pull == null ? null : cut(transfer, pull, reading, sending);

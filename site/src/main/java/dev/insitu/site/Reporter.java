@@ -171,7 +171,7 @@ final class Reporter {
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
     carriedBytes = 0;
-    WorkSlice rescans = new WorkSlice();
+    WorkSlice rescans = state.limits().slice(WorkSlice.UNITS);
     if (!admission.admitsRescan()) {
       rescans.end();
     }
@@ -250,7 +250,8 @@ final class Reporter {
     do {
       int until = from;
       for (int bytes = 0;
-          until < Math.min(notes.size(), from + NOTES_PER_REPORT) && bytes < BYTES_PER_REPORT;
+          until < Math.min(notes.size(), from + state.limits().items(NOTES_PER_REPORT))
+              && bytes < BYTES_PER_REPORT;
           until++) {
         Statement statement = Notes.toStatement(state, notes.get(until));
         bytes += statement == null ? 0 : Notes.plainBytes(statement);

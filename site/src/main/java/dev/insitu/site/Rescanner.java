@@ -169,7 +169,8 @@ final class Rescanner {
       Due one =
           rescan == leader
                   || !rescan.rule.state().postpones(first.event())
-                      && !(slice.isOver() && filter.events().size() > MANY_EVENTS)
+                      && !(slice.isOver()
+                          && filter.events().size() > state.limits().items(MANY_EVENTS))
                       && !isGiant(filter, rescan, firstEndMs)
               ? dueOf(rescan, filter, firstEndMs)
               : null;
@@ -178,7 +179,7 @@ final class Rescanner {
         RuleState rule = rescan.rule.state();
         // Rules that total the same thing share its tests, unless they need a closer look.
         if (subjects.add(cache.weigher().nameOf(rule.firstSlot))
-            || filter.events().size() > MANY_EVENTS) {
+            || filter.events().size() > state.limits().items(MANY_EVENTS)) {
           slice.chargeTests(first.event(), rule, filter.events().size());
         }
       }

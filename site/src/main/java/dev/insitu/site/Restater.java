@@ -113,7 +113,7 @@ final class Restater {
   private int serve(Map<LaneKey, Request.Fetch> queue, List<Statement> statements) {
     int notes = 0;
     for (Iterator<Request.Fetch> each = queue.values().iterator();
-        each.hasNext() && notes < NOTES_PER_MESSAGE;
+        each.hasNext() && notes < state.limits().items(NOTES_PER_MESSAGE);
         each.remove()) {
       List<Statement> answer = KeyRestatement.forFetch(state, each.next(), oversized::add);
       statements.addAll(answer);

@@ -8,6 +8,7 @@ import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class RuleFilter {
   private long keptFromMs;
   private long accounted;
   private long talliedBeat;
+  private long changedBeat;
   private int requests;
   private int pushes;
   private double claims;
@@ -67,6 +69,7 @@ final class RuleFilter {
     this.surveyor = new Surveyor(site.closedMs());
     this.accounted = state.indexed;
     this.talliedBeat = site.closedBeat();
+    this.changedBeat = site.closedBeat();
     this.enforced = state.isOpen();
     // An old rule is opened anew when its filter changes, and after a loss.
     account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
@@ -312,10 +315,21 @@ final class RuleFilter {
       strategy.record(
           state.indexed - accounted, requests, pushes, claims, replies, site.closedMs());
     }
+    changeStrategyIfDue();
     accounted = state.indexed;
     requests = 0;
     pushes = 0;
     claims = 0;
     replies = 0;
+  }
+
+  /** See {@link WorkLimits#strategyBeats}. The beat picks the next mode, so all changes occur. */
+  private void changeStrategyIfDue() {
+    if (site.closedBeat() - changedBeat >= site.limits().strategyBeats()) {
+      changedBeat = site.closedBeat();
+      FilterStrategy.Mode[] modes = FilterStrategy.Mode.values();
+      long mixed = HashCommon.mix(changedBeat + id() + site.site().hashCode());
+      strategy.change(modes[Math.floorMod(mixed, modes.length)], site.closedMs());
+    }
   }
 }

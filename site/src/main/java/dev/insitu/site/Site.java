@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,6 +55,10 @@ public final class Site {
 
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
+
+  private WorkLimits limits = WorkLimits.USUAL;
+  private @Nullable Consumer<String> breaches;
+  private @Nullable InvariantAudit audit;
 
   private @Nullable Reporter reporter;
   private @Nullable CompletableFuture<?> inFlight;
@@ -108,6 +113,15 @@ public final class Site {
     this.log = log;
     this.seat = topology.sites().get(position).members().indexOf(node);
     this.admission = new AdmissionControl(topology);
+  }
+
+  /**
+   * For a simulation, before the first entry. While this member leads, it audits its invariant
+   * after every report, and tells of each breach.
+   */
+  public void putOnTrial(WorkLimits lower, Consumer<String> onBreach) {
+    limits = lower;
+    breaches = onBreach;
   }
 
   // Clients.
@@ -259,17 +273,28 @@ public final class Site {
       state =
           new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, start);
       state.indexer().setBudget(indexBudgetBytes);
+      state.setLimits(limits);
       inTurn = true;
     } else {
       inTurn = state != null && state.apply(move);
     }
     if (inTurn) {
       trimPoints.note(index, move);
+      audit(move);
       reporter = Arrays.equals(bytes, proposed) ? reporter : null;
       inFlight = null;
       advance();
     }
     return NO_RESULT;
+  }
+
+  /** A new catalog may change how events are read, so the audit then begins anew. */
+  private void audit(Entry.Move move) {
+    audit = move instanceof Entry.Adopt ? null : audit;
+    if (breaches != null && leading && state != null && move instanceof Entry.Report report) {
+      audit = audit == null ? new InvariantAudit(state, breaches) : audit;
+      audit.after(report);
+    }
   }
 
   private byte[] save(Entry.Save save) {
@@ -529,6 +554,7 @@ public final class Site {
   }
 
   private void standDown() {
+    audit = null;
     ledBeat = NOT_LEADING;
     reporter = null;
     inFlight = null;

@@ -40,6 +40,7 @@ final class SiteState {
   private final Indexer indexer;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
   private final Map<String, Long> bookmarks;
+  private WorkLimits limits = WorkLimits.USUAL;
   private Backlog backlog;
   private Message.Incarnation incarnation;
 
@@ -97,6 +98,14 @@ final class SiteState {
 
   FloodLimits floodLimits() {
     return floodLimits;
+  }
+
+  WorkLimits limits() {
+    return limits;
+  }
+
+  void setLimits(WorkLimits lower) {
+    limits = lower;
   }
 
   EventStore store() {

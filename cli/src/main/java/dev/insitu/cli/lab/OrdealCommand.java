@@ -26,7 +26,7 @@ public final class OrdealCommand implements Callable<Integer> {
       names = "--seed",
       description =
           "The first seed. The same seed gives the same run. Those from 1000000000 on"
-              + " draw rules from the whole language.")
+              + " draw rules from the whole language, and those from 100000000000 on give the sites tiny limits.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")

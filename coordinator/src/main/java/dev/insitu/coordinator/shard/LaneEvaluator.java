@@ -443,7 +443,8 @@ final class LaneEvaluator {
         key.pending != null && context.hasLaggingRule()
             ? key.pending.hull(key.waiting)
             : key.waiting;
-    if (blocked == null) {
+    // A wait for young ends loses nothing, and must not count against old ones that join it.
+    if (blocked == null || blocked.firstMs() >= context.nowMs() - Time.EVALUATED_MS) {
       key.unblockedMs = context.nowMs();
     } else if (blocked.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap(context.nowMs())

@@ -111,7 +111,7 @@ final class OpenKey {
   /** Whether all news of the key since it was opened has come in long reports. */
   boolean onlyInBulk = true;
 
-  /** When it last waited for nothing that was up to this coordinator. */
+  /** When it last had no end that was about to expire while it waited for this coordinator. */
   long unblockedMs;
 
   /** Whether some end waits for something other than the round of requests. */

@@ -94,9 +94,10 @@ public final class Bench {
     Load load = new Load(client, crew, spec.traffic(), this::acknowledged);
     warmUp(load, crew);
 
-    progress.accept("measuring");
     Meter meter = new Meter(cluster, client);
     cluster.resetTraffic();
+    // Every node has been read by now, so whoever waits for this line may stop one.
+    progress.accept("measuring");
     measure(true);
     SiteGauges gauges = new SiteGauges(client);
     crew.start(gauges);

@@ -70,6 +70,7 @@ public final class History {
   /** They are kept apart from the other faults, since they excuse only some rules. */
   final List<Fault> throttles = new ArrayList<>();
 
+  final List<Violation> breaches = new ArrayList<>();
   final List<LagAnswer> lagAnswers = new ArrayList<>();
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
   final List<KeyAnswer> keyAnswers = new ArrayList<>();
@@ -178,6 +179,11 @@ public final class History {
   public synchronized void pendingListed(
       List<PendingWindow> windows, long askedMs, long answeredMs) {
     pendingAnswers.add(new PendingAnswer(windows, askedMs, answeredMs));
+  }
+
+  /** A site has kept more than it had announced, whether or not a match was lost by it. */
+  public synchronized void breached(String detail) {
+    breaches.add(new Violation(Violation.Kind.INVARIANT, detail));
   }
 
   static long fingerprint(SavedEvent event) {

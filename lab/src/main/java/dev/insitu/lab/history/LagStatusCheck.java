@@ -70,9 +70,8 @@ final class LagStatusCheck {
    */
   private void checkClear(KeyAnswer answer) {
     long endMs = answer.status().endMs();
-    long ownEndMs = endMs - answer.clockAheadMs();
-    if (ownEndMs < answer.askedMs() - CLOCK_ERROR_MS
-        || ownEndMs > answer.answeredMs() + CLOCK_ERROR_MS) {
+    // The key's owner may have been set right a moment before the node that was asked.
+    if (!isDuring(answer, endMs - answer.clockAheadMs()) && !isDuring(answer, endMs)) {
       report(answer + " is about a window of another time");
     }
     if (answer.status().verdict() != KeyStatus.Verdict.CLEAR
@@ -95,6 +94,11 @@ final class LagStatusCheck {
     } else if (least > answer.status().probability() + TruthCheck.ACCURACY) {
       report(answer + " is too low, as " + sure.size() + " of its events give " + least);
     }
+  }
+
+  private static boolean isDuring(KeyAnswer answer, long timeMs) {
+    return answer.askedMs() - CLOCK_ERROR_MS <= timeMs
+        && timeMs <= answer.answeredMs() + CLOCK_ERROR_MS;
   }
 
   private void report(String detail) {

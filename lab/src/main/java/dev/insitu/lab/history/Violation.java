@@ -19,6 +19,8 @@ public record Violation(Kind kind, String detail) {
     REVISION,
     GAP,
     STATUS,
+    /** A simulated site kept more than its ceiling admits. */
+    INVARIANT,
     /** A simulated node threw an exception. */
     CRASH
   }

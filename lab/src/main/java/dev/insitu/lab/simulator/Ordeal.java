@@ -18,6 +18,7 @@ import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
 import dev.insitu.site.Site;
+import dev.insitu.site.WorkLimits;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -33,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class Ordeal {
   /** From this seed on, rules also have expressions, compound goals, PERMUTE and linked steps. */
   public static final long FIRST_EXTENDED_SEED = 1_000_000_000;
+
+  /**
+   * From this seed on, the sites work in very small pieces and keep changing their strategies. Only
+   * the odd ones have the whole language.
+   */
+  public static final long FIRST_CRAMPED_SEED = 100_000_000_000L;
 
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
@@ -76,7 +83,7 @@ public final class Ordeal {
             ? random.nextLong(5_000_000, 9_000_000)
             : random.nextLong(40_000, 240_000);
     List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
-    boolean extended = seed >= FIRST_EXTENDED_SEED;
+    boolean extended = seed >= FIRST_CRAMPED_SEED ? seed % 2 == 1 : seed >= FIRST_EXTENDED_SEED;
     this.workload = new Workload(random.split(), sites, spanMs, extended);
     Plan plan =
         random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
@@ -101,6 +108,10 @@ public final class Ordeal {
         forMembers.nextInt(4) == 0 ? new MembershipChanges(world, forMembers, this.diary) : null;
     this.history = new History(List.of());
     keyFloods.limit(world, history);
+    world.breaches = history::breached;
+    if (seed >= FIRST_CRAMPED_SEED) {
+      world.workLimits = smallLimits(new SplittableRandom(47 * seed + 31));
+    }
     this.laggingRules =
         new LaggingRules(
             new SplittableRandom(41 * seed + 23),
@@ -151,6 +162,14 @@ public final class Ordeal {
     Usage usage = Usage.sum(world.meter.minutes());
     return new Result(
         Checker.check(history, nowMs()), fingerprint + usage.recordBytes + 31 * usage.upkeepBytes);
+  }
+
+  private static WorkLimits smallLimits(SplittableRandom random) {
+    return new WorkLimits(
+        1 << random.nextInt(4),
+        16 << random.nextInt(6),
+        2_000L << random.nextInt(7),
+        2L << random.nextInt(6));
   }
 
   /** Cluster time, as it was set when the cluster was founded. */

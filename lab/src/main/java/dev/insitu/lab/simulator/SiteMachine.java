@@ -61,6 +61,9 @@ final class SiteMachine extends Machine {
   void boot() {
     site = newSite();
     mostRulePace.ifPresent(this::setMostRulePace);
+    if (world.breaches != null) {
+      site.putOnTrial(world.workLimits, world.breaches);
+    }
     retrying = false;
     Processor processor = processor();
     if (processor == null) {

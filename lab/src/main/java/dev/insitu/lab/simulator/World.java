@@ -5,6 +5,7 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import dev.insitu.site.FloodLimits;
+import dev.insitu.site.WorkLimits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,11 @@ final class World {
   long budgetBytes = Long.MAX_VALUE;
 
   FloodLimits floodLimits = FloodLimits.USUAL;
+
+  WorkLimits workLimits = WorkLimits.USUAL;
+
+  /** If it is set before the start, the sites audit their invariant and tell it of each breach. */
+  @Nullable Consumer<String> breaches;
 
   /** How many events of one key a coordinator holds, or 0 to go by the budget. */
   int eventsOfOneKey;

@@ -480,6 +480,17 @@ class CheckerTest {
   }
 
   @Test
+  void aKeysWindowMayEndAtTheTrueTimeThoughTheAskedNodesClockIsOff() {
+    publish(alert, 10_700);
+    KeyStatus status = new KeyStatus(KeyStatus.Verdict.PENDING, 20_010, 0, List.of());
+    history.keyStatus("twice", "k", status, 20_000, 20_030, 1_288);
+    assertThat(broken()).isEmpty();
+
+    history.keyStatus("twice", "k", status, 22_000, 22_030, 1_288);
+    assertThat(broken()).containsExactly(Kind.STATUS);
+  }
+
+  @Test
   void takesNoGapOfADeletedRuleInPlaceOfARecentAlert() {
     throttleNewRule(100_000);
     history.ruleDeleted("twice", 20_000);

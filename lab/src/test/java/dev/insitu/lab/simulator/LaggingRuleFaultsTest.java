@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule lags at s0 while sites return, coordinators restart, and rules change. */
 class LaggingRuleFaultsTest {
@@ -181,6 +182,44 @@ class LaggingRuleFaultsTest {
     stage.save("s0", phones(200), 0.9, nowMs());
     stage.pass(2_000);
     assertThat(keysOf("busy")).hasSize(200);
+  }
+
+  @Test
+  void aKeyThatWaitsForALaggingRuleGivesNoGapToAHealthySiteWhenAnotherReturnsLate() {
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(Time.KEPT_MS);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    stage.world.sites.get("s2").forEach(member -> member.setMostRulePace(1e-2));
+    install(SLIP);
+    stage.save("s2", phones(200), 0, nowMs());
+    stage.pass(5_000);
+    stage.call("s1", 1, 0.9);
+    stage.pass(90_000);
+    stage.heal("s0");
+    stage.pass(90_000);
+
+    assertThat(stage.gaps()).extracting(Command.Gap::site).containsOnly("s0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site that returns stays unheard for up to 2 s while it prepares a rule it missed.",
+      withExceptions = AssertionError.class)
+  void aSiteThatHasSentAllItsReportsIsNotNamedThoughANewRuleLagsThere() {
+    throttle(1);
+    stage.cut("s0");
+    stage.save("s0", phones(200), 0, nowMs());
+    install(SLIP);
+    stage.heal("s0");
+    stage.pass(1_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(5_000);
+
+    assertThat(stage.alerts())
+        .filteredOn(alert -> alert.rule().equals("busy"))
+        .allMatch(alert -> alert.unheard().isEmpty());
   }
 
   @Test

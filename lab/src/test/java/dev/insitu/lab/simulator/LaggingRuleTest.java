@@ -277,6 +277,7 @@ class LaggingRuleTest {
     install(SLIP);
     stage.world.sites.get("s0").forEach(member -> member.setMostRulePace(1e-2));
     long startMs = stage.active().nowMs();
+    stage.pass(60_000);
     stage.save("s0", newPhones(1_000), 0, startMs);
     stage.pass(5_000);
     long endMs = stage.active().nowMs();

@@ -72,6 +72,18 @@ class OrdealTest {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
 
+  static LongStream crampedSeeds() {
+    return LongStream.range(10, 16).map(seed -> Ordeal.FIRST_CRAMPED_SEED + seed);
+  }
+
+  /** A site that needs a commit for each note of a burst can't be on time, but must be right. */
+  @ParameterizedTest
+  @MethodSource("crampedSeeds")
+  void everyAnswerIsRightWhileSitesWorkInTinyPieces(long seed) {
+    assertThat(new Ordeal(seed, false, null).run().verdict().violations())
+        .allMatch(it -> it.kind() == Violation.Kind.LATE);
+  }
+
   /** Seeds that once gave a wrong answer. */
   @ParameterizedTest
   @ValueSource(longs = {400_674, 600_049, 7_100_344, 12_000_345, 21_000_008, 21_000_195})
