@@ -349,17 +349,19 @@ public final class ClusterClock {
 
   /**
    * A slow reading, as from a peer that has just started, may have waited on one way only. It moves
-   * a clock that is set no further than it proves, unless that clock is plainly wrong.
+   * a confirmed clock or a sure memory no further than it proves, unless that is plainly wrong.
    */
   private long discounted(long theirOffsetMs, long roundTripMs) {
+    boolean remembers = estimates.own().trust() == ClockSourceRank.BOOT_MEMORY;
+    long ownOffsetMs = confirmed ? offsetMs : estimates.own().offsetMs();
     long errorMs =
-        trust.isLive() && roundTripMs > Time.CLOCK_TOLERANCE_MS - ownErrorMs()
+        (confirmed || remembers) && roundTripMs > Time.CLOCK_TOLERANCE_MS - ownErrorMs()
             ? roundTripMs / 2
             : 0;
-    if (Math.abs(theirOffsetMs - offsetMs) > 2 * errorMs) {
+    if (Math.abs(theirOffsetMs - ownOffsetMs) > 2 * errorMs) {
       return theirOffsetMs;
     }
-    return Math.max(theirOffsetMs - errorMs, Math.min(theirOffsetMs + errorMs, offsetMs));
+    return Math.max(theirOffsetMs - errorMs, Math.min(theirOffsetMs + errorMs, ownOffsetMs));
   }
 
   private void refreshFrom(String peer, long monotonicMs) {

@@ -48,6 +48,9 @@ final class ClockRoom {
      */
     long lieMs;
 
+    /** How much longer all that this host sends takes, as while its links open. */
+    long heldMs;
+
     Host(String name) {
       this.name = name;
     }
@@ -80,7 +83,7 @@ final class ClockRoom {
       Host other = host(node);
       if (!cut || SITE.contains(name) == SITE.contains(node)) {
         inFlight
-            .computeIfAbsent(trueMs + delayMs, unused -> new ArrayList<>())
+            .computeIfAbsent(trueMs + delayMs + heldMs, unused -> new ArrayList<>())
             .add(
                 () -> {
                   if (running.contains(other)) {

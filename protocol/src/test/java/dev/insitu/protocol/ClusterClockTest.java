@@ -259,6 +259,15 @@ class ClusterClockTest {
     assertTime(COORDINATORS, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {SITE, COORDINATORS})
+  void aFirstReadingThatWaitedDoesNotMoveNodesThatRememberTheTime(String restarted) {
+    room.kill(restarted);
+    room.hosts(restarted).forEach(host -> host.heldMs = 300);
+    start(restarted);
+    assertTime(ALL, 0);
+  }
+
   /** No node can tell this from wall clocks that were all set, which must not move the time. */
   @Test
   @ExpectedToFail("Cluster time stays behind after all coordinators were frozen at once")
