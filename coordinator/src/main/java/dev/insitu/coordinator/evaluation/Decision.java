@@ -38,6 +38,27 @@ public record Decision(
     return waiting == null && pending == null && suspended == null;
   }
 
+  /** The same, with other ends left open. */
+  Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
+    return new Decision(
+        alerts,
+        nowWaiting,
+        nowPending,
+        suspended,
+        pull,
+        exhibits,
+        needsBeat,
+        cutShort,
+        quietUntilMs);
+  }
+
+  /** The same, with a pull that leaves out the sites which hold floods. */
+  Decision sparingUnlimited() {
+    PullPlan sparing = pull == null ? null : pull.sparingUnlimited();
+    return new Decision(
+        alerts, waiting, pending, suspended, sparing, exhibits, needsBeat, cutShort, quietUntilMs);
+  }
+
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */
   Decision cutShortBefore(Span later) {
     return new Decision(

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.LaneRule;
@@ -14,6 +15,7 @@ import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Where a site's ceiling is unlimited, even the events that it has pushed are fetched only if an
  * evaluation calls for them. A key that outgrows the {@link MemoryBudget} has its events dropped,
  * and is <em>paused</em>: it gathers nothing from such a site until there is room for twice as
- * many. Its windows stay open meanwhile, and get a gap record if they expire.
+ * many. The windows that reach back to those events stay open meanwhile, and get a gap record if
+ * they expire. Later ones are evaluated as ever.
  */
 final class KeyBacklog {
   /** A gap is owed this long before the windows expire, so that a takeover then can't lose it. */
@@ -37,6 +40,9 @@ final class KeyBacklog {
 
   /** Without news, a paused key is evaluated only so often. */
   private static final long DORMANT_MS = 5_000;
+
+  /** One in so many of a paused key's events stays: the newest, which may follow the flood. */
+  private static final int KEPT_ONE_IN = 32;
 
   /** One rule's undecided ends, and since when it has had some. */
   record Delay(String rule, Span ends, long sinceMs) {
@@ -71,6 +77,22 @@ final class KeyBacklog {
 
   boolean isPaused() {
     return !dropped.isEmpty();
+  }
+
+  /**
+   * The first end that a pause does not hold up. If the key may yet be tried again, that is beyond
+   * the reach of any alert that it may then get, so that the earliest hit is the one alerted.
+   */
+  long resumedMs(LaneRule rule, MemoryBudget budget) {
+    if (!isPaused()) {
+      return Time.MIN_TIME;
+    }
+    long knownFromMs =
+        state.parties().stream()
+            .mapToLong(KeyState.Party::knownFromMs)
+            .reduce(Time.MIN_TIME, Math::max);
+    long quietMs = budget.mayRetry(pausedEvents) ? rule.rule().quietMs() : 0;
+    return knownFromMs + rule.withinMs() - 1 + quietMs;
   }
 
   /** Whether the key is paused, and was evaluated a moment ago. */
@@ -132,7 +154,9 @@ final class KeyBacklog {
     if (!budget.mayHold(events)) {
       pausedEvents = Math.max(pausedEvents, events);
       dropped = new HashSet<>(dropped);
-      dropped.addAll(state.evictMost());
+      List<PushedEvent> held = state.events();
+      long lastMs = held.get(held.size() - 1 - held.size() / KEPT_ONE_IN).timeMs();
+      dropped.addAll(state.evictMostUntil(lastMs));
       budget.release(events - state.heldEvents());
     } else if (isPaused() && budget.reserveRetry(pausedEvents)) {
       dropped = Set.of();
@@ -178,12 +202,12 @@ final class KeyBacklog {
       return;
     }
     boolean large = environment.memory().isLarge(state.heldEvents());
+    long fromMs = ends.events(input.key().rule().withinMs()).firstMs();
+    // The pull of a paused key may be for later ends than the first that waits.
+    Span wanted = isPaused() ? new Span(fromMs, plan.events().lastMs()) : plan.events();
     List<SiteId> holders =
         sitesAbove(
-            large ? Level.NONE : Level.UNLIMITED - 1,
-            input.key().ceilings(),
-            plan.events(),
-            context);
+            large ? Level.NONE : Level.UNLIMITED - 1, input.key().ceilings(), wanted, context);
     if (holders.isEmpty()) {
       delays.remove(rule);
       return;
@@ -195,11 +219,21 @@ final class KeyBacklog {
       long nowMs = context.nowMs();
       expiringSinceMs = nowMs - expiringMs > GAP_AHEAD_MS ? nowMs : expiringSinceMs;
       expiringMs = nowMs;
-      if (nowMs - expiringSinceMs > PATIENCE_MS
-          && oweGapIfExpiring(holders, ends.firstMs(), context, environment)) {
+      if (nowMs - expiringSinceMs > PATIENCE_MS) {
+        List<SiteId> sites = involved(holders, input, fromMs, context);
+        oweGapIfExpiring(sites, ends.firstMs(), context, environment);
         owedGapMs = nowMs;
       }
     }
+  }
+
+  /** A window that waits behind a flood may be a match of other sites alone. */
+  private static List<SiteId> involved(
+      List<SiteId> holders, KeyEvaluation.Input input, long fromMs, EvaluationContext context) {
+    Set<SiteId> sites = new LinkedHashSet<>(holders);
+    PushedEvent.between(input.key().events(), fromMs, context.horizonMs() + GAP_AHEAD_MS)
+        .forEach(event -> sites.add(event.site()));
+    return List.copyOf(sites);
   }
 
   /** The heard sites whose ceilings pass this level somewhere in a span. */

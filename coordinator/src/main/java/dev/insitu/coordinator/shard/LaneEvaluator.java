@@ -3,6 +3,7 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -269,7 +270,7 @@ final class LaneEvaluator {
                 member.isPreparing() || !ahead.contains(rule) && mayRaise(key, member));
         WorkBudget work = WorkBudget.of(budget);
         try {
-          Decision decision = KeyEvaluation.decide(input, work);
+          Decision decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
           act(key, input, decision);
           if (decision.waiting() != null) {
             ahead.add(rule);
@@ -282,6 +283,10 @@ final class LaneEvaluator {
       }
     }
     return units;
+  }
+
+  private long resumedMs(OpenKey key, LaneRule member) {
+    return key.backlog.resumedMs(member, environment.memory());
   }
 
   private boolean mayRaise(OpenKey key, LaneRule member) {
@@ -314,9 +319,10 @@ final class LaneEvaluator {
         new OpenKey.Background(member, input.ends(), state.context().nowMs());
     key.background.put(member.id(), costly);
     key.rules.leaveBacklog(member);
+    long resumedMs = resumedMs(key, member);
     costly.work.start(
         member.rule(),
-        work -> KeyEvaluation.decide(input, work),
+        work -> PausedKeySplitter.decide(input, resumedMs, work),
         decision -> finish(key, costly, input, decision),
         environment.workers(),
         shard);

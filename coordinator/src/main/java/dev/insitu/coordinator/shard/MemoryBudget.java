@@ -58,6 +58,11 @@ public final class MemoryBudget {
         || events < eventsOfOneKey && heldBytes.get() < SHARE_FOR_GROWTH * bytes;
   }
 
+  /** Whether a key that was paused with so many events may ever have another try. */
+  boolean mayRetry(int events) {
+    return events < eventsOfOneKey;
+  }
+
   void release(int events) {
     heldBytes.addAndGet(-(long) KeyStateStore.OBJECT_BYTES * events);
   }
@@ -68,7 +73,7 @@ public final class MemoryBudget {
    */
   boolean reserveRetry(int events) {
     long wanted = (long) KeyStateStore.OBJECT_BYTES * Math.min(2 * events, eventsOfOneKey);
-    boolean fits = events < eventsOfOneKey && heldBytes.get() + wanted < SHARE_FOR_GROWTH * bytes;
+    boolean fits = mayRetry(events) && heldBytes.get() + wanted < SHARE_FOR_GROWTH * bytes;
     heldBytes.addAndGet(fits ? wanted : 0);
     return fits;
   }

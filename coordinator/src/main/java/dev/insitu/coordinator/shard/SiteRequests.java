@@ -38,7 +38,6 @@ final class SiteRequests {
     EvaluationContext context = state.context();
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
-    plan = plan != null && key.backlog.isPaused() ? plan.sparingUnlimited() : plan;
     if (plan != null && key.backlog.beginFetching(plan, context)) {
       state.wake(key);
     }

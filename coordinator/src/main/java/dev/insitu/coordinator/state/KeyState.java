@@ -265,11 +265,17 @@ public final class KeyState {
    * they hold windows pending if such a site is cut off.
    */
   public Set<SiteId> evictMost() {
+    return evictMostUntil(Time.MAX_TIME);
+  }
+
+  /** The same, but the events after this instant stay. */
+  public Set<SiteId> evictMostUntil(long lastMs) {
+    List<PushedEvent> old = PushedEvent.between(events(), Time.MIN_TIME, lastMs);
     Map<SiteId, List<PushedEvent>> bySite =
-        events().stream().collect(Collectors.groupingBy(PushedEvent::site));
-    int least = events.size() / (2 * Math.max(1, bySite.size()));
+        old.stream().collect(Collectors.groupingBy(PushedEvent::site));
+    int least = old.size() / (2 * Math.max(1, bySite.size()));
     bySite.values().removeIf(own -> own.size() <= least);
-    events.removeIf(event -> bySite.containsKey(event.site()));
+    old.removeIf(event -> bySite.containsKey(event.site()));
     for (Party party : parties) {
       List<PushedEvent> own = bySite.getOrDefault(party.site, List.of());
       for (int i = own.size() - 1;
