@@ -21,6 +21,7 @@ A coordinator whose file lacks a change says so in `status`, which then fails.
 ## Test
 
 `SiteListTest`, whose cases all fail without the fix. `SiteRemovalTest` checks the warning on real nodes.
+`SiteListFaultsTest` adds one site and removes another under load, among cuts, pauses and restarts with old files. It passed 60 seeds, and keeps three.
 
 ## Cost
 

@@ -24,7 +24,8 @@ public final class PausedKeySplitter {
     }
     Span paused = ends.within(ends.firstMs(), resumedMs - 1);
     Span later = new Span(resumedMs, ends.lastMs());
-    Decision first = KeyEvaluation.decide(BacklogSplitter.withEnds(input, paused), work).sparingUnlimited();
+    Decision first =
+        KeyEvaluation.decide(BacklogSplitter.withEnds(input, paused), work).sparingUnlimited();
     if (later.isEmpty()) {
       return first;
     } else if (!first.alerts().isEmpty()) {
@@ -36,7 +37,9 @@ public final class PausedKeySplitter {
     return both(first, KeyEvaluation.decide(BacklogSplitter.withEnds(input, later), work));
   }
 
-  /** A key has one pull at a time for each rule, and an urgent one for the later ends goes first. */
+  /**
+   * A key has one pull at a time for each rule, and an urgent one for the later ends goes first.
+   */
   private static Decision both(Decision paused, Decision later) {
     PullPlan pull = later.pull();
     return new Decision(
