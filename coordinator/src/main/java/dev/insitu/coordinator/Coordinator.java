@@ -315,6 +315,7 @@ public final class Coordinator {
     followView(nowMs);
     gateway.poll(nowMs);
     receiver.leaveOutStalledSites(view.assignment());
+    gateway.witness().follow(gateway.unreachable(), proposer);
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
     recovery.passOnProgress();
@@ -456,8 +457,8 @@ public final class Coordinator {
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
       recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
-    } else {
-      checkpointer.take((ShardOutput.Checkpointed) output);
+    } else if (checkpointer.take((ShardOutput.Checkpointed) output)) {
+      gateway.witness().log(proposer);
     }
   }
 }

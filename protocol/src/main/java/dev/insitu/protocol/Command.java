@@ -164,6 +164,9 @@ public sealed interface Command {
    */
   record ListSites(SiteList list, long atMs) implements Command {}
 
+  /** By site, a beat that it has reported on. A log that is rolled back ends before that. */
+  record Heard(Map<String, Long> beats) implements Command {}
+
   /** An event of an unreachable site that keeps some of a key's windows pending. */
   record Known(int lane, String key, Event event, Projection columns) implements Command {
     @Override

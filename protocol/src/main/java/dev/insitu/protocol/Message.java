@@ -135,9 +135,17 @@ public sealed interface Message {
    * @param epoch the gateway's; the site stops feeding those of earlier epochs
    * @param next the first report wanted, or {@link #LATEST}. If the site no longer has it, the
    *     reports begin with the latest.
+   * @param heardBeat the site is known to have reported on this beat, so its log must reach it
    */
-  record Subscribe(Action action, long epoch, long next) implements Message {
+  record Subscribe(Action action, long epoch, long next, long heardBeat) implements Message {
     public static final long LATEST = -1;
+
+    /** Stands for {@code heardBeat} if none is known. */
+    public static final long NEVER = Scan.EVERYTHING;
+
+    public Subscribe(Action action, long epoch, long next) {
+      this(action, epoch, next, NEVER);
+    }
 
     public enum Action {
       /** Send from {@code next} on by this path, besides any others. */

@@ -66,6 +66,9 @@ sealed interface Entry {
   /** At this instant there was no rule that the site's catalog lacks. */
   record Confirm(long step, long atMs) implements Move {}
 
+  /** Begins or ends a {@link RollbackCheck}. */
+  record Resume(long step, RollbackCheck.Doubt doubt) implements Move {}
+
   /** Holds off batches, so that the checkpoint that follows can state the next event number. */
   record Seal(long step) implements Move {}
 
@@ -78,6 +81,7 @@ sealed interface Entry {
   record Checkpoint(
       long step,
       Message.Incarnation incarnation,
+      RollbackCheck.Doubt doubt,
       long nextSeq,
       long seqOffset,
       long savedAtMs,

@@ -23,6 +23,7 @@ final class EntryCodec {
   private static final int CHECKPOINT = 5;
   private static final int ACCEPT_LOSS = 6;
   private static final int CONFIRM = 7;
+  private static final int RESUME = 8;
 
   private EntryCodec() {}
 
@@ -53,12 +54,16 @@ final class EntryCodec {
     } else if (entry instanceof Entry.Confirm confirm) {
       begin(out, CONFIRM, confirm.step());
       out.writeSignedLong(confirm.atMs());
+    } else if (entry instanceof Entry.Resume resume) {
+      begin(out, RESUME, resume.step());
+      writeDoubt(out, resume.doubt());
     } else if (entry instanceof Entry.Seal seal) {
       begin(out, SEAL, seal.step());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
       begin(out, CHECKPOINT, checkpoint.step());
       out.writeSignedLong(checkpoint.incarnation().sinceMs());
       out.writeSignedLong(checkpoint.incarnation().lostFromMs());
+      writeDoubt(out, checkpoint.doubt());
       out.writeVarLong(checkpoint.nextSeq());
       out.writeVarLong(checkpoint.seqOffset());
       out.writeSignedLong(checkpoint.savedAtMs());
@@ -102,11 +107,13 @@ final class EntryCodec {
               in.readBoolean());
       case ADOPT -> new Entry.Adopt(step, Plain.readCatalog(in));
       case CONFIRM -> new Entry.Confirm(step, in.readSignedLong());
+      case RESUME -> new Entry.Resume(step, readDoubt(in));
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
           new Entry.Checkpoint(
               step,
               new Message.Incarnation(in.readSignedLong(), in.readSignedLong()),
+              readDoubt(in),
               in.readVarLong(),
               in.readVarLong(),
               in.readSignedLong(),
@@ -132,6 +139,15 @@ final class EntryCodec {
   private static void begin(ByteWriter out, int type, long step) {
     out.writeVarLong(type);
     out.writeSignedLong(step);
+  }
+
+  private static void writeDoubt(ByteWriter out, RollbackCheck.Doubt doubt) {
+    out.writeSignedLong(doubt.lastBeat());
+    out.writeBoolean(doubt.failed());
+  }
+
+  private static RollbackCheck.Doubt readDoubt(ByteReader in) {
+    return new RollbackCheck.Doubt(in.readSignedLong(), in.readBoolean());
   }
 
   private static void writeOffer(ByteWriter out, Entry.Offer offer) {

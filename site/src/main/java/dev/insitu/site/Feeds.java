@@ -108,8 +108,8 @@ final class Feeds {
     return oversized;
   }
 
-  /** Invites gateways to subscribe, and sends what is due. */
-  void pump(long nowMs) {
+  /** Invites gateways to subscribe, unless that is done. */
+  void announce() {
     if (!announced) {
       announced = true;
       int site = Topology.indexOf(topology.get().sites(), node);
@@ -120,6 +120,11 @@ final class Feeds {
             .forEach(gateway -> network.send(gateway, new Message.Hello()));
       }
     }
+  }
+
+  /** Sends what is due. */
+  void pump(long nowMs) {
+    announce();
     // A removed coordinator can no longer end its subscription.
     feeds.keySet().removeIf(path -> !topology.get().mayLink(node, path.via()));
     long beat = topology.get().beatOf(nowMs);

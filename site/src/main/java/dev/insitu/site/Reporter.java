@@ -79,6 +79,11 @@ final class Reporter {
     confirmation = latest;
   }
 
+  /** Whether moves are numbered already, so that no other may come between. */
+  boolean hasPlan() {
+    return !planned.isEmpty();
+  }
+
   /**
    * The next move, now that the last has been applied.
    *

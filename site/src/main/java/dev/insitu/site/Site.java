@@ -52,6 +52,7 @@ public final class Site {
   private final LoadEstimator loads = new LoadEstimator();
   private final SenderShifts senderShifts = new SenderShifts();
   private final TrimPoints trimPoints = new TrimPoints();
+  private final RollbackCheck rollbacks = new RollbackCheck();
 
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
@@ -132,6 +133,11 @@ public final class Site {
    */
   public boolean isReady() {
     return state != null && (caughtUp || state.lanes().isEmpty());
+  }
+
+  /** Whether batches should wait a moment, lest they get numbers that a rollback has freed. */
+  public boolean awaitsRollbackCheck() {
+    return state != null && rollbacks.holdsSaves();
   }
 
   /** What saving this batch would cost. A client's batch is saved only if that is admitted. */
@@ -352,7 +358,7 @@ public final class Site {
   }
 
   private boolean isRefused(SiteState state) {
-    return registered != null && state.incarnation().conflictsWith(registered);
+    return state.doubt().failed() || (registered != null && state.incarnation().conflictsWith(registered));
   }
 
   /** Forgets everything, because the log will be replayed from a later place. */
@@ -409,6 +415,7 @@ public final class Site {
       if (subscription.action() == Message.Subscribe.Action.TRY) {
         feeds.send(path, state.incarnation());
       }
+      rollbacks.onSubscription(subscription);
       feeds.subscribe(state, path, subscription, nowMs);
     } else if (content instanceof Message.Scan scan) {
       feeds.scan(path, scan);
@@ -474,6 +481,9 @@ public final class Site {
     this.provenMs = provenMs;
     admission.poll(nowMs, state == null ? nowMs : topology.timeOf(state.reportedBeat()));
     catchUp();
+    if (state != null) {
+      rollbacks.poll(state, nowMs);
+    }
     if (inFlight != null && inFlight.isCompletedExceptionally()) {
       inFlight = null;
       reporter = null;
@@ -497,13 +507,19 @@ public final class Site {
     ledBeat = out ? NOT_LEADING : state.reportedBeat();
     if (out) {
       feeds.clear();
-    } else {
+    } else if (state.doubt().equals(RollbackCheck.Doubt.NONE)) {
       feeds.pump(nowMs);
       declineRulesWithoutRoom();
       List<Request> oversized = feeds.takeOversized();
       if (!oversized.isEmpty()) {
         current.receive(new Message.Requests(true, oversized));
       }
+    } else {
+      feeds.announce();
+    }
+    Entry.Move check = inFlight == null && !current.hasPlan() ? rollbacks.next(state, nowMs) : null;
+    if (check != null) {
+      propose(check);
     }
     Entry.Move move = inFlight == null ? current.next(nowMs, provenMs, feeds.areUpToDate()) : null;
     if (move != null) {
@@ -530,6 +546,7 @@ public final class Site {
     return new Entry.Checkpoint(
         0,
         new Message.Incarnation(nowMs, Time.MAX_TIME),
+        RollbackCheck.Doubt.NONE,
         0,
         0,
         Time.MIN_TIME,
@@ -555,6 +572,7 @@ public final class Site {
 
   private void standDown() {
     audit = null;
+    rollbacks.standDown();
     ledBeat = NOT_LEADING;
     reporter = null;
     inFlight = null;

@@ -43,6 +43,7 @@ final class SiteState {
   private WorkLimits limits = WorkLimits.USUAL;
   private Backlog backlog;
   private Message.Incarnation incarnation;
+  private RollbackCheck.Doubt doubt = RollbackCheck.Doubt.NONE;
 
   /** The beat from which this member has replayed the log. */
   private final long startBeat;
@@ -179,6 +180,10 @@ final class SiteState {
     return incarnation;
   }
 
+  RollbackCheck.Doubt doubt() {
+    return doubt;
+  }
+
   /** Entries may be missing here, so nothing is saved until a checkpoint begins an incarnation. */
   void interrupt() {
     sealed = true;
@@ -194,9 +199,11 @@ final class SiteState {
   /** After a loss, it skips all numbers of events and reports that may have been used. */
   Entry.Checkpoint checkpoint(long nowMs) {
     long sinceMs = Math.max(nowMs, incarnation.sinceMs() + 1);
+    long wholeBeat = doubt.equals(RollbackCheck.Doubt.NONE) ? closedBeat : doubt.lastBeat();
     return new Entry.Checkpoint(
         step,
-        interrupted ? new Message.Incarnation(sinceMs, closedMs()) : incarnation,
+        interrupted ? new Message.Incarnation(sinceMs, topology.timeOf(wholeBeat)) : incarnation,
+        interrupted ? RollbackCheck.Doubt.NONE : doubt,
         store.nextSeq(),
         interrupted
             ? Math.max(store.seqOffset(), sinceMs * SEQS_PER_MS - store.nextSeq())
@@ -236,7 +243,7 @@ final class SiteState {
    * last checkpoint, so a member that replays from there reaches the same answer without them.
    */
   Receipt save(byte[] batch, long stampMs, long proposerEpoch) {
-    if (sealed || proposerEpoch != epoch) {
+    if (sealed || doubt.failed() || proposerEpoch != epoch) {
       return new Receipt.TryAgain();
     }
     BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(batch));
@@ -276,6 +283,8 @@ final class SiteState {
       adopt(CatalogDelta.apply(adopt.catalog(), catalog).orElseThrow());
     } else if (move instanceof Entry.Confirm confirm) {
       confirmedMs = confirm.atMs();
+    } else if (move instanceof Entry.Resume resume) {
+      doubt = resume.doubt();
     } else if (move instanceof Entry.Seal) {
       sealed = true;
     } else {
@@ -295,6 +304,7 @@ final class SiteState {
       backlog = new Backlog(checkpoint.nextReport());
       interrupted = false;
     }
+    doubt = checkpoint.doubt();
     store.skipPublicSeqs(checkpoint.seqOffset());
     sealed = interrupted;
     epoch = checkpoint.step();

@@ -68,6 +68,7 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
   private final CommandMap<Command.Checkpoint> checkpoints =
       map("checkpoints", Command.Checkpoint.class);
+  private final CommandMap<Command.Heard> heard = map("heard", Command.Heard.class);
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Secret> secret = map("secret", Command.Secret.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
@@ -224,6 +225,14 @@ public final class AlertLogStateMachine {
   /** The history of the site's log that its reports must come from, once it has reported. */
   public Optional<Message.Incarnation> incarnationOf(String site) {
     return Optional.ofNullable(sites.get(site)).map(Command.Register::incarnation);
+  }
+
+  /** The last beat that the log knows the site to have reported on. */
+  public long heardBeat(String site) {
+    Command.Heard last = heard.get(site);
+    return last == null
+        ? Message.Subscribe.NEVER
+        : last.beats().getOrDefault(site, Message.Subscribe.NEVER);
   }
 
   /** Where the next owner of a shard starts. */
@@ -384,6 +393,8 @@ public final class AlertLogStateMachine {
       register(batch, register);
     } else if (command instanceof Command.ListSites file) {
       listSites(batch, file);
+    } else if (command instanceof Command.Heard witnessed) {
+      witnessed.beats().forEach((site, beat) -> noteHeard(batch, site, beat));
     } else if (command instanceof Command.Known known) {
       knownEvents.add(batch, known);
     } else if (command instanceof Command.Checkpoint checkpoint) {
@@ -592,6 +603,18 @@ public final class AlertLogStateMachine {
     }
     evidence.add(records.written(), alert);
     records.append(batch, alert);
+    // A revision may be as of a beat that only its returning site has closed.
+    for (Command.Exhibit exhibit : alert.evidence()) {
+      if (!alert.revision() && !alert.unheard().contains(exhibit.event().site())) {
+        noteHeard(batch, exhibit.event().site(), topology.beatOf(alert.asOfMs()));
+      }
+    }
+  }
+
+  private void noteHeard(Batch batch, String site, long beat) {
+    if (beat > heardBeat(site)) {
+      heard.put(batch, site, new Command.Heard(Map.of(site, beat)));
+    }
   }
 
   private void publishRuleGap(Batch batch, Command.Gap gap) {

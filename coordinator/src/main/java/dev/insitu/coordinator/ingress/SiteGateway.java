@@ -54,6 +54,7 @@ public final class SiteGateway {
   private final AlertLogStateMachine alertLog;
   private final CatalogBootstrap bootstrap;
   private final IncarnationCheck incarnations;
+  private final SiteWitness witness;
   private final Owner owner;
   private final RecentCatalogs catalogs = new RecentCatalogs();
   private final PauseMonitor clock = new PauseMonitor();
@@ -93,11 +94,16 @@ public final class SiteGateway {
     this.incarnations = incarnations;
     this.view = view;
     this.owner = owner;
+    this.witness = new SiteWitness(alertLog);
   }
 
   /** The sites that this gateway, or any other, has given up. */
   public Set<String> unreachable() {
     return unreachable;
+  }
+
+  public SiteWitness witness() {
+    return witness;
   }
 
   public List<String> overdue() {
@@ -144,6 +150,7 @@ public final class SiteGateway {
           subscription.receive(
               member, via, reports, sinceBeatMs, topology.beatMs(), clock.awakeMs());
       if (next != null) {
+        witness.note(site.name(), Math.min(next.closedBeat(), topology.beatOf(nowMs)));
         deal(site, member, Shards.ALL, next.statements(), next::share);
         checkCatalog(subscription, next.catalog(), nowMs);
       }
@@ -211,6 +218,7 @@ public final class SiteGateway {
   /** Looks for the sites that are overdue, gives up the silent ones, and takes back the rest. */
   public void poll(long nowMs) {
     clock.tick(nowMs);
+    witness.setTime(topology.beatOf(nowMs));
     long awakeMs = clock.awakeMs();
     long slackMs = Math.max(clock.slackMs(), view.slackMs());
     long beat = topology.beatOf(nowMs) - 1;
@@ -266,6 +274,7 @@ public final class SiteGateway {
         if (assignment.members().contains(before.gatewayOf(position))) {
           fresh.sparedUntilMs = clock.awakeMs() + HANDOVER_MS;
         }
+        fresh.witnessedBeat = () -> witness.heardBeat(site.name());
         subscriptions.put(site, fresh);
         fresh.tryAllPaths(carriersOf(position), 0, clock.awakeMs());
         earlyScans.getOrDefault(site, List.of()).forEach(scan -> toSite(site, scan));

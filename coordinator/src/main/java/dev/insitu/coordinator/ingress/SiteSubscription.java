@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.ingress;
 
+import java.util.function.LongSupplier;
 import dev.insitu.coordinator.liveness.PauseMonitor;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
@@ -30,6 +31,9 @@ final class SiteSubscription {
 
   /** The site is not given up before this, however silent it is. */
   long sparedUntilMs = Time.MIN_TIME;
+
+  /** The last beat that any gateway is known to have had from the site. */
+  LongSupplier witnessedBeat = () -> Subscribe.NEVER;
 
   private final String node;
   private final List<String> members;
@@ -324,7 +328,7 @@ final class SiteSubscription {
   }
 
   private void subscribe(Subscribe.Action action, String via, String member) {
-    send(via, member, new Subscribe(action, epoch, cursor));
+    send(via, member, new Subscribe(action, epoch, cursor, witnessedBeat.getAsLong()));
   }
 
   private void send(String via, String member, Message message) {

@@ -1,5 +1,7 @@
 package dev.insitu.lab.simulator;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
@@ -88,6 +90,62 @@ class LostSiteLogTest {
         .filteredOn(alert -> !alert.revision())
         .extracting(Command.Alert::key)
         .containsExactly("+other", "+new");
+  }
+
+  /** What the coordinators still know when the site returns. */
+  enum Witness {
+    MEMORY,
+    /** They restart along with the site, long after its disks were copied. */
+    CHECKPOINT,
+    /** They restart along with the site, and have just published an alert on a lost event. */
+    ALERT,
+    /** They restart a moment after the site has fallen silent. */
+    SILENCE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSiteThatIsRolledBackStaysOutUntilTheLossIsAccepted(Witness witness) {
+    long kept = save("s2", "+kept", 0.9);
+    save("s0", "+alerted", 0.9);
+    int copy = member().log.length();
+    long lostMs = member().nowMs();
+    long lost = save("s2", witness == Witness.ALERT ? "+alerted" : "+lost", 0.9);
+    stage.pass(witness == Witness.CHECKPOINT ? 15_000 : 0);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    stage.pass(witness == Witness.SILENCE ? 2_000 : 0);
+    if (witness != Witness.MEMORY) {
+      stage.restartCoordinators();
+    }
+    restart(member().log::restore, copy, 1_000);
+    restart(length -> {}, 0, 3_000);
+
+    member().log.append(member(), member().site().entryToAcceptLoss().orElseThrow());
+    stage.pass(5_000);
+    assertOneGapAround(lostMs);
+    long next = save("s2", "+new", 0.9);
+    assertThat(next).isGreaterThan(lost);
+    assertThat(read(0)).containsExactly(kept, next);
+    save("s0", "+new", 0.9);
+    assertThat(stage.alerts()).extracting(Command.Alert::key).endsWith("+new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteThatRestartsCutOffSavesAndIsCheckedWhenItReturns(boolean rolledBack) {
+    int copy = member().log.length();
+    save("s2", "+first", 0.9);
+    stage.cut("s2");
+    restart(rolledBack ? member().log::restore : length -> {}, copy, 3_000);
+    stage.pass(20_000);
+    save("s2", "+meanwhile", 0.9);
+    restart(length -> {}, 0, 3_000);
+    stage.heal("s2");
+    stage.pass(10_000);
+
+    assertThat(member().site().entryToAcceptLoss().isPresent()).isEqualTo(rolledBack);
+    save("s0", "+meanwhile", 0.9);
+    assertThat(stage.alerts()).hasSize(rolledBack ? 0 : 1);
   }
 
   private void assertOneGapAround(long timeMs) {

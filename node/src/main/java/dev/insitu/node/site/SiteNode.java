@@ -72,6 +72,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       "this site's disks lack events that it had acknowledged, as the coordinators know. Put back"
           + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
 
+  private static final String CHECKING_DISKS =
+      "this site is asking the coordinators whether its disks are current";
+
   private final Chassis chassis;
   private final WitnessFile witness;
   private final CoreThread witnessThread;
@@ -87,6 +90,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private volatile boolean begun;
   private volatile Optional<byte[]> entryToAcceptLoss = Optional.empty();
   private volatile Optional<Message.Incarnation> incarnation = Optional.empty();
+  private volatile boolean awaitsRollbackCheck;
   private volatile boolean startedWithEvents;
   private volatile Message.Catalog catalog = Message.Catalog.NONE;
   private volatile Map<Schema, NegativeSums> negativeSums = Map.of();
@@ -214,8 +218,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       catalog = site.catalog();
       chassis.rulesFileCheck().compareWith(catalog);
       startedWithEvents |= !begun && site.savedEvents() > 0;
-      begun = site.isReady();
       entryToAcceptLoss = site.entryToAcceptLoss();
+      awaitsRollbackCheck = site.awaitsRollbackCheck();
+      begun = site.isReady();
       gate.poll();
     }
     saves.poll();
@@ -284,6 +289,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         .hindrance()
         .or(() -> entryToAcceptLoss.map(entry -> LOST_DISKS.formatted(chassis.config().name())))
         .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"))
+        .or(() -> awaitsRollbackCheck ? Optional.of(CHECKING_DISKS) : Optional.empty())
         .or(
             () ->
                 catalog.version() > 0

@@ -43,6 +43,7 @@ public final class CommandCodec {
   private static final int REGISTER = 15;
   private static final int CHECKPOINT = 16;
   private static final int LIST_SITES = 18;
+  private static final int HEARD = 19;
   private static final int TRIM = 20;
   private static final int PUT_STREAM = 30;
   private static final int RECOVER = 31;
@@ -151,6 +152,14 @@ public final class CommandCodec {
         out.writeVarLong(refilter.rule());
         out.writeVarLong(refilter.filter());
         time(refilter.fromMs());
+      } else if (command instanceof Command.Heard heard) {
+        out.writeByte(HEARD);
+        out.writeList(
+            List.copyOf(heard.beats().entrySet()),
+            beat -> {
+              name(beat.getKey());
+              time(beat.getValue());
+            });
       } else if (command instanceof Command.Owed owed) {
         out.writeByte(OWED);
         name(owed.site());
@@ -303,6 +312,7 @@ public final class CommandCodec {
         case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();
         case CHECKPOINT -> checkpoint();
+        case HEARD -> heard();
         case OWED -> new Command.Owed(name(), time());
         case REGISTER ->
             new Command.Register(name(), new Message.Incarnation(time(), time()), time());
@@ -335,6 +345,13 @@ public final class CommandCodec {
 
     private Topology.Group group() {
       return new Topology.Group(name(), in.readList(in::readString));
+    }
+
+    private Command heard() {
+      Map<String, Long> beats = new TreeMap<>();
+      in.readList(() -> Map.entry(name(), time()))
+          .forEach(beat -> beats.put(beat.getKey(), beat.getValue()));
+      return new Command.Heard(beats);
     }
 
     private Command.Known known() {

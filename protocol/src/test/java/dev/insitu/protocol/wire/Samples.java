@@ -105,7 +105,7 @@ final class Samples {
                       : new Message.ProbeAck(oneOf(Message.ProbeAck.State.values()));
       case 1 ->
           flag()
-              ? new Message.Subscribe(oneOf(Message.Subscribe.Action.values()), number(), number())
+              ? new Message.Subscribe(oneOf(Message.Subscribe.Action.values()), number(), number(), number())
               : scan();
       case 2 -> flag() ? catalog() : new Message.CatalogConfirmation(number(), time());
       case 3 -> new Message.Heartbeat(few(this::status));
@@ -292,7 +292,7 @@ final class Samples {
               : new Command.Register(text(), new Message.Incarnation(time(), time()), time());
       case 5 ->
           flag()
-              ? new Command.Settled(number(), laggards())
+              ? flag() ? new Command.Settled(number(), laggards()) : new Command.Heard(laggards())
               : new Command.ListSites(
                   new SiteList(few(() -> new Topology.Group(text(), texts())), texts()), time());
 

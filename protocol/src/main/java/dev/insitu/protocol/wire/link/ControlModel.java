@@ -33,6 +33,7 @@ final class ControlModel {
     NEXT_REPORT,
     SETTLED_BEAT,
     EPOCH,
+    HEARD_BEAT,
     ANNOUNCED_BYTES,
     INCARNATION,
 
@@ -83,7 +84,8 @@ final class ControlModel {
     return new Subscribe(
         constants.code(ACTION, given.action(), Subscribe.Action.values()),
         number(Field.EPOCH, given.epoch()),
-        number(Field.NEXT_REPORT, given.next()));
+        number(Field.NEXT_REPORT, given.next()),
+        number(Field.HEARD_BEAT, given.heardBeat()));
   }
 
   Scan code(Scan given) {
