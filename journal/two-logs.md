@@ -16,7 +16,7 @@ member refuses Raft's calls from another log. In the vote gate a member with ano
 
 | the member's log | it gives way to |
 | --- | --- |
-| a site's, which has had streams from the coordinators and so may hold batches | only a log in which an operator has since accepted a loss |
+| a site's, which has had streams from the coordinators and so may hold batches | only a log on most disks, in which an operator has since accepted a loss |
 | a site's, which never had any | any log that has |
 | any other, such as the coordinators' | the log that serves, or else the one on most disks |
 
@@ -30,7 +30,7 @@ It can't take back a snapshot, so the members also note the term of each restore
 
 ## Test
 
-`TwoLogsTest`, and `MirrorLogTest.aMirrorThatRestartsOnADiskOfAnotherLogIsNotFedWhereItsLastRunLeftOff`. The Spin model has only one log.
+`TwoLogsTest`, `LogChoiceTest` and `MirrorLogTest.aMirrorThatRestartsOnADiskOfAnotherLogIsNotFedWhereItsLastRunLeftOff`. The Spin model has only one log.
 
 ## Cost
 

@@ -358,7 +358,8 @@ public final class Site {
   }
 
   private boolean isRefused(SiteState state) {
-    return state.doubt().failed() || (registered != null && state.incarnation().conflictsWith(registered));
+    return state.doubt().failed()
+        || (registered != null && state.incarnation().conflictsWith(registered));
   }
 
   /** Forgets everything, because the log will be replayed from a later place. */

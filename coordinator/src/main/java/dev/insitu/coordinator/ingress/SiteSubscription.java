@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.ingress;
 
-import java.util.function.LongSupplier;
 import dev.insitu.coordinator.liveness.PauseMonitor;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -31,7 +31,8 @@ public final class SiteWitness {
 
   /** A beat that lies ahead is from before cluster time was set back, and proves nothing. */
   long heardBeat(String site) {
-    long beat = Math.max(beats.getOrDefault(site, Message.Subscribe.NEVER), alertLog.heardBeat(site));
+    long beat =
+        Math.max(beats.getOrDefault(site, Message.Subscribe.NEVER), alertLog.heardBeat(site));
     return beat > nowBeat ? Message.Subscribe.NEVER : beat;
   }
 

@@ -105,7 +105,8 @@ final class Samples {
                       : new Message.ProbeAck(oneOf(Message.ProbeAck.State.values()));
       case 1 ->
           flag()
-              ? new Message.Subscribe(oneOf(Message.Subscribe.Action.values()), number(), number(), number())
+              ? new Message.Subscribe(
+                  oneOf(Message.Subscribe.Action.values()), number(), number(), number())
               : scan();
       case 2 -> flag() ? catalog() : new Message.CatalogConfirmation(number(), time());
       case 3 -> new Message.Heartbeat(few(this::status));

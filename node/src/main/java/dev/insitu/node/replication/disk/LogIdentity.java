@@ -28,9 +28,9 @@ public record LogIdentity(long id, long restoredTerm, long usedSinceMs, boolean 
     return id != 0 && other.id != 0 && id != other.id;
   }
 
-  /** Whether the other log has no batch, or an operator has accepted the loss of those it has. */
+  /** Whether an operator has accepted a loss since the other log came into use. */
   public boolean supersedes(LogIdentity other) {
-    return isUsed() && (!other.isUsed() || (followsLoss && usedSinceMs > other.usedSinceMs));
+    return followsLoss && usedSinceMs > other.usedSinceMs;
   }
 
   /** Adds what another member knows of the same log. */

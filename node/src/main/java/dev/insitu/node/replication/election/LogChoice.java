@@ -36,9 +36,14 @@ record LogChoice(MemberStatus own, Collection<MemberStatus> others, int members)
   boolean mustGiveWay() {
     Candidate best = best();
     LogIdentity log = identity();
-    boolean settled = others.size() == members - 1 || best.holders() > members / 2;
-    return best.log().isOtherThan(log)
-        && (best.log().supersedes(log) || (!log.isUsed() && settled));
+    boolean onMostDisks = best.holders() > members / 2;
+    if (!best.log().isOtherThan(log)) {
+      return false;
+    } else if (log.isUsed()) {
+      // One disk is not enough, since it may be another site's.
+      return onMostDisks && best.log().supersedes(log);
+    }
+    return onMostDisks || best.log().isUsed() || others.size() == members - 1;
   }
 
   /**
