@@ -1,5 +1,6 @@
 package dev.insitu.node.chassis;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.node.http.Problem;
@@ -103,7 +104,7 @@ public final class CoreThread implements Executor, AutoCloseable {
   public void fail(Throwable bug) {
     if (bug instanceof UncheckedIOException diskFailure) {
       if (end.completeExceptionally(diskFailure)) {
-        LOG.error("This node's files have failed: {}", diskFailure.getMessage());
+        LOG.error("This node's files have failed: {}", Objects.requireNonNull(diskFailure.getCause()).getMessage());
       }
       return;
     }
