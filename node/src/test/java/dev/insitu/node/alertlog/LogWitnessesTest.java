@@ -1,5 +1,6 @@
 package dev.insitu.node.alertlog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alertlog.AlertFilter;
@@ -67,6 +68,20 @@ class LogWitnessesTest {
     restartWith(entries.size());
     publish(1);
     assertThat(lossesFrom(0)).isOne();
+  }
+
+  /** A known issue: see journal/coordinators-rolled-back-in-place.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRollbackThatNoWitnessOutlivesIsNoticed() {
+    publish(2);
+    int copy = entries.size();
+    cutOff.addAll(MEMBERS);
+    publish(1);
+    cutOff.clear();
+    restartWith(copy);
+    pass();
+    assertThat(lossesFrom(3)).isOne();
   }
 
   @Test
