@@ -67,7 +67,8 @@ final class LogWitnesses {
       SecureRandom random = new SecureRandom();
       ticket =
           Optional.of(proposer.propose(new Command.Secret(random.nextLong(), random.nextLong())));
-    } else if (monotonicMs - checkedMs >= STEP_MS) {
+    } else if (witnesses.isEmpty() || monotonicMs - checkedMs >= STEP_MS) {
+      // A new gateway asks at once, so that a gap mostly comes before its first alert.
       checkedMs = monotonicMs;
       follow(members.get());
       askTheSilent(monotonicMs);
@@ -81,6 +82,9 @@ final class LogWitnesses {
     if (witnesses.contains(member) && state.secret().isPresent()) {
       boolean genuine = mark.seal() == sealOf(mark.offset(), mark.checksum());
       held.put(member, genuine ? mark : new LogMark(LogMark.NONE.offset(), 0, mark.seal()));
+      if (genuine && records.lacks(mark.offset(), mark.checksum())) {
+        checkedMs = Time.MIN_TIME;
+      }
     }
   }
 

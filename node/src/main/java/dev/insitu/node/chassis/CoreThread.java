@@ -1,12 +1,12 @@
 package dev.insitu.node.chassis;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.node.http.Problem;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -104,7 +104,9 @@ public final class CoreThread implements Executor, AutoCloseable {
   public void fail(Throwable bug) {
     if (bug instanceof UncheckedIOException diskFailure) {
       if (end.completeExceptionally(diskFailure)) {
-        LOG.error("This node's files have failed: {}", Objects.requireNonNull(diskFailure.getCause()).getMessage());
+        LOG.error(
+            "This node's files have failed: {}",
+            Objects.requireNonNull(diskFailure.getCause()).getMessage());
       }
       return;
     }

@@ -1,6 +1,5 @@
 package dev.insitu.node.alertlog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alertlog.AlertFilter;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway and two witnesses, each of which is restarted before every message. */
 class LogWitnessesTest {
