@@ -14,19 +14,20 @@ own defence works only for keys that are `Comparable`.
 ## Fix
 
 `KeyedHash` is SipHash-2-4 with a secret that each node draws when it starts. A simulation draws none, and so stays deterministic. It serves
-the index, the histories, the idempotency keys, the coordinators' packed keys, every `Value`, and the records that wrap a key in the link's
+the index, the histories and the numbers of their pushed events, the idempotency keys, the coordinators' packed keys, every `Value`, and the records that wrap a key in the link's
 models, the restater and the router. Nothing that two nodes must agree on depends on these hashes or on their order.
 
 Two hashes must be the same on all nodes: the terms of the alert log's index, and the sources that admission charges. They now take 64 bits of
 SipHash without a secret, so it is out of reach to make many of them equal, or to match another's.
 
 The hash into shards and slots is public too, and no secret could be kept from callers there without a way to share it. Keys that are chosen
-to fall into one shard are evaluated by one thread, and their source is slowed down as under any overload.
+to fall into one shard are evaluated by one thread, and their source is slowed down as under any overload. Those that share a slot
+are [scanned in parts](oversized-messages.md). A coordinator's sets of slots keep a public hash, as a shard has too few slots to crowd them for long.
 
 ## Test
 
 `CollidingKeysTest` counts the reads for 4,096 colliding keys: 25 million without the fix. It and `CollidingTermsTest` also check values,
-pushes, sources and terms, and fail without the fix. `KeyedHashTest` has SipHash's published values.
+pushes, sources and terms, and fail without the fix. One of its cases, and one of `KeyStateStoreTest`, take over 30 s without the fix. `KeyedHashTest` has SipHash's published values.
 
 ## Cost
 

@@ -27,7 +27,7 @@ charged to the outbox, so the link counted as congested for good.
 ## Test
 
 `BoundedMessagesTest` puts every message through the link's encoder, and checks that each event comes back once. `CrowdedInstantTest` counts such a millisecond exactly through a takeover, in the simulator. They, `EventSizeTest` and
-the new case of `LinksTest` fail without the fix. `ScanCursorTest` loses a part of a slot. The splitting of requests has no test of its own.
+the new case of `LinksTest` fail without the fix. `ScanCursorTest` loses a part of a slot. `SiteGatewayTest` sends 70,000 requests, and fails if they are not split.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The rescan that leads is asked for room once, before the key is opened. Only the
 where they are, may still be turned away afterwards.
 
 We read the site's other cursors for the same mistake: the catch-up of a lagging rule, scans, fetches, the indexer, the carrying of terms
-and the splitting of reports. Each of those moves only past what it has done.
+and the splitting of reports, and a coordinator's scans of keys, lookups and revisions. Each of those moves only past what it has done.
 
 ## Test
 

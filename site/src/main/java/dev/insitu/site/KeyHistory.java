@@ -6,8 +6,10 @@ import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.longs.LongHash;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,20 @@ final class KeyHistory {
 
   /** A mention that bears on no window end older than this counts as prompt. */
   static final long PROMPT_MS = 4 * Time.GRAIN_MS;
+
+  /** A sender chooses which numbers a key's events get, by the order of its rows. */
+  private static final LongHash.Strategy KEYED =
+      new LongHash.Strategy() {
+        @Override
+        public int hashCode(long seq) {
+          return (int) KeyedHash.of(seq);
+        }
+
+        @Override
+        public boolean equals(long one, long other) {
+          return one == other;
+        }
+      };
 
   final String key;
   final int slot;
@@ -103,7 +119,7 @@ final class KeyHistory {
   void markSent(long seq, long timeMs, Sent how) {
     oldestSentMs = Math.min(oldestSentMs, timeMs);
     newestSentMs = Math.max(newestSentMs, timeMs);
-    sent = sent == null ? new Long2ObjectOpenHashMap<>(2) : sent;
+    sent = sent == null ? new Long2ObjectOpenCustomHashMap<>(2, KEYED) : sent;
     if (sent.put(seq, how) == null && sentByTime != null) {
       sentByTime.add(seq, timeMs);
     }

@@ -3,17 +3,20 @@ package dev.insitu.site;
 import static dev.insitu.site.SiteTest.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.SiteTest.Harness;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.Load;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Whoever dials chooses the keys and values, and may choose them to collide. */
 class CollidingKeysTest {
@@ -57,6 +60,20 @@ class CollidingKeysTest {
 
     assertThat(admission.takeCharges().stream().map(charge -> charge.source()).distinct())
         .hasSize(2);
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void eventNumbersThatWereChosenToCrowdATableAreNotedAsFastAsOthers() {
+    KeyHistory history = new KeyHistory("k", 0);
+    KeyHistory.Sent how = new KeyHistory.Sent(Projection.of(List.of()), false);
+
+    LongStream.iterate(0, seq -> seq + 1)
+        .filter(seq -> (HashCommon.mix(seq) & (1 << 20) - 1) < 1 << 16)
+        .limit(700_000)
+        .forEach(seq -> history.markSent(seq, 0, how));
+
+    assertThat(history.sentCount()).isEqualTo(700_000);
   }
 
   private static <T> void assertSpread(List<T> chosen, Function<T, Object> wrap) {

@@ -14,12 +14,15 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.link.LinkDecoder;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,6 +104,34 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
     gateway.toSite(new SiteId(0, "s0"), scan);
     gateway.follow(view(List.of("c1"), "c1"));
     assertThat(sent).hasSize(2).endsWith(scan);
+  }
+
+  @Test
+  void moreRequestsThanAMessageHoldsAreSentInParts() {
+    Assignment elsewhere = view(List.of("c0", "c1"), "c0").assignment();
+    SiteRouter router =
+        new SiteRouter(
+            "c1",
+            TOPOLOGY,
+            new SiteIds(TOPOLOGY),
+            this,
+            () -> elsewhere,
+            node -> true,
+            newGateway(),
+            this);
+    for (int key = 0; key < 70_000; key++) {
+      router.request(new SiteId(0, "s0"), new Request.Shrink(0, "+" + key, 0), true);
+    }
+
+    router.flush();
+
+    IntSummaryStatistics sizes =
+        sent.stream()
+            .map(relay -> (Message.Requests) ((Message.Relay) relay).message())
+            .mapToInt(part -> part.requests().size())
+            .summaryStatistics();
+    assertThat(sizes.getSum()).isEqualTo(70_000);
+    assertThat(sizes.getMax()).isLessThanOrEqualTo(LinkDecoder.MAX_BATCH);
   }
 
   private SiteGateway newGateway() {

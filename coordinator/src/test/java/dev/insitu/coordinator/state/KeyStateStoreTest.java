@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Backpressure relies on the store's estimate, so it is held against the heap in use. */
 class KeyStateStoreTest {
@@ -95,6 +96,19 @@ class KeyStateStoreTest {
 
     store.expire(LANE, "wide", 500, Time.MIN_TIME);
     assertThat(heldBytes()).isBetween(4_000_000L, 5_000_000L);
+  }
+
+  /** The two words are equal to the hash that chooses a part, and so are all rows of them. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void keysThatWereChosenToCollideAreStoredAsFastAsOthers() {
+    int count = 1 << 17;
+    for (int bits = count; bits < 2 * count; bits++) {
+      String key = Integer.toBinaryString(bits).replace("0", "nrfdzcjb").replace("1", "jgozfoxn");
+      take(key, 0, claim(key, 0));
+    }
+
+    assertThat(store.size()).isEqualTo(count);
   }
 
   @Test
