@@ -89,6 +89,25 @@ class WrongWallClocksTest {
   }
 
   @Test
+  void aNewSiteThatStartsOutOfReachWithFastClocksWorksOnceItIsLinked() {
+    Stage fresh =
+        new Stage(
+            Stage.RULES,
+            1,
+            world -> {
+              world.sites.get("s0").forEach(member -> member.skew(2 * HOUR_MS));
+              world.topology.teams().forEach(team -> world.fabric.cut(team.name(), "s0"));
+            });
+    fresh.world.topology.teams().forEach(team -> fresh.world.fabric.heal(team.name(), "s0"));
+    fresh.pass(10_000);
+
+    fresh.call("s0", 2, 0.9);
+    fresh.pass(2_000);
+
+    assertThat(fresh.alerts()).hasSize(1);
+  }
+
+  @Test
   void aWholeClusterThatBootsHoursAheadKeepsItsEvents() {
     fraud("+1");
     cutPower(stage.world.machines(), 20_000);
