@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
@@ -52,7 +53,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   @BeforeAll
   static void startBroker(@TempDir Path folder) throws Exception {
     broker = new Broker(folder);
-    broker.create("packed", "costly", "dead");
+    broker.create("packed", "costly", "huge", "packed-dead", "costly-dead", "huge-dead");
   }
 
   @AfterAll
@@ -73,7 +74,17 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     read("costly", 2001, n -> n == 2000 ? event(-1).repeat(600) : event(n));
 
     assertThat(saved).isEqualTo(LongStream.range(0, 2000).boxed().toList());
-    assertThat(broker.read("dead")).hasSize(1);
+    assertThat(broker.read("costly-dead")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Kafka's client unpacks a record whole, whatever its size",
+      withExceptions = AssertionError.class)
+  void aSingleHugeRecordIsNotUnpacked() throws Exception {
+    read("huge", 1, n -> " ".repeat(56 << 20));
+
+    assertThat(mostAllocatedForASave).isLessThan(100 << 20);
   }
 
   private static String event(int n) {
@@ -82,7 +93,15 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
   private void read(String topic, int records, IntFunction<String> value) throws Exception {
     Map<String, Object> settings =
-        Map.of("bootstrap.servers", broker.address, "compression.type", "zstd");
+        Map.of(
+            "bootstrap.servers",
+            broker.address,
+            "compression.type",
+            "zstd",
+            "max.request.size",
+            64 << 20,
+            "buffer.memory",
+            64 << 20);
     try (var producer =
         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       for (int n = 0; n < records; n++) {
@@ -90,7 +109,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
       }
     }
     recordsLeft = records;
-    var source = new KafkaSettings.Source(topic, "calls", "dead");
+    var source = new KafkaSettings.Source(topic, "calls", topic + "-dead");
     var kafka =
         new KafkaSettings(
             Map.of("bootstrap.servers", broker.address), List.of(source), Optional.empty());
