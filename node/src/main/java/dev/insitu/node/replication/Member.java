@@ -212,9 +212,9 @@ final class Member {
     restoredAt =
         monitor.restores.restoredAt(store.isForced() || monitor.identities.hasMetOtherLog());
     long term =
-        monitor.identities.isGroupRunning() && !gate.isForced()
-            ? termFloor
-            : LogPosition.freshTerm(Math.max(termFloor, store.term()), System.currentTimeMillis());
+        mayRepeatTerms(termFloor)
+            ? LogPosition.freshTerm(Math.max(termFloor, store.term()), System.currentTimeMillis())
+            : termFloor;
     if (restoredAt.isPresent()) {
       store.saveIdentity(store.identity().restoredIn(term - 1));
     }
@@ -222,6 +222,13 @@ final class Member {
     if (term == 0 || term < store.term() || store.saveTerm(term, settings.self())) {
       raft = Optional.of(new RaftNode(settings, store, peers, monitor, queue, workers, this::fail));
     }
+  }
+
+  /** Even a member that has stayed up may have missed terms that only the lost disks knew of. */
+  private boolean mayRepeatTerms(long termFloor) {
+    return gate.isForced()
+        || !monitor.identities.isGroupRunning()
+        || (restoredAt.isPresent() && !monitor.identities.isNewTerm(termFloor));
   }
 
   private void maintain(long trimBefore) {

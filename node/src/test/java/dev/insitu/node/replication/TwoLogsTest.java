@@ -69,13 +69,7 @@ class TwoLogsTest {
       }
       group.startAll();
       group.assertAllHold(group.writeSeries("m0", "lost", 5, 100));
-      LogFolder files = new LogFolder(root.resolve("m2"));
-      await(
-          "a snapshot",
-          () -> {
-            group.log("m2").snapshot();
-            return LogFolder.list(files.snapshots()).toString().contains("snapshot_");
-          });
+      awaitSnapshot(group, "m2");
       unplugAll(group);
       for (String name : fromCopies ? group.names : List.<String>of()) {
         group.copyDisk(name + ".copy", name);
@@ -87,6 +81,47 @@ class TwoLogsTest {
       group.assertAllHold(later);
       assertThat(group.tape("m2").texts()).isEqualTo(group.tape("m0").texts());
     }
+  }
+
+  @Test
+  void soDoesOneWhoseEntriesTheOnlySurvivorHadMissed() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.gates = members -> new VoteGate(members, true);
+      group.startAll();
+      String survivor = group.leader();
+      group.assertAllHold(group.writeSeries(survivor, "early", 1, 100));
+      group.setLinks(survivor, Relay.State.CUT);
+      List<String> others = group.except(survivor);
+      String returning = group.leaderAmong(others);
+      group.writeSeries(returning, "lost", 5, 100);
+      awaitSnapshot(group, returning);
+      await("the survivor to step down", () -> !group.tape(survivor).leading);
+      for (String name : others) {
+        group.stop(name);
+        Files.move(root.resolve(name), root.resolve(name + ".volume"));
+      }
+      group.setLinks(survivor, Relay.State.OPEN);
+      for (String name : others) {
+        group.start(name);
+      }
+      group.awaitCaughtUp(others);
+      List<String> later = group.writeSeries(survivor, "later", 20, 100);
+
+      putBack(group, returning);
+      group.assertAllHold(later);
+      assertThat(group.tape(returning).texts()).isEqualTo(group.tape(survivor).texts());
+    }
+  }
+
+  private void awaitSnapshot(Group group, String name) throws Exception {
+    LogFolder files = new LogFolder(root.resolve(name));
+    await(
+        "a snapshot",
+        () -> {
+          group.log(name).snapshot();
+          return LogFolder.list(files.snapshots()).stream()
+              .anyMatch(folder -> folder.getFileName().toString().startsWith("snapshot_"));
+        });
   }
 
   private List<String> saveAndStartWithoutVolumes(Group group) throws Exception {

@@ -25,6 +25,7 @@ public final class IdentityCheck {
   private final Supplier<MemberStatus> own;
   private final Uptime clock = new Uptime();
   private final Map<String, Heard> heard = new HashMap<>();
+  private final Map<String, Long> firstTerms = new HashMap<>();
   private volatile boolean metOtherLog;
 
   IdentityCheck(LogSettings settings, LogStore store, Supplier<MemberStatus> own) {
@@ -35,6 +36,7 @@ public final class IdentityCheck {
 
   synchronized void meet(String member, MemberStatus status) {
     heard.put(member, new Heard(status, clock.nowMs()));
+    firstTerms.putIfAbsent(member, status.seenFrom(store.identity()).term());
     if (status.log().isOtherThan(store.identity())) {
       metOtherLog |= !status.lastEntry().equals(LogPosition.NONE);
     }
@@ -76,6 +78,11 @@ public final class IdentityCheck {
   /** Whether another member of this log has started Raft. */
   public boolean isGroupRunning() {
     return recent().values().stream().anyMatch(it -> it.seenFrom(store.identity()).votes());
+  }
+
+  /** Whether this term is later than any that the others were in when this member met them. */
+  public synchronized boolean isNewTerm(long term) {
+    return firstTerms.values().stream().allMatch(first -> term > first);
   }
 
   private LogChoice choice(Map<String, MemberStatus> others) {
