@@ -345,6 +345,15 @@ public final class Site {
         : Optional.empty();
   }
 
+  /** Of a site that stays out, whether its earlier disks would in turn lack batches of these. */
+  public boolean hasSavedSinceLoss() {
+    return state != null
+        && (state.hasSavedAfterRollback()
+            || (registered != null
+                && state.incarnation().sinceMs() > registered.sinceMs()
+                && savedEvents() > 0));
+  }
+
   /** The entry by which an operator gives up whatever this incarnation lacks. */
   public static byte[] entryToAcceptLoss(Message.Incarnation incarnation) {
     return EntryCodec.encode(new Entry.AcceptLoss(incarnation.sinceMs()));

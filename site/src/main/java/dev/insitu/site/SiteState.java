@@ -184,6 +184,11 @@ final class SiteState {
     return doubt;
   }
 
+  /** Whether batches were saved after the place at which the log was found to be rolled back. */
+  boolean hasSavedAfterRollback() {
+    return doubt.failed() && savedAtMs > topology.timeOf(doubt.lastBeat() + 1);
+  }
+
   /** Entries may be missing here, so nothing is saved until a checkpoint begins an incarnation. */
   void interrupt() {
     sealed = true;

@@ -119,6 +119,7 @@ class LostSiteLogTest {
     }
     restart(member().log::restore, copy, 1_000);
     restart(length -> {}, 0, 3_000);
+    assertThat(member().site().hasSavedSinceLoss()).isFalse();
 
     member().log.append(member(), member().site().entryToAcceptLoss().orElseThrow());
     stage.pass(5_000);
@@ -144,6 +145,7 @@ class LostSiteLogTest {
     stage.pass(10_000);
 
     assertThat(member().site().entryToAcceptLoss().isPresent()).isEqualTo(rolledBack);
+    assertThat(member().site().hasSavedSinceLoss()).isEqualTo(rolledBack);
     save("s0", "+meanwhile", 0.9);
     assertThat(stage.alerts()).hasSize(rolledBack ? 0 : 1);
   }

@@ -72,6 +72,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       "this site's disks lack events that it had acknowledged, as the coordinators know. Put back"
           + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
 
+  private static final String SAVED_SINCE_LOSS =
+      "this site's disks lack events that it had acknowledged, as the coordinators know, and hold"
+          + " later ones that its earlier disks lack. To keep the later ones, accept the loss with"
+          + " 'insitu force-vote %s', and send the earlier ones again";
+
   private static final String CHECKING_DISKS =
       "this site is asking the coordinators whether its disks are current";
 
@@ -90,6 +95,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private volatile boolean begun;
   private volatile Optional<byte[]> entryToAcceptLoss = Optional.empty();
   private volatile Optional<Message.Incarnation> incarnation = Optional.empty();
+  private volatile String lossAdvice = LOST_DISKS;
   private volatile boolean awaitsRollbackCheck;
   private volatile boolean startedWithEvents;
   private volatile Message.Catalog catalog = Message.Catalog.NONE;
@@ -218,6 +224,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       catalog = site.catalog();
       chassis.rulesFileCheck().compareWith(catalog);
       startedWithEvents |= !begun && site.savedEvents() > 0;
+      lossAdvice = site.hasSavedSinceLoss() ? SAVED_SINCE_LOSS : LOST_DISKS;
       entryToAcceptLoss = site.entryToAcceptLoss();
       awaitsRollbackCheck = site.awaitsRollbackCheck();
       begun = site.isReady();
@@ -287,7 +294,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     }
     return chassis
         .hindrance()
-        .or(() -> entryToAcceptLoss.map(entry -> LOST_DISKS.formatted(chassis.config().name())))
+        .or(() -> entryToAcceptLoss.map(entry -> lossAdvice.formatted(chassis.config().name())))
         .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"))
         .or(() -> awaitsRollbackCheck ? Optional.of(CHECKING_DISKS) : Optional.empty())
         .or(
