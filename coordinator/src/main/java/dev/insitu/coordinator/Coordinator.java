@@ -344,11 +344,15 @@ public final class Coordinator {
     proposer.flush();
     liveness.report(
         new MemberStatus.Ingress(
-            gateway.heardBeat(),
-            gateway.overdue(),
-            List.copyOf(gateway.unreachable()),
-            streams.unheard()));
+            heardBeat(), gateway.overdue(), List.copyOf(gateway.unreachable()), streams.unheard()));
     ready = view.assignment().isServing() && (ready || dispatcher.isReady());
+  }
+
+  /** What its gateway has heard counts only if it also reaches the owners. */
+  private long heardBeat() {
+    return dispatcher.owned() == Shards.NONE
+        ? gateway.heardBeat()
+        : Math.min(gateway.heardBeat(), topology.beatOf(streams.earliestShareMs()));
   }
 
   private void receiveFromSelf(long nowMs) {

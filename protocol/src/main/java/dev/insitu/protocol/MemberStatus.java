@@ -14,6 +14,8 @@ import java.util.List;
  * @param fit whether it has caught up with the alert log and its threads are working
  * @param slackMs how much longer than usual it may be silent, because it is short of processor time
  * @param silent the sites that have not answered its probes
+ * @param answering the sites whose leaders have just answered them
+ * @param commits whether it is in touch with the alert log's leader
  */
 public record MemberStatus(
     String node,
@@ -25,8 +27,39 @@ public record MemberStatus(
     boolean fit,
     long slackMs,
     List<String> silent,
-    Ingress ingress) {
+    Ingress ingress,
+    List<String> answering,
+    boolean commits) {
   public static final int NONE = -1;
+
+  /**
+   * Of a coordinator that is in touch with the alert log's leader, and has no answer to a probe.
+   */
+  public MemberStatus(
+      String node,
+      Seat seat,
+      boolean degraded,
+      long epoch,
+      int activeLocation,
+      boolean hearsActive,
+      boolean fit,
+      long slackMs,
+      List<String> silent,
+      Ingress ingress) {
+    this(
+        node,
+        seat,
+        degraded,
+        epoch,
+        activeLocation,
+        hearsActive,
+        fit,
+        slackMs,
+        silent,
+        ingress,
+        List.of(),
+        true);
+  }
 
   /**
    * The part that the thread which takes in reports contributes.
@@ -41,6 +74,11 @@ public record MemberStatus(
   public record Ingress(
       long heardBeat, List<String> overdue, List<String> unreachable, List<String> unheard) {
     public static final Ingress BLANK = new Ingress(0, List.of(), List.of(), List.of());
+
+    /** The same, but heard no later than this beat. */
+    public Ingress upTo(long beat) {
+      return heardBeat <= beat ? this : new Ingress(beat, overdue, unreachable, unheard);
+    }
   }
 
   /** Whether the two differ only in what can wait for the next regular heartbeat. */
@@ -54,6 +92,8 @@ public record MemberStatus(
         && fit == other.fit
         && slackMs >= other.slackMs
         && silent.equals(other.silent)
+        && answering.equals(other.answering)
+        && commits == other.commits
         && ingress.overdue.equals(other.ingress.overdue)
         && ingress.unreachable.equals(other.ingress.unreachable)
         && ingress.unheard.equals(other.ingress.unheard);

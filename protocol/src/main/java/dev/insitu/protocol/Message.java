@@ -44,7 +44,7 @@ public sealed interface Message {
   /** The site has no memory to prepare this version of a rule, which must therefore be refused. */
   record NoRoom(String rule, int version) implements Message {}
 
-  /** Answers a {@link Probe}. */
+  /** Answers a {@link Probe}. A follower passes a coordinator's answer on to its site's leader. */
   record ProbeAck(State state) implements Message {
     /** From the least to the most assuring. */
     public enum State {
@@ -126,7 +126,10 @@ public sealed interface Message {
 
   // From a coordinator to a site.
 
-  /** Asks any member of a site for a sign of life. */
+  /**
+   * Asks any member of a site for a sign of life. A member may ask a coordinator in turn. Between
+   * teammates it is itself the sign, and gets no answer.
+   */
   record Probe() implements Message {}
 
   /**

@@ -3,6 +3,7 @@ package dev.insitu.protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -56,6 +57,16 @@ public record Topology(
   /** The coordinators that vote in the alert log. */
   public List<String> voters() {
     return membership.voters();
+  }
+
+  /**
+   * Whether the teams at these positions have most of the alert log's voters. Of three or more
+   * teams each has one, and of two teams one has two.
+   */
+  public boolean isMajority(IntPredicate positions) {
+    List<String> voters = voters();
+    return 2 * voters.stream().filter(voter -> positions.test(indexOf(teams, voter))).count()
+        > voters.size();
   }
 
   /** The first member of this coordinator's team. */

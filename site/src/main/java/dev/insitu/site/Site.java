@@ -47,6 +47,7 @@ public final class Site {
   private final Function<byte[], CompletableFuture<?>> log;
   private final Network network;
   private final Feeds feeds;
+  private final Handover handover;
   private final int seat;
   private final AdmissionControl admission;
   private final LoadEstimator loads = new LoadEstimator();
@@ -111,6 +112,7 @@ public final class Site {
 
     this.network = network;
     this.feeds = new Feeds(node, () -> this.topology, network);
+    this.handover = new Handover(node, position, network);
     this.log = log;
     this.seat = topology.sites().get(position).members().indexOf(node);
     this.admission = new AdmissionControl(topology);
@@ -399,10 +401,15 @@ public final class Site {
   }
 
   public void receive(String from, Message message) {
-    if (Topology.indexOf(topology.teams(), from) < 0) {
+    Message content = message instanceof Message.Relay relay ? relay.message() : message;
+    if (leading) {
+      handover.receiveAsLeader(from, content, topology, nowMs);
+    } else if (isReady() && nowMs != Time.MIN_TIME) {
+      handover.receiveAsFollower(from, content, topology);
+    }
+    if (Topology.indexOf(topology.teams(), from) < 0 || content instanceof Message.ProbeAck) {
       return;
     }
-    Message content = message instanceof Message.Relay relay ? relay.message() : message;
     if (content instanceof Message.Backpressure pressure) {
       admission.receive(pressure);
     } else if (content instanceof Message.Probe) {
@@ -442,6 +449,11 @@ public final class Site {
       feeds.send(path, state.catalog());
     }
     advance();
+  }
+
+  /** After a message, the follower that should lead because only it reaches the coordinators. */
+  public Optional<String> takeSuccessor() {
+    return handover.takeSuccessor();
   }
 
   /** Any thread may call this, so that a member that is busy can still say so. */

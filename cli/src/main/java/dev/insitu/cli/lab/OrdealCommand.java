@@ -26,7 +26,8 @@ public final class OrdealCommand implements Callable<Integer> {
       names = "--seed",
       description =
           "The first seed. The same seed gives the same run. Those from 1000000000 on"
-              + " draw rules from the whole language, and those from 100000000000 on give the sites tiny limits.")
+              + " draw rules from the whole language, those from 40000000000 to 79999999999 also break single links,"
+              + " and those from 100000000000 on give the sites tiny limits.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")

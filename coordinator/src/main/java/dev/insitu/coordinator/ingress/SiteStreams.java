@@ -5,6 +5,7 @@ import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -70,5 +71,14 @@ public final class SiteStreams {
     stream.changedMs = nowMs;
     unheardSites = all.stream().filter(one -> !one.heard).map(one -> one.site).toList();
     unheard = unheardSites.stream().map(SiteId::name).toList();
+  }
+
+  /** Something has come of every heard site at or after this instant. */
+  public long earliestShareMs() {
+    long earliestMs = Time.MAX_TIME;
+    for (SiteStream stream : all()) {
+      earliestMs = stream.heard ? Math.min(earliestMs, Math.max(0, stream.sharedMs)) : earliestMs;
+    }
+    return earliestMs;
   }
 }

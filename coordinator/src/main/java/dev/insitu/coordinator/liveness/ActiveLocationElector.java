@@ -3,12 +3,13 @@ package dev.insitu.coordinator.liveness;
 import dev.insitu.protocol.MemberStatus;
 import dev.insitu.protocol.Topology;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which location evaluates keys. The active one stays active for as long as it can serve.
- * When a majority of the locations no longer hear it, the next in line starts a new epoch, and
- * everyone follows the highest epoch.
+ * When locations with most of the alert log's voters no longer hear it, the next in line starts a
+ * new epoch, and everyone follows the highest epoch.
  */
 final class ActiveLocationElector {
 
@@ -88,15 +89,13 @@ final class ActiveLocationElector {
     if (isServing(locations)) {
       return;
     }
-    long votes =
-        locations.stream()
-            .filter(
-                location ->
-                    location.position() == own
-                        || location.isAlive() && !location.members().get(0).hearsActive())
-            .count();
+    IntPredicate agrees =
+        position ->
+            position == own
+                || locations.get(position).isAlive()
+                    && !locations.get(position).members().get(0).hearsActive();
     Location next = nextInLine(locations);
-    if (2 * votes > locations.size() && next != null && next.position() == own) {
+    if (topology.isMajority(agrees) && next != null && next.position() == own) {
       epoch = Math.max(epoch + 1, clusterMs);
       active = own;
       last = own;

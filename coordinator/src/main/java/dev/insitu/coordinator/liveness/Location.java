@@ -44,6 +44,14 @@ record Location(int position, List<MemberStatus> members) {
     return first == null ? "" : first.node();
   }
 
+  /** Whether a member is one of the two that are preferred for a site's seat. */
+  boolean isFirstOrSecondFor(int item, String node) {
+    return members.stream()
+        .sorted(Comparator.comparingInt(member -> member.seat().rankFor(item)))
+        .limit(2)
+        .anyMatch(member -> member.node().equals(node));
+  }
+
   /** Whether its members say that it is the active location in this epoch. */
   boolean isActiveIn(long epoch) {
     return members.stream()

@@ -40,6 +40,7 @@ final class SiteProber {
   private final Topology topology;
   private final Network network;
   private final Map<String, Probing> sites = new TreeMap<>();
+  private final Map<String, Long> leaderAnsweredMs = new TreeMap<>();
 
   SiteProber(Topology topology, Network network) {
     this.topology = topology;
@@ -73,6 +74,9 @@ final class SiteProber {
 
   void receive(String site, Message.ProbeAck ack, long nowMs) {
     Probing probing = sites.get(site);
+    if (probing != null && ack.state() != Message.ProbeAck.State.FOLLOWING) {
+      leaderAnsweredMs.put(site, nowMs);
+    }
     if (probing != null
         && (probing.state == null
             || ack.state().compareTo(probing.state) >= 0
@@ -80,6 +84,12 @@ final class SiteProber {
       probing.state = ack.state();
       probing.answeredMs = nowMs;
     }
+  }
+
+  /** The sites whose leaders have answered so lately that the next answer may be on its way. */
+  List<String> answering(long nowMs) {
+    leaderAnsweredMs.values().removeIf(atMs -> nowMs - atMs > 3 * Timeouts.ROUND_TRIP_MS);
+    return List.copyOf(leaderAnsweredMs.keySet());
   }
 
   /** Sends the probes that are due, and returns the sites that have had their time to answer. */

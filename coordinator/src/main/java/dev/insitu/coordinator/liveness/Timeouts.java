@@ -14,6 +14,9 @@ public final class Timeouts {
   /** After this much silence, such a sender is taken for dead. */
   public static final long SESSION_TIMEOUT_MS = 400;
 
+  /** A voter that has not heard the alert log's leader for so long says that it can't commit. */
+  public static final long LOG_SILENCE_MS = 750;
+
   /** A location that is not active has nothing urgent to say, so its times are this much longer. */
   static final int IDLE_FACTOR = 10;
 

@@ -8,6 +8,7 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.alertlog.RecordLog;
 import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.node.chassis.Chassis;
@@ -130,6 +131,7 @@ final class CoordinatorMachine extends Machine implements Workers {
    */
   private void poll() {
     LivenessTracker liveness = coordinator.liveness();
+    liveness.setCommitting(log.reachesLeader(this, Timeouts.LOG_SILENCE_MS));
     liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
     Processor processor = processor();
     if (processor == null) {

@@ -21,12 +21,17 @@ final class ModelLog {
 
   private static final long LEAST_ELECTION_MS = 250;
   private static final long MOST_ELECTION_MS = 500;
+
+  /** A voter tells its mirrors that it has no leader only after this long. */
+  private static final long LEADERLESS_MS = 1_500;
+
   private static final long MIRROR_STALE_MS = 3_000;
 
   private static final class Member {
     long applied;
     boolean caughtUp;
     boolean toldLeading;
+    long heardMs = Time.MIN_TIME;
   }
 
   private static final class Mirror {
@@ -51,6 +56,7 @@ final class ModelLog {
   private Optional<LogTrafficModel> traffic = Optional.empty();
 
   private int uncommitted;
+  private boolean electing = true;
   private long electionMs = Time.MAX_TIME;
 
   /** A wide log spans locations, and its bytes are counted. */
@@ -116,6 +122,31 @@ final class ModelLog {
     return member != null && member.caughtUp;
   }
 
+  boolean reachesLeader(Machine machine, long withinMs) {
+    if (mirrors.containsKey(machine)) {
+      return isCaughtUp(machine) && reachesLeader(voterOf(machine), LEADERLESS_MS);
+    }
+    Member member = members.get(machine);
+    return member != null && partition.timeline.nowMs() - member.heardMs < withinMs;
+  }
+
+  /** Deposes the leader, and lets no election succeed until this is undone. */
+  void preventElections(boolean prevented) {
+    electing = !prevented;
+    leader = prevented ? null : leader;
+  }
+
+  void handOver(Machine from, Machine successor) {
+    partition.timeline.after(
+        quorumRoundTripMs(from),
+        () -> {
+          if (leader == from && linked(from, successor) && isCaughtUp(successor)) {
+            term++;
+            install(successor);
+          }
+        });
+  }
+
   CompletableFuture<byte[]> appendAsLeader(Machine from, byte[] entry) {
     return from == leader
         ? append(from, entry)
@@ -163,7 +194,7 @@ final class ModelLog {
           nowMs
               + random.nextLong(LEAST_ELECTION_MS, MOST_ELECTION_MS)
               + (wide ? 2 * quorumRoundTripMs(members.keySet().iterator().next()) : 0);
-    } else if (nowMs >= electionMs) {
+    } else if (electing && nowMs >= electionMs) {
       elect();
     }
     members.forEach(
@@ -190,17 +221,20 @@ final class ModelLog {
             .filter(one -> 2 * voters.stream().filter(other -> linked(one, other)).count() > size)
             .toList();
     if (!able.isEmpty()) {
-      Machine elected = able.get(random.nextInt(able.size()));
-      Member member = Objects.requireNonNull(members.get(elected));
-      if (member.toldLeading) {
-        tell(elected, member, false);
-      }
-      leader = elected;
-      traffic = wide ? Optional.of(trafficOf(elected)) : Optional.empty();
-      electionMs = Time.MAX_TIME;
-      catchUp(elected);
-      tell(elected, member, true);
+      install(able.get(random.nextInt(able.size())));
     }
+  }
+
+  private void install(Machine elected) {
+    Member member = Objects.requireNonNull(members.get(elected));
+    if (member.toldLeading) {
+      tell(elected, member, false);
+    }
+    leader = elected;
+    traffic = wide ? Optional.of(trafficOf(elected)) : Optional.empty();
+    electionMs = Time.MAX_TIME;
+    catchUp(elected);
+    tell(elected, member, true);
   }
 
   private byte @Nullable [] commit(Machine to, byte[] entry) {
@@ -261,6 +295,7 @@ final class ModelLog {
       result = machine.apply(index, entries.get((int) (index - firstIndex)));
     }
     member.caughtUp = true;
+    member.heardMs = partition.timeline.nowMs();
     return result;
   }
 

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Breaks a simulated cluster at random, and notes in the history what each fault may be forgiven.
@@ -29,6 +30,7 @@ final class Nemesis {
   private final Consumer<String> diary;
   private final List<Long> endsMs = new ArrayList<>();
   private long settledMs;
+  private boolean breaksLinks;
 
   /**
    * All faults are over by {@code untilMs} of simulated time. The clock is the history's. Faults
@@ -53,6 +55,11 @@ final class Nemesis {
 
   static void skew(Machine machine, SplittableRandom random) {
     machine.skew(random.nextLong(-MOST_SKEW_MS, MOST_SKEW_MS));
+  }
+
+  /** Makes half of the faults cuts between two machines or two locations, one way or both. */
+  void breakSingleLinks() {
+    breaksLinks = true;
   }
 
   void start() {
@@ -97,6 +104,10 @@ final class Nemesis {
   private void harmSite(String site, List<SiteMachine> members, long spanMs) {
     Machine leader = members.get(0).log.leader();
     Machine victim = leader != null && random.nextInt(3) > 0 ? leader : pick(members);
+    if (breaksLinks && random.nextBoolean()) {
+      breakLinkOfSite(site, victim, members, spanMs);
+      return;
+    }
     List<String> teams = world.topology.teams().stream().map(Topology.Group::name).toList();
     switch (random.nextInt(8)) {
       case 0, 1 ->
@@ -135,6 +146,10 @@ final class Nemesis {
         !active.isEmpty() && random.nextBoolean()
             ? pick(active)
             : leader != null && random.nextBoolean() ? leader : pick(world.coordinators);
+    if (breaksLinks && random.nextBoolean()) {
+      breakLinkOfCoordinator(victim, spanMs);
+      return;
+    }
     switch (random.nextInt(8)) {
       case 0, 1 -> crash(note(Fault.Kind.COORDINATOR, "", "kill " + victim.name, spanMs), victim);
       case 2, 3 -> pause(note(Fault.Kind.COORDINATOR, "", "pause " + victim.name, spanMs), victim);
@@ -168,6 +183,53 @@ final class Nemesis {
         }
       }
     }
+  }
+
+  private void breakLinkOfSite(
+      String site, Machine victim, List<SiteMachine> members, long spanMs) {
+    List<String> others =
+        switch (random.nextInt(4)) {
+          case 0 -> List.of(pick(names(it -> members.contains(it) && it != victim)));
+          case 1 -> List.of(pick(world.coordinators).name);
+          default -> names(CoordinatorMachine.class::isInstance);
+        };
+    breakLinks(Fault.Kind.SITE_MACHINE, site, victim.name, others, spanMs);
+  }
+
+  private void breakLinkOfCoordinator(Machine victim, long spanMs) {
+    List<String> peers = names(it -> it instanceof CoordinatorMachine && it != victim);
+    List<String> teammates = names(it -> it.location.equals(victim.location) && it != victim);
+    List<String> distant = names(it -> !it.location.equals(victim.location));
+    int kind = random.nextInt(4);
+    List<String> others =
+        switch (kind) {
+          case 0 ->
+              List.of(
+                  world.machine(pick(peers.stream().filter(distant::contains).toList())).location);
+          case 1 -> distant;
+          case 2 -> List.of(pick(teammates.isEmpty() ? peers : teammates));
+          default -> List.of(pick(peers));
+        };
+    breakLinks(
+        Fault.Kind.COORDINATOR, "", kind == 0 ? victim.location : victim.name, others, spanMs);
+  }
+
+  private void breakLinks(
+      Fault.Kind kind, String site, String one, List<String> others, long spanMs) {
+    int ways = random.nextInt(1, 4);
+    note(kind, site, "cut %s from %s, ways %d".formatted(one, others, ways), spanMs);
+    for (String other : others) {
+      if ((ways & 1) != 0) {
+        cut(0, spanMs, one, other);
+      }
+      if ((ways & 2) != 0) {
+        cut(0, spanMs, other, one);
+      }
+    }
+  }
+
+  private List<String> names(Predicate<Machine> chosen) {
+    return world.machines().stream().filter(chosen).map(machine -> machine.name).toList();
   }
 
   private long note(Fault.Kind kind, String site, String what, long spanMs) {

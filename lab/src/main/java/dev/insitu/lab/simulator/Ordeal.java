@@ -41,6 +41,9 @@ public final class Ordeal {
    */
   public static final long FIRST_CRAMPED_SEED = 100_000_000_000L;
 
+  /** From this seed up to twice as far, half of the faults break single links. */
+  public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
+
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
 
@@ -54,6 +57,7 @@ public final class Ordeal {
   private final Consumer<String> diary;
   private final boolean hasDiary;
   private final boolean apart;
+  private final boolean breaksLinks;
   private final long spanMs;
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
@@ -75,6 +79,7 @@ public final class Ordeal {
    */
   public Ordeal(long seed, boolean apart, @Nullable Consumer<String> diary) {
     this.apart = apart;
+    this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1;
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
@@ -141,7 +146,12 @@ public final class Ordeal {
     world.start();
     world.timeline.runUntil(0);
     offsetMs = world.coordinators.get(0).nowMs();
-    new Nemesis(world, random.split(), history, this::nowMs, spanMs, apart, diary).start();
+    Nemesis nemesis =
+        new Nemesis(world, random.split(), history, this::nowMs, spanMs, apart, diary);
+    if (breaksLinks) {
+      nemesis.breakSingleLinks();
+    }
+    nemesis.start();
     streamChanges.start(spanMs, workload);
     if (membershipChanges != null) {
       membershipChanges.start(spanMs);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * The simulated network. Messages really go through the link codec, over connections that keep
@@ -65,6 +66,7 @@ sealed class SimulatedNetwork permits QueuedNetwork {
   private final Map<String, Line> outbound = new ConcurrentHashMap<>();
   private final Map<String, Line> inbound = new HashMap<>();
   private final Map<Way, LinkContext> contexts = new ConcurrentHashMap<>();
+  private final Map<Way, Predicate<Message>> lostBetween = new HashMap<>();
   private Tap tap = (atMs, from, to, message) -> {};
   private BiPredicate<String, Message> lost = (to, message) -> false;
 
@@ -82,7 +84,15 @@ sealed class SimulatedNetwork permits QueuedNetwork {
     lost = chosen;
   }
 
-  /** Loses all that one location sends to another, until healed as often as cut. */
+  /** Loses the messages from one machine to another that pass this test. */
+  void loseBetween(String from, String to, Predicate<Message> chosen) {
+    lostBetween.put(new Way(from, to), chosen);
+  }
+
+  /**
+   * Loses all that one location sends to another, or one machine to another, until healed as often
+   * as cut.
+   */
   void cut(String from, String to) {
     cuts.merge(new Way(from, to), 1, Integer::sum);
   }
@@ -93,8 +103,9 @@ sealed class SimulatedNetwork permits QueuedNetwork {
 
   boolean carries(Machine from, Machine to) {
     return cuts.isEmpty()
-        || from.location.equals(to.location)
-        || !cuts.containsKey(new Way(from.location, to.location));
+        || !cuts.containsKey(new Way(from.name, to.name))
+            && (from.location.equals(to.location)
+                || !cuts.containsKey(new Way(from.location, to.location)));
   }
 
   int delayMs(Machine from, Machine to) {
@@ -116,7 +127,9 @@ sealed class SimulatedNetwork permits QueuedNetwork {
   }
 
   void send(Machine from, Machine to, Message message) {
-    if (lost.test(to.name, message)) {
+    if (lost.test(to.name, message)
+        || !lostBetween.isEmpty()
+            && lostBetween.getOrDefault(new Way(from.name, to.name), any -> false).test(message)) {
       return;
     }
     Connection last = from.connections.get(to);

@@ -87,6 +87,7 @@ final class SiteMachine extends Machine {
   void handle(String from, Message message) {
     poll();
     site.receive(from, message);
+    site.takeSuccessor().ifPresent(successor -> log.handOver(this, world.machine(successor)));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.node.alertlog.AlertLogService;
 import dev.insitu.node.api.Api;
@@ -242,6 +243,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       Runnable poll =
           () -> {
             liveness.setWarm(WarmupCluster.isDone());
+            liveness.setCommitting(chassis.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             liveness.poll(chassis.hindrance().isEmpty(), monotonicMs(), chassis.nowMs());
           };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
@@ -343,6 +345,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> hindrance() {
     return chassis
         .hindrance()
+        .or(
+            () ->
+                coordinator
+                    .liveness()
+                    .brokenLink()
+                    .map(why -> why + ", so it leaves its work to others"))
         .or(
             () ->
                 ready

@@ -15,7 +15,8 @@ public enum TrafficClass {
   ALERT_LOG;
 
   public static TrafficClass of(Message message) {
-    if (message instanceof Message.Heartbeat) {
+    Message content = message instanceof Message.Relay relay ? relay.message() : message;
+    if (content instanceof Message.Heartbeat) {
       return HEARTBEATS;
     }
     return message instanceof Message.OfLog ? ALERT_LOG : DATA;

@@ -288,6 +288,22 @@ final class Member {
     }
   }
 
+  boolean reachesLeader(long withinMs) {
+    return monitor.leaderSilenceMs() < withinMs
+        && monitor
+            .leader()
+            .filter(name -> name.equals(settings.self()) || peers.isConnected(name))
+            .isPresent();
+  }
+
+  void handOver(String successor) {
+    try {
+      raft.ifPresent(node -> workers.execute(() -> node.handOver(successor)));
+    } catch (RejectedExecutionException closed) {
+      LOG.debug("There is nothing to hand over, as this member has just closed");
+    }
+  }
+
   int commonFormat() {
     return peers.commonFormat();
   }

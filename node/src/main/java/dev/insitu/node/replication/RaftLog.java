@@ -153,6 +153,17 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean reachesLeader(long withinMs) {
+    Member running = member;
+    return running != null && running.reachesLeader(withinMs);
+  }
+
+  @Override
+  public void handOver(String successor) {
+    Optional.ofNullable(member).ifPresent(running -> running.handOver(successor));
+  }
+
+  @Override
   public long term() {
     return Optional.ofNullable(member).map(Member::term).orElse(0L);
   }

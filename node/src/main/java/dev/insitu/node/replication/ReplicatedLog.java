@@ -40,6 +40,17 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Who leads, as far as this member knows. */
   Optional<String> leader();
 
+  /**
+   * Whether an append could reach a leader that was heard within this time. A member without a vote
+   * knows only what its voter has told it.
+   */
+  default boolean reachesLeader(long withinMs) {
+    return unavailability().isEmpty();
+  }
+
+  /** If this member leads, asks another to take over. It does not wait. */
+  default void handOver(String successor) {}
+
   /** Rises with every election. It is 0 while this member is out of service, or has no vote. */
   long term();
 

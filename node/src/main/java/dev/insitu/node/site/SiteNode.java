@@ -199,9 +199,15 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public void receive(String from, Message message) {
     if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
+      site.takeSuccessor().ifPresent(this::handOver);
     } else if (chassis.topology().coordinators().contains(from)) {
       witness.receive(keep).ifPresent(mark -> chassis.links().send(from, mark));
     }
+  }
+
+  private void handOver(String successor) {
+    LOG.warn("This member reaches no coordinator, and asks {}, which does, to lead", successor);
+    chassis.log().handOver(successor);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -58,6 +59,36 @@ class RaftLogTest {
       group.write(follower, "largest", RaftLog.MAX_ENTRY_BYTES);
       assertThat(group.log(leader).append(new byte[RaftLog.MAX_ENTRY_BYTES + 1]))
           .isCompletedExceptionally();
+    }
+  }
+
+  @Test
+  void aLeaderHandsOverToTheFollowerThatItNames() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String old = group.leader();
+      String successor = group.except(old).get(1);
+      group.write(old, "before");
+      group.log(old).handOver(successor);
+
+      await("the successor", () -> group.log(old).leader().equals(Optional.of(successor)));
+      group.write(old, "after");
+      group.assertAllHold(List.of("before", "after"));
+    }
+  }
+
+  @Test
+  void aFollowerKnowsThatOnlyItHasLostTheLeader() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String leader = group.leader();
+      RaftLog follower = group.log(group.except(leader).get(0));
+      RaftLog third = group.log(group.except(leader).get(1));
+      group.setLink(leader, group.except(leader).get(0), Relay.State.FROZEN);
+      await("the loss", () -> !follower.reachesLeader(750) && third.reachesLeader(750));
+
+      group.setLink(leader, group.except(leader).get(0), Relay.State.OPEN);
+      await("the leader", () -> follower.reachesLeader(750));
     }
   }
 

@@ -166,7 +166,9 @@ final class Samples {
         flag(),
         number(),
         texts(),
-        new MemberStatus.Ingress(number(), texts(), texts(), texts()));
+        new MemberStatus.Ingress(number(), texts(), texts(), texts()),
+        texts(),
+        flag());
   }
 
   private Message scan() {

@@ -211,7 +211,11 @@ public final class ElectionMonitor {
 
   /** Whether some leader was heard lately. This stays true through an ordinary election. */
   public boolean hasLeader() {
-    return clock.nowMs() - contact.atMs() < ELECTION_TIMEOUT_MS;
+    return leaderSilenceMs() < ELECTION_TIMEOUT_MS;
+  }
+
+  public long leaderSilenceMs() {
+    return clock.nowMs() - contact.atMs();
   }
 
   public boolean mayVoteFor(LogPosition candidatesLastEntry) {

@@ -132,6 +132,11 @@ public final class RaftNode {
     incoming.stand(term);
   }
 
+  /** Has a follower call an election once it has every entry. It does nothing unless this leads. */
+  public void handOver(String successor) {
+    node.transferLeadershipTo(idOf(successor));
+  }
+
   /** The last entry that was handed to the replica, all of which are committed. */
   public long appliedIndex() {
     return stateMachine.appliedIndex();

@@ -29,6 +29,7 @@ final class HeartbeatModel {
     DEGRADED,
     HEARS_ACTIVE,
     FIT,
+    COMMITS,
     SAME_SITES
   }
 
@@ -75,7 +76,9 @@ final class HeartbeatModel {
         flag(Flag.FIT, given.fit()),
         number(Field.SLACK, before.slackMs(), given.slackMs()),
         sites(before.silent(), given.silent()),
-        ingress(before.ingress(), given.ingress()));
+        ingress(before.ingress(), given.ingress()),
+        sites(before.answering(), given.answering()),
+        flag(Flag.COMMITS, given.commits()));
   }
 
   private MemberStatus.Ingress ingress(MemberStatus.Ingress before, MemberStatus.Ingress given) {

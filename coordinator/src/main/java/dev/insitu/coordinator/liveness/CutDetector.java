@@ -1,0 +1,115 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Finds out that this coordinator can't reach the alert log's leader, or a site, although another
+ * coordinator can. It must then leave its work to the others, until it gets through again. What
+ * nobody reaches is not held against it, so neither an election nor a site's failure moves any
+ * work. Times are a {@link PauseMonitor}'s.
+ */
+final class CutDetector {
+  /** Voters notice that they have lost a leader, or have a new one, within this of each other. */
+  private static final long LOG_GRACE_MS = 500;
+
+  /** A gateway gets this long to subscribe by way of another location. */
+  private static final long SITE_GRACE_MS = 4 * Timeouts.ROUND_TRIP_MS;
+
+  private static final long PROBE_EVERY_MS = 1_000;
+
+  private final List<String> voters;
+  private final Network network;
+  private final Map<String, Long> missedSinceMs = new HashMap<>();
+  private final Set<String> lostSites = new TreeSet<>();
+  private long leaderlessSinceMs = Time.MAX_TIME;
+  private boolean lostLog;
+  private long probedMs = Time.MIN_TIME;
+
+  CutDetector(List<String> voters, Network network) {
+    this.voters = voters;
+    this.network = network;
+  }
+
+  /** Why this coordinator must do no work, if that is so. */
+  Optional<String> finding() {
+    if (lostLog) {
+      return Optional.of("it can't reach the alert log's leader, which other coordinators can");
+    }
+    return lostSites.stream()
+        .findFirst()
+        .map(site -> "it can't reach the site " + site + ", which other coordinators can");
+  }
+
+  void setCommitting(boolean commits, long nowMs) {
+    leaderlessSinceMs = commits ? Time.MAX_TIME : Math.min(leaderlessSinceMs, nowMs);
+    lostLog &= !commits;
+  }
+
+  /**
+   * Takes a status that has just come. An older one may be a dead leader's, and a mirror learns
+   * late that the log has none.
+   */
+  void compareLog(MemberStatus other, long slackMs, long nowMs) {
+    lostLog |=
+        other.fit()
+            && other.commits()
+            && voters.contains(other.node())
+            && nowMs - leaderlessSinceMs > LOG_GRACE_MS + Math.max(slackMs, other.slackMs());
+  }
+
+  /** Looks for sites that answer others, while this gateway gets neither reports nor answers. */
+  void compareSites(MemberStatus own, List<List<MemberStatus>> heard, long slackMs, long nowMs) {
+    List<String> missed =
+        own.silent().stream()
+            .filter(site -> own.ingress().overdue().contains(site))
+            .filter(site -> answersAnother(site, own, heard))
+            .toList();
+    missedSinceMs.keySet().retainAll(missed);
+    for (String site : missed) {
+      if (nowMs - missedSinceMs.computeIfAbsent(site, unused -> nowMs) > SITE_GRACE_MS + slackMs) {
+        lostSites.add(site);
+      }
+    }
+  }
+
+  private static boolean answersAnother(
+      String site, MemberStatus own, List<List<MemberStatus>> heard) {
+    return heard.stream()
+        .flatMap(List::stream)
+        .anyMatch(it -> it.fit() && !it.node().equals(own.node()) && it.answering().contains(site));
+  }
+
+  /** Goes on probing the sites that it has lost, to learn when it may return. */
+  void probe(Topology topology, long nowMs) {
+    if (lostSites.isEmpty() || nowMs - probedMs < PROBE_EVERY_MS) {
+      return;
+    }
+    probedMs = nowMs;
+    lostSites.retainAll(topology.siteList().names());
+    topology.sites().stream()
+        .filter(site -> lostSites.contains(site.name()))
+        .flatMap(site -> site.members().stream())
+        .forEach(member -> network.send(member, new Message.Probe()));
+  }
+
+  void receive(String site, Message.ProbeAck ack) {
+    if (ack.state() != Message.ProbeAck.State.FOLLOWING) {
+      lostSites.remove(site);
+    }
+  }
+
+  /** If nobody else serves, a coordinator that misses some sites is better than none. */
+  void forgetSites() {
+    lostSites.clear();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.MemberStatus;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Network;
+import dev.insitu.protocol.Time;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Tells a broken link between two teammates from the death of one. Each would take the other's
+ * shards and sites, while the rest of the team goes on sending to both. So a member that misses a
+ * teammate sends it heartbeats by way of other coordinators. If those arrive, the link is to blame,
+ * and the later of the two in the team's list leaves its work for as long as they do.
+ *
+ * <p>Reports have a connection of their own, which can fail alone. So teammates also send each
+ * other probes on that, and one whose probes cease is missed too. Times are a {@link
+ * PauseMonitor}'s.
+ */
+final class TeamSplitDetector {
+  /** For up to this long, heartbeats that were sent during a pause or a restart still arrive. */
+  private static final long GRACE_MS = Timeouts.SESSION_TIMEOUT_MS;
+
+  /** After this long without such a heartbeat, the link works or the teammate is gone. */
+  private static final long HOLD_MS = 3 * Timeouts.ROUND_TRIP_MS;
+
+  private static final long PROBE_EVERY_MS = 500;
+
+  /** A backlog delays all probes alike, so even a long one leaves no such gap between two. */
+  private static final long PROBE_SILENCE_MS = 4_000;
+
+  private final String node;
+  private final Network network;
+
+  /** For each earlier teammate, when its run of such heartbeats began. */
+  private final Map<String, Long> sinceMs = new HashMap<>();
+
+  private final Map<String, Long> lastMs = new HashMap<>();
+  private final Map<String, Long> splitUntilMs = new TreeMap<>();
+
+  /** Later teammates that miss this one. They are answered, as the link may work one way. */
+  private final Set<String> owed = new HashSet<>();
+
+  /** When each teammate's last probe came, or else when its heartbeats began. */
+  private final Map<String, Long> probedMs = new HashMap<>();
+
+  private long sentMs = Time.MIN_TIME;
+  private long sentProbesMs = Time.MIN_TIME;
+
+  TeamSplitDetector(String node, Network network) {
+    this.node = node;
+    this.network = network;
+  }
+
+  /** Why this coordinator must do no work, if that is so. */
+  Optional<String> finding() {
+    return splitUntilMs.keySet().stream()
+        .findFirst()
+        .map(teammate -> "its link to its teammate " + teammate + " is broken");
+  }
+
+  /** Takes a teammate's status that has come by way of another coordinator. */
+  void receive(MemberStatus teammate, List<String> team, long slackMs, long nowMs) {
+    String name = teammate.node();
+    if (team.indexOf(name) > team.indexOf(node)) {
+      owed.add(name);
+    } else if (team.contains(name) && teammate.fit()) {
+      Long beforeMs = lastMs.put(name, nowMs);
+      if (beforeMs == null || nowMs - beforeMs > HOLD_MS) {
+        sinceMs.put(name, nowMs);
+      }
+      if (splitUntilMs.containsKey(name)
+          || nowMs - sinceMs.getOrDefault(name, nowMs) >= GRACE_MS + slackMs) {
+        splitUntilMs.put(name, nowMs + HOLD_MS + Math.max(slackMs, teammate.slackMs()));
+      }
+    }
+  }
+
+  void onProbe(String teammate, long nowMs) {
+    probedMs.computeIfPresent(teammate, (name, beforeMs) -> nowMs);
+  }
+
+  /** Probes the teammates that it hears, and returns those whose probes arrive, and itself. */
+  List<String> probe(List<String> heard, long slackMs, long nowMs) {
+    probedMs.keySet().retainAll(heard);
+    heard.forEach(teammate -> probedMs.putIfAbsent(teammate, nowMs));
+    probedMs.put(node, nowMs);
+    if (nowMs - sentProbesMs >= PROBE_EVERY_MS) {
+      sentProbesMs = nowMs;
+      heard.stream()
+          .filter(it -> !it.equals(node))
+          .forEach(it -> network.send(it, new Message.Probe()));
+    }
+    return heard.stream()
+        .filter(it -> nowMs - probedMs.getOrDefault(it, nowMs) <= PROBE_SILENCE_MS + slackMs)
+        .toList();
+  }
+
+  /** Lets time pass, and returns whether it is time to {@link #send}. */
+  boolean poll(long nowMs) {
+    splitUntilMs.values().removeIf(untilMs -> nowMs > untilMs);
+    return nowMs - sentMs >= Timeouts.HEARTBEAT_INTERVAL_MS;
+  }
+
+  void send(
+      MemberStatus own,
+      List<String> team,
+      List<String> reached,
+      List<String> carriers,
+      long nowMs) {
+    sentMs = nowMs;
+    Message heartbeat = new Message.Heartbeat(List.of(own));
+    for (String teammate : team) {
+      if (owed.remove(teammate) || !reached.contains(teammate)) {
+        carriers.stream()
+            .filter(carrier -> !carrier.equals(teammate))
+            .forEach(
+                carrier -> network.send(carrier, new Message.Relay(node, teammate, heartbeat)));
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+# One broken link stopped the alerts
+
+## How it showed
+
+Each of these lasted for as long as the fault did, often while the rules said `live`.
+
+- The link between the active coordinator and the alert log's leader broke, and no alert came.
+- One member of the active team lost the wide area, and no alert came. With one team, healthy sites were named as `unheard`.
+- The link between two teammates broke, and a quarter of the alerts stopped.
+
+## Cause
+
+A coordinator kept its work for as long as it sent heartbeats and had once caught up with the log. Nobody asked whether it could still do that work.
+
+## Fix
+
+A coordinator stops being fit, and so gives up its shards and its sites, if it can't reach something that another coordinator can.
+It says why in `/ready`, in its log and in `insitu status`. What nobody reaches is held against nobody, so an election or a site's failure moves no work.
+
+| what it can't reach | how it knows | when it returns |
+| --- | --- | --- |
+| the log's leader | It has not heard the leader for 1.25 s, and a fresh heartbeat of another voter says that this one has (`CutDetector`). | When it hears a leader. |
+| a site whose gateway it is | For 0.8 s it has had no report by any path and no answer to its probes, while the site's leader answers another coordinator (`CutDetector`). | When the leader answers it, or when no team has served for 2 s. |
+| a teammate | The teammate's heartbeats come by way of other coordinators, which they do only while one of the two misses the other. The later of the two in the team's list gives way (`TeamSplitDetector`). | When those heartbeats end. |
+
+Reports pass between teammates on another connection than heartbeats. So teammates probe each other on that, and 4 s without a probe also count as a broken link.
+
+All these times stretch with the slack of a coordinator that is short of processor time.
+
+With fewer than three locations, one of them may call a site unreachable by itself. So there two of its members must have probed in vain.
+
+What a coordinator has heard no longer counts from the moment at which it lost the log's leader. If the log has no leader at all, `GET /v1/rules` therefore
+answers 503 within about 2 s, where it used to say `live`. So it does if an owner gets nothing of a site that is not `unheard`.
+
+## Test
+
+`BrokenLinkTest` cuts single links in the simulator, one way and both, with one, two and three teams. It demands the alerts, that no site is ever `unheard`,
+that no work moves a second time while the cut lasts, and that all members return when it ends. It also takes the log's leader away for 5 s, in which no work may move.
+
+## Cost
+
+- Such a fault is noticed later than a death. Alerts that fall into its first second or two can miss the 2 s.
+- A heartbeat has two more fields. While a teammate is away, the first member of its team sends ten more small messages a second to each other location.
+- The coordinator that gives way does nothing until its link is mended, although most of its links work.

@@ -1,0 +1,286 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.node.link.TrafficClass;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Topology;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.site.Batch;
+import dev.insitu.site.BatchCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Single links break, while every machine lives and some others still hear it. */
+class BrokenLinkTest {
+  private static final int KEYS = 40;
+
+  /** By then the work has moved, and it must not move again. */
+  private static final long SETTLED_MS = 4_000;
+
+  enum Ways {
+    OUT,
+    IN,
+    BOTH
+  }
+
+  private final Map<String, Command.Alert> alerts = new HashMap<>();
+  private final List<List<String>> cuts = new ArrayList<>();
+  private final Set<String> everUnheard = new HashSet<>();
+  private World world;
+  private int batches;
+
+  @ParameterizedTest
+  @CsvSource({"1 1 1, OUT", "1 1 1, IN", "1 1 1, BOTH", "2 2 2, BOTH", "3, BOTH", "2 1, BOTH"})
+  void anActiveVoterLosesTheLeaderOfTheLog(String teams, Ways ways) {
+    start(teams);
+    while (activeVoter() == world.alertLog.leader()) {
+      replaceLeaderOfLog();
+    }
+    cut(activeVoter(), it -> it == world.alertLog.leader(), ways);
+
+    assertAlertsGoOnAndAllReturn();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2 2 2, 1, OUT",
+    "2 2 2, 1, IN",
+    "2 2 2, 1, BOTH",
+    "2 2 2, 0, BOTH",
+    "2 2 2, 0, IN",
+    "2 2 2, 0, OUT",
+    "3, 0, BOTH",
+    "3, 1, OUT",
+    "3, 2, IN",
+    "2 2, 0, BOTH",
+    "2 2, 1, BOTH"
+  })
+  void anActiveTeammateLosesTheWideArea(String teams, int seat, Ways ways) {
+    start(teams);
+    Machine victim = active().get(seat);
+    cut(victim, it -> !it.location.equals(victim.location), ways);
+
+    assertAlertsGoOnAndAllReturn();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3 3 3, 1, 2, BOTH", "3 3 3, 1, 2, OUT", "3 3 3, 1, 2, IN", "3 3 3, 0, 1, BOTH",
+    "3 3 3, 0, 2, OUT", "3 3 3, 0, 2, IN", "2 2 2, 0, 1, BOTH", "2 2 2, 0, 1, OUT",
+    "2 2 2, 0, 1, IN", "3, 1, 2, BOTH", "3, 0, 1, BOTH", "2 2, 0, 1, BOTH"
+  })
+  void twoTeammatesLoseEachOther(String teams, int one, int other, Ways ways) {
+    start(teams);
+    List<CoordinatorMachine> team = active();
+    cut(team.get(one), it -> it == team.get(other), ways);
+
+    assertAlertsGoOnAndAllReturn();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1 1 1, OUT", "1 1 1, IN", "1 1 1, BOTH", "3, BOTH"})
+  void theLeaderOfASiteLosesTheWideArea(String teams, Ways ways) {
+    start(teams);
+    cut(leaderOf("s0"), CoordinatorMachine.class::isInstance, ways);
+    saveMatches();
+    pass(SETTLED_MS);
+    assertThat(alerts.size()).isEqualTo(KEYS);
+    Machine successor = leaderOf("s0");
+
+    assertMatchesAreAlerted(2_000);
+    pass(15_000);
+    assertThat(leaderOf("s0")).isSameAs(successor);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSiteThatIsWhollyCutOffKeepsItsLeaderAndMovesNoWork(Ways ways) {
+    start("2 2 2");
+    Machine leader = leaderOf("s0");
+    world.sites.get("s0").forEach(it -> cut(it, CoordinatorMachine.class::isInstance, ways));
+
+    for (int step = 0; step < 150; step++) {
+      assertNoWorkMovesFor(100);
+      assertThat(leaderOf("s0")).isSameAs(leader);
+    }
+    assertThat(everUnheard).isSubsetOf("s0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 2", "2 1"})
+  void twoLocationsGoOnWithoutTheLoneVoterAndASite(String teams) {
+    start(teams);
+    world.machine(teams.startsWith("1") ? "c0-0" : "c1-0").kill();
+    assertMatchesAreAlerted(2_000);
+
+    world.sites.get("s2").forEach(Machine::kill);
+    pass(SETTLED_MS);
+    saveMatches();
+    pass(2_000);
+    assertThat(alerts).hasSize(batches * KEYS);
+  }
+
+  @Test
+  void whileTheLogHasNoLeaderNoWorkMovesAndNoRuleIsLive() {
+    start("1 1 1");
+    world.alertLog.preventElections(true);
+    assertNoWorkMovesFor(2_200);
+    assertThat(world.coordinators).noneMatch(BrokenLinkTest::callsARuleLive);
+    assertNoWorkMovesFor(3_000);
+
+    world.alertLog.preventElections(false);
+    assertNoWorkMovesFor(2_000);
+    assertThat(world.coordinators).allMatch(BrokenLinkTest::callsARuleLive);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2 2 2, 0", "2 2 2, 1", "3 3 3, 2"})
+  void aTeammateGetsHeartbeatsButNoReports(String teams, int seat) {
+    start(teams);
+    List<CoordinatorMachine> team = active();
+    Machine sender = team.get(seat == 0 ? 1 : 0);
+    world.fabric.loseBetween(
+        sender.name, team.get(seat).name, message -> TrafficClass.of(message) == TrafficClass.DATA);
+    pass(2_500);
+    assertThat(world.coordinators).noneMatch(BrokenLinkTest::callsARuleLive);
+
+    pass(2_500);
+    assertMatchesAreAlerted(2_000);
+    assertNoWorkMovesFor(10_000);
+    assertThat(everUnheard).isEmpty();
+  }
+
+  private static boolean callsARuleLive(CoordinatorMachine machine) {
+    return machine.coordinator().ruleStatuses(machine.nowMs()).orElse(List.of()).stream()
+        .anyMatch(rule -> rule.state() == RuleStatus.State.LIVE);
+  }
+
+  private void assertAlertsGoOnAndAllReturn() {
+    assertMatchesAreAlerted(3_000);
+    pass(SETTLED_MS);
+    assertNoWorkMovesFor(10_000);
+    assertMatchesAreAlerted(2_000);
+
+    cuts.forEach(way -> world.fabric.heal(way.get(0), way.get(1)));
+    pass(SETTLED_MS);
+    assertThat(world.coordinators).allMatch(it -> it.coordinator().liveness().isFit());
+    assertMatchesAreAlerted(2_000);
+    assertThat(everUnheard).isEmpty();
+  }
+
+  private void assertMatchesAreAlerted(long withinMs) {
+    saveMatches();
+    pass(withinMs);
+    assertThat(alerts.size()).isEqualTo(batches * KEYS);
+    assertThat(alerts.values()).allMatch(alert -> alert.unheard().isEmpty());
+  }
+
+  private void assertNoWorkMovesFor(long spanMs) {
+    List<Long> before = shards();
+    for (long passedMs = 0; passedMs < spanMs; passedMs += 50) {
+      pass(50);
+      assertThat(shards()).isEqualTo(before);
+    }
+  }
+
+  private List<Long> shards() {
+    return world.coordinators.stream().map(it -> it.coordinator().ownedShards()).toList();
+  }
+
+  /** Starts three sites, and teams of these sizes. */
+  private void start(String sizes) {
+    List<Topology.Group> teams = new ArrayList<>();
+    for (String size : sizes.split(" ", -1)) {
+      String prefix = "c" + teams.size() + "-";
+      teams.add(
+          new Topology.Group(
+              "team " + teams.size(),
+              IntStream.range(0, Integer.parseInt(size)).mapToObj(seat -> prefix + seat).toList()));
+    }
+    Topology usual = World.topology(List.of("s0", "s1", "s2"), 3, Topology.DEFAULT_BEAT_MS);
+    Topology topology = new Topology(usual.sites(), teams, usual.beatMs());
+    world = new World(topology, Script.parse(Stage.RULES), Plan.ADAPTIVE, true, 1);
+    world.reader =
+        (coordinator, offset, record) -> {
+          if (record instanceof Command.Alert alert) {
+            alerts.put(alert.key(), alert);
+          }
+        };
+    world.start();
+    world.timeline.runUntil(0);
+    world.timeline.every(
+        20, () -> active().forEach(it -> everUnheard.addAll(it.coordinator().unreachable())));
+  }
+
+  private List<CoordinatorMachine> active() {
+    return world.coordinators.stream()
+        .filter(it -> it.isRunning() && it.coordinator().isActive())
+        .toList();
+  }
+
+  private Machine activeVoter() {
+    return active().get(0);
+  }
+
+  private void replaceLeaderOfLog() {
+    Machine leader = world.alertLog.leader();
+    List<String> voters = world.topology.voters();
+    String next = voters.get((voters.indexOf(leader.name) + 1) % voters.size());
+    world.alertLog.handOver(leader, world.machine(next));
+    assertNoWorkMovesFor(1_000);
+  }
+
+  private Machine leaderOf(String site) {
+    return world.sites.get(site).get(0).log.leader();
+  }
+
+  private void cut(Machine victim, Predicate<Machine> others, Ways ways) {
+    for (Machine other : world.machines().stream().filter(others).toList()) {
+      if (ways != Ways.IN) {
+        cut(victim.name, other.name);
+      }
+      if (ways != Ways.OUT) {
+        cut(other.name, victim.name);
+      }
+    }
+  }
+
+  private void cut(String from, String to) {
+    world.fabric.cut(from, to);
+    cuts.add(List.of(from, to));
+  }
+
+  /** Each key has one call at each of two sites. */
+  private void saveMatches() {
+    batches++;
+    for (String site : List.of("s0", "s1")) {
+      SiteMachine member = world.sites.get(site).get(0);
+      List<Event> events =
+          IntStream.range(0, KEYS)
+              .mapToObj(key -> new Value.Text(batches + "-" + key))
+              .map(key -> new Event(member.nowMs(), site, List.of(key, new Value.Chance(0.9))))
+              .toList();
+      member.save(BatchCodec.encode(new Batch(world.script.streams().get(0), null, 0, events)));
+    }
+  }
+
+  private void pass(long spanMs) {
+    world.timeline.runUntil(world.timeline.nowMs() + spanMs);
+  }
+}
