@@ -21,7 +21,7 @@ A disk stops being intact, and so counts as lost, in either of two cases.
 One such disk is refilled by the leader. Two stop the site until the operator accepts the loss.
 
 Damage to the very end of the log still passes for a torn write if the mark does not reach that far. That takes a power cut within a second of the write, or the loss of the mark as well.
-The files are then the same as after a write that was never confirmed. Only a second sync for every write would close that second.
+The files are then the same as after a write that was never confirmed. Only a second sync for every write would close that second. A test in `DamagedLogTest` shows this, and is expected to fail.
 
 ## Test
 

@@ -23,7 +23,7 @@ Members that have just started hold batches for up to 2 s, until the answer has 
 ## What can't be told apart
 
 - **Nobody has heard of the lost part.** If the site was cut off from the snapshot until the rollback, every disk and every coordinator is as it would be had the site stopped at the snapshot. The same holds for the last beat before any stop.
-- **The only witness is gone.** If the gateway stops within a second of the site, it forgets up to 10 s of beats. A rollback that is no longer, and that passes no alert, goes unnoticed. Only logging every beat would close that.
+- **The only witness is gone.** If the gateway stops within a second of the site, it forgets up to 10 s of beats. A rollback that is no longer, and that passes no alert, goes unnoticed. Only logging every beat would close that. A test in `LostSiteLogTest` shows this, and is expected to fail.
 - **The site can't ask.** It must save while it is cut off, and number its events without gaps after a mere restart. So if no coordinator answers within 2 s, it uses the numbers again. The loss is found when the link returns, and the `gap` covers those events too. `/ready` then does not advise to put the earlier disks back, since those lack the new batches.
 
 ## Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site loses the end of its log, or all of it, while the coordinators remember. */
 class LostSiteLogTest {
@@ -148,6 +149,22 @@ class LostSiteLogTest {
     assertThat(member().site().hasSavedSinceLoss()).isEqualTo(rolledBack);
     save("s0", "+meanwhile", 0.9);
     assertThat(stage.alerts()).hasSize(rolledBack ? 0 : 1);
+  }
+
+  /** A known issue: see journal/site-rolled-back.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aShortRollbackIsNoticedEvenIfTheGatewayStopsAlongWithTheSite() {
+    int entries = stage.world.alertLog.length();
+    while (stage.world.alertLog.length() == entries) {
+      stage.pass(100);
+    }
+    int copy = member().log.length();
+    save("s2", "+lost", 0.1);
+    stage.restartCoordinators();
+    restart(member().log::restore, copy, 1_000);
+
+    assertThat(member().site().entryToAcceptLoss()).isPresent();
   }
 
   private void assertOneGapAround(long timeMs) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site's disk that has lost an entry is no longer intact, and one with a torn write is. */
 class DamagedLogTest {
@@ -89,6 +90,15 @@ class DamagedLogTest {
       assertThat(store.previousRun).isZero();
       assertThat(store.isIntact()).isTrue();
     }
+  }
+
+  /** A known issue: see journal/damaged-last-log-file.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLastFileThatIsCutShortIsALossEvenWithoutTheMark() throws IOException {
+    Files.delete(mark);
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 2 * ENTRY_BYTES));
+    assertIntact(false);
   }
 
   /** The answer must outlive the start that has cut the log. */
