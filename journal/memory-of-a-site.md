@@ -25,6 +25,7 @@ Limits counted events, and not bytes.
 - Each history is counted whenever it changes, with its key, its rules' terms and its recurring values. The backlog of reports counts long keys too.
   Admission charges for the characters of a key beyond 64 and the columns beyond 32, which bounds what one batch or beat can add.
 - `EventStore.bytesOf` tells an event's size without decoding it. A key with over 2 MB in its windows is giant, and is never read at once.
+  A report reads about 8 MB of large events for a lane's pulls, and leaves the others to be repeated.
   Wide events are held without the columns that no rule reads, and a page of events, which the console's estimate also uses, ends after 1 MB.
   That estimate also stops after about 100 ms of the rules' tests.
 - A coordinator counted each event of a large key as 256 bytes. It now counts large events as several, both toward its budget and toward one key's share.

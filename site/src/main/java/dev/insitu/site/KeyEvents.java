@@ -29,6 +29,9 @@ final class KeyEvents {
   /** Only for a key with no more events than this is work done that no rule has asked for yet. */
   private static final int MOST_SUMMED_AHEAD = 1_024;
 
+  /** By {@link EventStore#bytesOf}, a call record takes less. */
+  private static final int ORDINARY_BYTES = 128;
+
   private final LaneCache cache;
   private final String key;
   private final long nowMs;
@@ -39,6 +42,7 @@ final class KeyEvents {
   /** All that had to be read for those, in time order. */
   private List<SavedEvent> decoded = List.of();
 
+  private long excessBytes;
   private long decodedFromSeq = Long.MAX_VALUE;
   private @Nullable KeyLoad load;
 
@@ -78,6 +82,11 @@ final class KeyEvents {
     return events.size();
   }
 
+  /** How much larger than ordinary ones the events are that it holds. */
+  long excessBytes() {
+    return excessBytes;
+  }
+
   /** Whether the key is a {@link GiantKey} to this rule, in the windows from this instant on. */
   boolean isGiant(RuleState state, long firstEndMs) {
     count(firstEndMs - cache.lane().withinMs());
@@ -102,6 +111,9 @@ final class KeyEvents {
       long fromSeq = cache.firstSeqFrom(fromMs);
       if (fromSeq < decodedFromSeq) {
         List<SavedEvent> earlier = cache.read(key, fromSeq, decodedFromSeq);
+        for (SavedEvent saved : earlier) {
+          excessBytes += Math.max(0, cache.store().bytesOf(saved.seq()) - ORDINARY_BYTES);
+        }
         earlier.addAll(decoded);
         earlier.sort(Comparator.comparingLong(saved -> saved.event().time()));
         decoded = earlier;

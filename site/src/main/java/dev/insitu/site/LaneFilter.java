@@ -44,6 +44,9 @@ final class LaneFilter {
   /** A sampled key's events are counted up to this many. */
   private static final int MOST_COUNTED = 4_096;
 
+  /** The events that are read for pulls are held until their report is written. */
+  private static final int MOST_PULLED_BYTES = 8 << 20;
+
   private final SiteState state;
   private final LaneCache cache;
   private final AdmissionControl admission;
@@ -273,10 +276,14 @@ final class LaneFilter {
             });
   }
 
-  /** A request for a rule that is not enforced yet is dropped. Its sender will repeat it. */
+  /**
+   * A request for a rule that is not enforced yet is dropped, and so is a pull once many large
+   * events have been read. Its sender will repeat it.
+   */
   private void serve(List<Request> requests, boolean urgent) {
     Map<RuleFilter, Integer> strays = new LinkedHashMap<>(0);
     boolean onlyStrays = urgent;
+    long pulledBytes = 0;
     for (Request request : requests) {
       if (request instanceof Request.Pull pull && enforcedRule(pull.rule()) != null) {
         RuleFilter rule = Objects.requireNonNull(enforcedRule(pull.rule()));
@@ -284,8 +291,14 @@ final class LaneFilter {
           rule.backlog().add(pull);
           continue;
         }
+        if (pulledBytes > MOST_PULLED_BYTES) {
+          continue;
+        }
         rule.chargeRequest();
+        KeyEvents events = filterOf(pull.key()).events();
+        long bytesBefore = events.excessBytes();
         boolean stray = responder(pull.key()).pull(rule, pull);
+        pulledBytes += events.excessBytes() - bytesBefore;
         strays.merge(rule, stray ? 1 : 0, Integer::sum);
         onlyStrays &= stray;
       } else if (request instanceof Request.Fetch oversized) {

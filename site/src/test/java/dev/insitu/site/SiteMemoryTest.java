@@ -5,12 +5,14 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Level;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.SiteTest.Harness;
 import dev.insitu.site.admission.AdmissionControl;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -111,6 +113,32 @@ class SiteMemoryTest {
     // Only the answer for a giant key is spread over reports, a slice of work for each.
     assertThat(site.harness.said.stream().filter(Statement.Push.class::isInstance).count())
         .isLessThan(1_000);
+  }
+
+  @Test
+  void oneReportAnswersThePullsOfOnlySoManyLargeKeys() {
+    WideSite site =
+        new WideSite(
+            "CREATE STREAM s (k INT, t TEXT); CREATE RULE r ON s PARTITION BY k"
+                + " WITHIN 1 MINUTE HAVING COUNT(*) >= 100000;");
+    Value large = new Value.Text("t".repeat(100_000));
+    List<Request> pulls = new ArrayList<>();
+    for (int key = 0; key < 24; key++) {
+      site.save(0, Collections.nCopies(5, event(5_000, new Value.Int(key), large)));
+      pulls.add(new Request.Pull(WideSite.LANE, "" + key, 0, 0, 20_000, Level.NONE, 0));
+    }
+
+    site.harness.tell(new Message.Requests(true, pulls));
+    pulls.removeIf(pull -> isAnswered(site, (Request.Pull) pull));
+    assertThat(pulls).hasSizeBetween(1, 12);
+
+    site.harness.tell(new Message.Requests(true, pulls));
+    assertThat(pulls).allMatch(pull -> isAnswered(site, (Request.Pull) pull));
+  }
+
+  private static boolean isAnswered(WideSite site, Request.Pull pull) {
+    return site.harness.said.stream()
+        .anyMatch(said -> said instanceof Statement.Limit limit && limit.key().equals(pull.key()));
   }
 
   @Test
