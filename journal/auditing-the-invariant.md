@@ -11,6 +11,7 @@ A site that withdrew its allowance skipped the key that filled a report, which i
   Earlier seeds keep their workload. The coordinators' limits, and a site's limits on the answer for one key, are not drawn.
 
 A site that needs a commit for every note can be late after a burst. Seeds 100000000013 and 100000000024 were, and were on time with the usual limits. So in this range CI accepts a late alert, and nothing else.
+In seed 100000000109 such a site was also named as `unheard`, again only with the tiny limits.
 
 ## Test
 

@@ -33,6 +33,6 @@ No fix was tried for these. Each has a test that is expected to fail.
   slices into the evaluator as they come. `FloodingKeyTest.aKeyThatDoesNotFitStillGetsItsVerdict`, and seed 3 in `OrdealTest`.
 - **A lagging rule can take a coordinator past its memory budget.** A key that another rule brings stays open until the lagging rule's watermark has passed it, at about 1 KB each, and pausing that rule only makes it
   wait longer. With a budget of 60 KB, a coordinator held 247 KB after five minutes, and 26 KB without the lagging rule. `LaggingRuleTest.aCoordinatorStaysWithinItsMemoryWhileAnotherRuleGoesOnMatching`.
-- **After a restart of all coordinators, slow ones need over 5 s for the matches of the outage.** Five alerts were up to 433 ms overdue, on coordinators that are simulated a hundred times slower than ours.
+- **After a restart of all coordinators, slow ones need over 5 s for the matches of the outage.** Alerts were up to 433 ms overdue at fbeb974, and over 3 s at 082dc9e, on coordinators that are simulated a hundred times slower than ours.
   `LoadedTakeoverTest.noAlertIsLateAfterAllCoordinatorsRestart`.
 - **A key with 45,000 events waits over 8 s for its verdict,** since a site sends 4,096 of them a second. It is listed as evaluating meanwhile, as promise 6 allows, but it once took less. `IsolationTest.aGiantKeyGetsItsVerdictWithinEightSeconds`.
