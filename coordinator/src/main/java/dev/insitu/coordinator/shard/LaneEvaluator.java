@@ -449,12 +449,13 @@ final class LaneEvaluator {
         key.pending != null && context.hasLaggingRule()
             ? key.pending.hull(key.waiting)
             : key.waiting;
+    key.unblockedMs = blocked == null ? context.nowMs() : key.unblockedMs;
     // A wait for young ends loses nothing, and must not count against old ones that join it.
     if (blocked == null || blocked.firstMs() >= context.nowMs() - Time.EVALUATED_MS) {
-      key.unblockedMs = context.nowMs();
+      key.safeFromExpiryMs = context.nowMs();
     } else if (blocked.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap(context.nowMs())
-        && key.unblockedMs - Time.EVALUATED_MS < context.horizonMs()) {
+        && key.safeFromExpiryMs - Time.EVALUATED_MS < context.horizonMs()) {
       for (KeyState.Party party : key.state.parties()) {
         environment.output().accept(new ShardOutput.Owed(party.site, blocked.firstMs()));
       }

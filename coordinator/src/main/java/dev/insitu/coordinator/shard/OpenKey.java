@@ -111,8 +111,11 @@ final class OpenKey {
   /** Whether all news of the key since it was opened has come in long reports. */
   boolean onlyInBulk = true;
 
-  /** When it last had no end that was about to expire while it waited for this coordinator. */
+  /** When it last had no end that waited for this coordinator. */
   long unblockedMs;
+
+  /** When it last had no such end that was about to expire. */
+  long safeFromExpiryMs;
 
   /** Whether some end waits for something other than the round of requests. */
   boolean needsBeat;
