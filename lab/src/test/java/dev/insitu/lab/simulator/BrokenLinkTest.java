@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.node.link.TrafficClass;
 import dev.insitu.protocol.Command;
@@ -106,6 +107,17 @@ class BrokenLinkTest {
     assertMatchesAreAlerted(2_000);
     pass(15_000);
     assertThat(leaderOf("s0")).isSameAs(successor);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A broken link is noticed later than a death.",
+      withExceptions = AssertionError.class)
+  void aMatchInTheFirstMomentOfACutIsAlertedInTime() {
+    start("1 1 1");
+    cut(leaderOf("s0"), CoordinatorMachine.class::isInstance, Ways.IN);
+
+    assertMatchesAreAlerted(2_000);
   }
 
   @ParameterizedTest
