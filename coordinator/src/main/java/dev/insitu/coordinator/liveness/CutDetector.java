@@ -20,7 +20,7 @@ import java.util.TreeSet;
  */
 final class CutDetector {
   /** Voters notice that they have lost a leader, or have a new one, within this of each other. */
-  private static final long LOG_GRACE_MS = 500;
+  private static final long LOG_GRACE_MS = 450;
 
   /** A gateway gets this long to subscribe by way of another location. */
   private static final long SITE_GRACE_MS = 4 * Timeouts.ROUND_TRIP_MS;
@@ -31,7 +31,11 @@ final class CutDetector {
   private final Network network;
   private final Map<String, Long> missedSinceMs = new HashMap<>();
   private final Set<String> lostSites = new TreeSet<>();
-  private long leaderlessSinceMs = Time.MAX_TIME;
+
+  /** Since when each other voter has been able to commit, while this coordinator has not. */
+  private final Map<String, Long> aheadSinceMs = new HashMap<>();
+
+  private boolean commits = true;
   private boolean lostLog;
   private long probedMs = Time.MIN_TIME;
 
@@ -50,9 +54,12 @@ final class CutDetector {
         .map(site -> "it can't reach the site " + site + ", which other coordinators can");
   }
 
-  void setCommitting(boolean commits, long nowMs) {
-    leaderlessSinceMs = commits ? Time.MAX_TIME : Math.min(leaderlessSinceMs, nowMs);
-    lostLog &= !commits;
+  void setCommitting(boolean isInTouch) {
+    commits = isInTouch;
+    if (commits) {
+      aheadSinceMs.clear();
+      lostLog = false;
+    }
   }
 
   /**
@@ -60,11 +67,12 @@ final class CutDetector {
    * late that the log has none.
    */
   void compareLog(MemberStatus other, long slackMs, long nowMs) {
-    lostLog |=
-        other.fit()
-            && other.commits()
-            && voters.contains(other.node())
-            && nowMs - leaderlessSinceMs > LOG_GRACE_MS + Math.max(slackMs, other.slackMs());
+    if (commits || !other.fit() || !other.commits() || !voters.contains(other.node())) {
+      aheadSinceMs.remove(other.node());
+    } else {
+      long sinceMs = aheadSinceMs.computeIfAbsent(other.node(), unused -> nowMs);
+      lostLog |= nowMs - sinceMs > LOG_GRACE_MS + Math.max(slackMs, other.slackMs());
+    }
   }
 
   /** Looks for sites that answer others, while this gateway gets neither reports nor answers. */

@@ -88,6 +88,18 @@ class LivenessTrackerTest {
     assertThat(active.view().assignment().active()).isTrue();
   }
 
+  @Test
+  void learningOfANewLogLeaderAMomentAfterTheOthersMovesNoWork() {
+    trackers.values().forEach(tracker -> tracker.setCommitting(false));
+    pass(3_000, true);
+    trackers.values().forEach(tracker -> tracker.setCommitting(tracker != active));
+    pass(300, true);
+    assertThat(active.isFit()).isTrue();
+
+    pass(500, true);
+    assertThat(active.brokenLink()).hasValueSatisfying(why -> assertThat(why).contains("leader"));
+  }
+
   private void pass(long spanMs, boolean healthy) {
     for (long untilMs = nowMs + spanMs; nowMs < untilMs; nowMs += 10) {
       trackers.values().forEach(tracker -> tracker.poll(healthy, nowMs, nowMs));

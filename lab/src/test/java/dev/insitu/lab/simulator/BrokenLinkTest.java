@@ -2,7 +2,6 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.node.link.TrafficClass;
 import dev.insitu.protocol.Command;
@@ -26,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single links break, while every machine lives and some others still hear it. */
 class BrokenLinkTest {
