@@ -19,4 +19,5 @@ A single record that is too large or too costly becomes a dead letter.
 
 ## Cost
 
-The setting `max.poll.records` is ignored for sources. Kafka's client still unpacks each single record whole before we see its size.
+The setting `max.poll.records` is ignored for sources, and one record a poll is slower. From a local broker into a stand-in for a site, on three cores, records of 100 bytes came at 185,000 a second instead of 296,000
+with 3 partitions, and at 64,000 instead of 388,000 with 100. Kafka's client still unpacks each single record whole before we see its size.

@@ -13,6 +13,7 @@ Under a rule with `LOWER`, one batch of 600 texts of Greek capitals stalled a si
 
 `LowerCase` does Unicode's default conversion in one pass. An event is charged once more for every 128 characters of the longest text that the rule reads, so short texts cost what they did.
 A long constant counts as several. `ABS` reduces no fraction.
+A review found that functions in `PARTITION BY` were not charged at all. They now are, by the same prices.
 
 ## Test
 

@@ -14,6 +14,9 @@ Dropping the record would lose an alert, and all of them while a receiver is bro
 It is posted again until it is accepted. The offsets that are set aside are noted in the coordinators' log with the progress, so they outlive a failover. After any failure they are tried first,
 so a receiver that refused everything for a while gets it in order.
 
+A review found that a receiver which was mended in the midst of these tries got the earlier records after all the others. Now the first success starts the tries over, so at most one record is early.
+That one can't be avoided: only a later record can show whether the fault is the receiver's or the earlier record's.
+
 ## Test
 
 `WebhookTest`.

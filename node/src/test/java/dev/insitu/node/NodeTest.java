@@ -182,6 +182,12 @@ class NodeTest {
     for (String key : List.of("%5B%22ana%22,12.50%5D", "%5B%22%5Cu0041na%22,%2012.5%5D")) {
       assertThat(call("y", "GET", keys + key, "").get("status").asText()).isEqualTo("match");
     }
+    String spaced = "key=%5B%22Ana%22,%2012.5%5D";
+    for (String query : List.of(spaced, spaced + "&rule=priced")) {
+      assertThat(
+              call("y", "GET", "/v1/alerts?wait=10000&" + query, "").at("/records/0/key").asText())
+          .isEqualTo("[\"ana\",12.50]");
+    }
     for (String key : List.of("ana", "%5B%22ana%22%5D", "%5B%22ana%22,12.501%5D")) {
       assertThat(call("y", "GET", keys + key, "").get("status").asText()).isEqualTo("400");
     }

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -70,6 +71,21 @@ public record PartitionKey(List<Part> parts) {
   /** The key of an event that has one. */
   public String of(Event event) {
     return spell(part -> Expressions.evaluate(parts.get(part).value, event));
+  }
+
+  /** The work of finding an event's key, which is none for a key of plain columns. */
+  public ToLongFunction<Event> price() {
+    long units = parts.stream().mapToLong(part -> Expressions.units(part.value)).sum();
+    int[] read = units == 0 ? new int[0] : columns().stream().toArray();
+    return event -> {
+      int longest = 0;
+      for (int column : read) {
+        if (event.values().get(column) instanceof Value.Text text) {
+          longest = Math.max(longest, text.text().length());
+        }
+      }
+      return units * (1 + longest / Expressions.PRICED_CHARACTERS);
+    };
   }
 
   /** The key whose parts, by their positions, hold these values. */

@@ -56,16 +56,28 @@ class FunctionPriceTest {
     assertThat(units("n * ((" + huge + ") / (" + other + ")) > 1", "")).isGreaterThan(100_000);
   }
 
+  @Test
+  void aFunctionInTheKeyIsPaidForToo() {
+    String key = "LEFT(LOWER(shop), 3)";
+
+    assertThat(units(key, "n > 0", "a")).isGreaterThan(units("card", "n > 0", "a"));
+    assertThat(units(key, "n > 0", "a".repeat(1024))).isGreaterThan(4 * units(key, "n > 0", "a"));
+  }
+
   private static String lower(String text) {
     Value value = new Value.Text(text);
     return ((Value.Text) ScalarFunction.LOWER.apply(value, value)).text();
   }
 
   private static long units(String test, String shop) {
+    return units("card", test, shop);
+  }
+
+  private static long units(String key, String test, String shop) {
     String text =
-        "CREATE RULE r ON sales PARTITION BY card WITHIN 1 MINUTE WHERE %s HAVING COUNT(*) > 1";
+        "CREATE RULE r ON sales PARTITION BY %s WITHIN 1 MINUTE WHERE %s HAVING COUNT(*) > 1";
     List<Value> values = List.of(new Value.Text("c"), new Value.Text(shop), new Value.Int(2000));
-    return Cost.of(Script.parseRule(text.formatted(test), List.of(SALES)))
+    return Cost.of(Script.parseRule(text.formatted(key, test), List.of(SALES)))
         .units(new Event(0, "s0", values));
   }
 }

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.alertlog;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,11 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param withGaps whether to select the gaps whose spans overlap the bounds. A gap may hide a match
  *     of any key, and of any rule unless it names one.
+ * @param spellings other ways in which rules write the key, whose records are selected too
  */
 public record AlertFilter(
-    @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
+    @Nullable String rule,
+    @Nullable String key,
+    long sinceMs,
+    long untilMs,
+    boolean withGaps,
+    Set<String> spellings) {
   public static final AlertFilter ALL =
       new AlertFilter(null, null, Time.MIN_TIME, Time.MAX_TIME, true);
+
+  public AlertFilter(
+      @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
+    this(rule, key, sinceMs, untilMs, withGaps, Set.of());
+  }
 
   /** Selects only alerts and revisions. */
   public AlertFilter(@Nullable String rule, @Nullable String key, long sinceMs, long untilMs) {
@@ -23,7 +35,7 @@ public record AlertFilter(
   public boolean matches(Command.Published record) {
     if (record instanceof Command.Alert alert) {
       return (rule == null || rule.equals(alert.rule()))
-          && (key == null || key.equals(alert.key()))
+          && (key == null || key.equals(alert.key()) || spellings.contains(alert.key()))
           && overlaps(alert.endMs(), alert.endMs());
     }
     Command.Gap gap = (Command.Gap) record;

@@ -69,7 +69,10 @@ final class RecordSearch {
 
   private void scanTerm(long term, long until) {
     long segmentEnd = Math.min(until, (next / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS);
-    long stop = filter.withGaps() ? nextGap(segmentEnd) : segmentEnd;
+    long stop = filter.withGaps() ? nextUnder(RecordLog.GAP_TERM, segmentEnd) : segmentEnd;
+    for (String spelling : filter.spellings()) {
+      stop = spelling.equals(filter.key()) ? stop : nextUnder(RecordLog.keyTerm(spelling), stop);
+    }
     store.scan(
         TERM_INDEX,
         RecordLog.termRow(term, next, next),
@@ -86,13 +89,13 @@ final class RecordSearch {
     }
   }
 
-  /** The offset of the next gap before this one, or else this one. */
-  private long nextGap(long until) {
+  /** The offset of the term's next record before this one, or else this one. */
+  private long nextUnder(long term, long until) {
     long[] found = {until};
     store.scan(
         TERM_INDEX,
-        RecordLog.termRow(RecordLog.GAP_TERM, next, next),
-        RecordLog.termRow(RecordLog.GAP_TERM, next, until),
+        RecordLog.termRow(term, next, next),
+        RecordLog.termRow(term, next, until),
         (key, empty) -> {
           found[0] = Rows.number(key, 1);
           return false;

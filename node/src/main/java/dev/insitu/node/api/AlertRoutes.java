@@ -12,6 +12,7 @@ import dev.insitu.node.http.Request;
 import dev.insitu.node.http.Route;
 import dev.insitu.protocol.Time;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,18 +73,17 @@ final class AlertRoutes {
     return coordinator.records(filter, offset, limit, waitMs).thenApply(this::reply);
   }
 
-  private static AlertFilter filterOf(Request request) {
+  private AlertFilter filterOf(Request request) {
     long sinceMs = request.time("since", Time.MIN_TIME);
     long untilMs = request.time("until", Time.MAX_TIME);
     if (sinceMs > untilMs) {
       throw Problem.badRequest("since must not be later than until");
     }
-    return new AlertFilter(
-        request.parameter("rule").orElse(null),
-        request.parameter("key").orElse(null),
-        sinceMs,
-        untilMs,
-        true);
+    String rule = request.parameter("rule").orElse(null);
+    String key = request.parameter("key").orElse(null);
+    Set<String> spellings =
+        key == null ? Set.of() : KeySpelling.all(coordinator.heldRules(), rule, key);
+    return new AlertFilter(rule, key, sinceMs, untilMs, true, spellings);
   }
 
   private Reply reply(AlertPage page) {

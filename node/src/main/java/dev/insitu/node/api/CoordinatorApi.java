@@ -35,6 +35,11 @@ public interface CoordinatorApi extends NodeApi {
     return 3;
   }
 
+  /** The versions that are in force, or still answer for late events. Any thread may ask. */
+  default List<Rule> heldRules() {
+    return List.of();
+  }
+
   /** The oldest offset that retention has left. */
   long firstOffset();
 

@@ -8,6 +8,8 @@ import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.io.IOException;
@@ -15,7 +17,11 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a key as a client wrote it. In any spelling but the rule's own, it would be found clear.
@@ -35,6 +41,33 @@ public final class KeySpelling {
     int count = key.parts().size();
     List<String> parts = count == 1 ? List.of(written) : items(written, count);
     return key.spell(part -> value(key.parts().get(part), parts.get(part)));
+  }
+
+  /**
+   * What a filter for this key selects: the text itself, and the key that it means to each of these
+   * rules. Unless the filter names the rule, a plain text is not cut down to what a rule keeps of
+   * it.
+   */
+  static Set<String> all(List<Rule> rules, @Nullable String name, String written) {
+    Set<String> spellings = new TreeSet<>(Set.of(written));
+    rules.stream()
+        .filter(rule -> name == null ? !isPlainText(rule.key()) : rule.name().equals(name))
+        .map(Rule::key)
+        .distinct()
+        .forEach(key -> ifItFits(key, written).ifPresent(spellings::add));
+    return spellings;
+  }
+
+  private static boolean isPlainText(PartitionKey key) {
+    return key.parts().size() == 1 && key.parts().get(0).type() == Schema.Type.TEXT;
+  }
+
+  private static Optional<String> ifItFits(PartitionKey key, String written) {
+    try {
+      return Optional.of(of(key, written));
+    } catch (Problem misfit) {
+      return Optional.empty();
+    }
   }
 
   private static List<String> items(String array, int count) {
@@ -72,11 +105,18 @@ public final class KeySpelling {
       return text;
     }
     Predicate.Operand[] arguments = call.arguments().toArray(Predicate.Operand[]::new);
-    Predicate.Literal inner = folded(arguments[0], text);
+    Predicate.Literal inner =
+        folded(arguments[0], call.function() == ScalarFunction.LOWER ? unexpanded(text) : text);
     arguments[0] = inner;
     return Expressions.call(call.function(), arguments) instanceof Predicate.Literal result
         ? result
         : inner;
+  }
+
+  /** LOWER makes two characters of a dotted capital I, which a LEFT before it counted as one. */
+  private static Predicate.Literal unexpanded(Predicate.Literal text) {
+    String written = ((Value.Text) text.value()).text();
+    return new Predicate.Literal(new Value.Text(written.replace("i\u0307", "İ")));
   }
 
   private static Value truth(String text) {

@@ -10,9 +10,12 @@ import dev.insitu.node.http.Route;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.PendingWindow.Cursor;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Lists the windows that wait for unreachable sites or a long evaluation, a page at a time. */
 final class PendingRoutes {
@@ -36,12 +39,29 @@ final class PendingRoutes {
     int limit = request.limit(MAX_PAGE, MAX_PAGE);
     Cursor after = request.parameter("after").map(PendingRoutes::decode).orElse(Cursor.START);
     String key = request.parameter("key").orElse("");
-    String carried = key + after.rule() + after.key();
+    Set<String> keys =
+        key.isEmpty() ? Set.of(key) : KeySpelling.all(coordinator.heldRules(), null, key);
+    String carried = String.join("", keys) + after.rule() + after.key();
     // One more than is shown tells whether another page follows.
     Supplier<CompletableFuture<List<PendingWindow>>> question =
-        () -> coordinator.pending(key, after, limit + 1);
+        () -> windowsOf(keys, after, limit + 1);
     return (carried.isEmpty() ? question.get() : pacer.ask(request, carried, question))
         .thenApplyAsync(windows -> page(windows, limit), request.thread());
+  }
+
+  /** The first windows of each of these keys, in the order of the list. */
+  private CompletableFuture<List<PendingWindow>> windowsOf(
+      Set<String> keys, Cursor after, int limit) {
+    return keys.stream()
+        .map(key -> coordinator.pending(key, after, limit))
+        .reduce((one, other) -> one.thenCombine(other, PendingRoutes::merge))
+        .orElseThrow();
+  }
+
+  private static List<PendingWindow> merge(List<PendingWindow> one, List<PendingWindow> other) {
+    return Stream.concat(one.stream(), other.stream())
+        .sorted(Comparator.comparing(PendingWindow::cursor))
+        .toList();
   }
 
   private static Reply page(List<PendingWindow> windows, int limit) {

@@ -92,6 +92,7 @@ public final class Webhook implements Connector {
   public void work(Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     Command.Posted noted = resume();
+    boolean delivering = false;
     while (assignment.lasts()) {
       if (coordinator.monotonicMs() >= retryAsideMs) {
         postSetAside(assignment);
@@ -112,6 +113,11 @@ public final class Webhook implements Connector {
         deliver(item);
         offset++;
         assignment.carried(1);
+        if (!delivering) {
+          // The receiver may have been mended since those that are set aside were last tried.
+          delivering = true;
+          postSetAside(assignment);
+        }
       }
       offset = page.next();
     }
@@ -154,24 +160,31 @@ public final class Webhook implements Connector {
   private void postSetAside(Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     long startMs = coordinator.monotonicMs();
-    for (long refused : List.copyOf(setAside)) {
-      if (refused < coordinator.firstOffset()) {
-        LOG.error(
-            "Retention removed the record at offset {}, which the webhook never accepted", refused);
-        setAside.remove(refused);
-      } else if (assignment.lasts()) {
-        // After a restore of the log, the offset may hold nothing.
-        for (AlertPage.Item item :
-            coordinator.records(AlertFilter.ALL, refused, 1, 0).get().items()) {
-          if (post(item) / 100 == 2) {
-            setAside.remove(refused);
-          }
-        }
-      }
+    boolean anyAccepted = false;
+    Long refused = setAside.ceiling(0L);
+    while (refused != null && assignment.lasts()) {
+      // The first success may mean that the receiver is mended, and can take the earlier ones too.
+      boolean accepted = postAgain(refused);
+      refused = setAside.ceiling(accepted && !anyAccepted ? 0 : refused + 1);
+      anyAccepted |= accepted;
     }
     // These tries take at most a tenth of the time.
     long endMs = coordinator.monotonicMs();
     retryAsideMs = endMs + Math.max(TIMEOUT_MS, 9 * (endMs - startMs));
+  }
+
+  /** Returns whether the receiver has now accepted this record, which was set aside. */
+  private boolean postAgain(long refused)
+      throws IOException, ExecutionException, InterruptedException {
+    if (refused < coordinator.firstOffset()) {
+      LOG.error(
+          "Retention removed the record at offset {}, which the webhook never accepted", refused);
+      setAside.remove(refused);
+      return false;
+    }
+    // After a restore of the log, the offset may hold nothing.
+    List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, refused, 1, 0).get().items();
+    return !found.isEmpty() && post(found.get(0)) / 100 == 2 && setAside.remove(refused);
   }
 
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.coordinator.alertlog.HeldRules;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
@@ -390,6 +391,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public int coordinators() {
     return chassis.topology().coordinators().size();
+  }
+
+  @Override
+  public List<Rule> heldRules() {
+    return logService.state().ruleSet().held().all().stream().map(HeldRules.Held::rule).toList();
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,20 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     run(webhook);
 
     assertThat(accepted).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void aReceiverThatIsMendedAmidTheRetriesGetsOnlyOneRecordEarly() throws Exception {
+    Webhook webhook = webhook();
+    statusOfOffset = offset -> 400;
+    while (refused.size() < 3) {
+      run(webhook);
+    }
+    AtomicInteger posts = new AtomicInteger();
+    statusOfOffset = offset -> posts.incrementAndGet() == 1 ? 400 : 200;
+    run(webhook);
+
+    assertThat(accepted).containsExactly(1, 0, 2, 3);
   }
 
   private Webhook webhook() {

@@ -8,6 +8,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** What a rule costs for each event and each window, in the units of a {@link WorkBudget}. */
 public final class Cost {
@@ -36,7 +37,15 @@ public final class Cost {
   /** The units of every event, or -1 if they depend on its outcomes or its texts. */
   private final long fixedUnits;
 
+  private final ToLongFunction<Event> keyUnits;
+
+  /** The cost without that of a key. */
   public Cost(Schema stream, Rule.Body body) {
+    this(stream, body, event -> 0);
+  }
+
+  private Cost(Schema stream, Rule.Body body, ToLongFunction<Event> keyUnits) {
+    this.keyUnits = keyUnits;
     this.stream = stream;
     List<Demand> binding = List.of();
     List<Rule.Bound> joint = List.of();
@@ -97,7 +106,7 @@ public final class Cost {
   }
 
   public static Cost of(Rule rule) {
-    return new Cost(rule.stream(), rule.body());
+    return new Cost(rule.stream(), rule.body(), rule.key().price());
   }
 
   /** The number of combinations of partial totals that may have to be told apart. */
@@ -138,10 +147,10 @@ public final class Cost {
 
   /** The most work that a site has with this event. */
   public long units(Event event) {
+    long units = keyUnits.applyAsLong(event);
     if (fixedUnits >= 0) {
-      return fixedUnits;
+      return units + fixedUnits;
     }
-    long units = 0;
     for (Odds odds : tests) {
       units += OVERHEAD_UNITS + odds.cost(event);
     }
