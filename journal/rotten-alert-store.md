@@ -19,12 +19,14 @@ none at all. Nothing reread the store, whose table files are the snapshot's by h
 - A coordinator with a damaged store [starts anew within its process](full-disk-in-a-flush.md). A mirror then fetches a snapshot, and a voter loads its own.
 - If that is damaged too, the `SnapshotMender` fetches another voter's. The voter keeps its log and its votes, so nothing is lost and no `gap` is
   needed. Setting all its files aside, as before, would have cost the entries that only it held, and the whole log if every voter did so.
+- The fetched snapshot may lie beyond the end of the voter's log, where the leader goes on sending. The library refused such entries, so the leader searched backwards at one round trip
+  for each entry, and for ever if its own log was untrimmed. A member now skips the entries that its snapshot has (`CommittedPrefix`).
 
 If no voter has a sound snapshot, the damaged ones wait for the operator. They drop nothing, but nothing salvages their sound blocks.
 
 ## Test
 
-`RottenSnapshotTest` covers voters, `MirrorLogTest` mirrors, `RocksDbStoreTest` the scrub and the list of files, and
+`RottenSnapshotTest` and `OvertakenVoterTest.aVoterThatHasMendedItsSnapshotGoesOnFromThere` cover voters, `MirrorLogTest` mirrors, `RocksDbStoreTest` the scrub and the list of files, and
 `NodeTest.aCoordinatorWhoseStoreRotsOrFailsRebuildsItAndRejoins` a whole node.
 
 ## Cost

@@ -35,4 +35,4 @@ It can't take back a snapshot, so the members also note the term of each restore
 ## Cost
 
 A new file, `log/raft/identity`, 25 more bytes in a status and 8 in a greeting. Founding a log takes one more exchange. `insitu_log_term` jumps at each cold start, and a generation now has 2^44 terms.
-Superseded logs take up the disk until an operator deletes them. A voter whose Raft was already running on a log that must give way stops its process, and rejoins when it is started again.
+Superseded logs take up the disk until an operator deletes them. A voter whose Raft was already running on a log that must give way starts anew within its process.

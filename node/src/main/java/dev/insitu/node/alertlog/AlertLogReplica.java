@@ -7,6 +7,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -112,9 +113,11 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     store.fail(damage);
   }
 
+  /** Others read the state meanwhile, so it can't go back in time. The node starts anew instead. */
   @Override
   public void reset() {
-    throw new IllegalStateException("the coordinators' log was trimmed without a snapshot");
+    throw new UncheckedIOException(
+        new IOException("the alert store holds a history that the other voters have lost"));
   }
 
   @Override

@@ -75,9 +75,14 @@ public final class IdentityCheck {
     return metOtherLog;
   }
 
-  /** Whether another member of this log has started Raft. */
+  /**
+   * Whether another member of this log has started Raft, and has lately known of a leader or an
+   * election. One that has been alone for longer may have missed terms.
+   */
   public boolean isGroupRunning() {
-    return recent().values().stream().anyMatch(it -> it.seenFrom(store.identity()).votes());
+    return recent().values().stream()
+        .map(it -> it.seenFrom(store.identity()))
+        .anyMatch(it -> it.votes() && it.silentMs() < LogSettings.ELECTION_TIMEOUT_MS);
   }
 
   /** Whether this term is later than any that the others were in when this member met them. */

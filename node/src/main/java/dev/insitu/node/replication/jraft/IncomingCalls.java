@@ -16,6 +16,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import dev.insitu.node.replication.disk.DamagedFileException;
+import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.node.replication.election.ElectionMonitor;
 import dev.insitu.node.replication.peers.Call;
@@ -28,6 +29,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands other members' calls to the library, and holds each request for a vote to the gate. */
@@ -38,6 +41,8 @@ final class IncomingCalls {
   private final ElectionMonitor monitor;
   private final Consumer<Throwable> onFailure;
   private final Executor workers;
+  private final Supplier<LogPosition> applied;
+  private volatile boolean diverged;
   private final AtomicBoolean servedSnapshot = new AtomicBoolean();
 
   /** Entries must reach the library in the order in which they were sent. */
@@ -48,12 +53,14 @@ final class IncomingCalls {
       Node node,
       LogStore store,
       ElectionMonitor monitor,
+      Supplier<LogPosition> applied,
       Executor workers,
       Consumer<Throwable> onFailure) {
     this.node = node;
     this.raft = (RaftServerService) node;
     this.store = store;
     this.monitor = monitor;
+    this.applied = applied;
     this.workers = workers;
     this.onFailure = onFailure;
   }
@@ -90,6 +97,9 @@ final class IncomingCalls {
     } else if (request instanceof RequestVoteRequest vote) {
       return vote(vote);
     } else if (request instanceof InstallSnapshotRequest install) {
+      var meta = install.getMeta();
+      var last = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+      refuseOtherHistory(install.getTerm(), prefix -> prefix.conflictsWith(last));
       return raft.handleInstallSnapshot(install, done);
     } else if (request instanceof GetFileRequest file) {
       onSnapshotServed();
@@ -105,8 +115,13 @@ final class IncomingCalls {
   }
 
   private @Nullable Message append(
-      String leader, AppendEntriesRequest brief, RpcRequestClosure done) {
-    var request = brief.toBuilder().setServerId(RaftNode.idOf(leader).toString()).build();
+      String leader, AppendEntriesRequest brief, RpcRequestClosure done) throws IOException {
+    refuseOtherHistory(brief.getTerm(), prefix -> prefix.conflictsWith(brief));
+    var request =
+        new CommittedPrefix(store.snapshot()).skipIn(brief)
+            .toBuilder()
+            .setServerId(RaftNode.idOf(leader).toString())
+            .build();
     if (request.getTerm() >= store.term()) {
       monitor.heardLeader(leader, request.getTerm());
     }
@@ -121,6 +136,21 @@ final class IncomingCalls {
       onFailure.accept(new IOException("it holds too many entries that are not yet committed"));
     }
     return answer;
+  }
+
+  private void refuseOtherHistory(long leadersTerm, Predicate<CommittedPrefix> conflict)
+      throws IOException {
+    // The term is read last, so that it is no older than the leader who committed that entry.
+    if (conflict.test(new CommittedPrefix(applied.get())) && leadersTerm >= store.term()) {
+      diverged = true;
+    }
+    if (diverged) {
+      throw new IOException("this member has applied entries that its group has lost");
+    }
+  }
+
+  boolean hasDiverged() {
+    return diverged;
   }
 
   private Message vote(RequestVoteRequest request) throws IOException {

@@ -61,7 +61,7 @@ public final class RaftNode {
     NodeManager.getInstance().addAddress(self.getEndpoint());
     // The group's name stays in this process, where it only has to be unique.
     this.node = RaftServiceFactory.createRaftNode("run" + store.run, self);
-    this.incoming = new IncomingCalls(node, store, monitor, workers, onFailure);
+    this.incoming = new IncomingCalls(node, store, monitor, stateMachine::applied, workers, onFailure);
     if (!node.init(options)) {
       node.shutdown(null);
       throw new IOException("the Raft library could not start from these files");
@@ -139,7 +139,12 @@ public final class RaftNode {
 
   /** The last entry that was handed to the replica, all of which are committed. */
   public long appliedIndex() {
-    return stateMachine.appliedIndex();
+    return stateMachine.applied().index();
+  }
+
+  /** Whether the leader's log lacks entries that were applied here, which Raft can't take back. */
+  public boolean hasDiverged() {
+    return incoming.hasDiverged();
   }
 
   /** Moves the marker towards this index, if that entry is applied and on the disk. */

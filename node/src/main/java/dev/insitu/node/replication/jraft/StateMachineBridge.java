@@ -67,8 +67,8 @@ final class StateMachineBridge extends StateMachineAdapter {
     this.onFailure = onFailure;
   }
 
-  long appliedIndex() {
-    return applied.index();
+  LogPosition applied() {
+    return applied;
   }
 
   @Override

@@ -1,0 +1,29 @@
+# A voter kept a history that the others had lost
+
+## How it showed
+
+Two voters went on from copies after a forced vote, while the third was only cut off. Once its links were back it never took another entry, although it knew the leader.
+
+One voter was rolled back in place, and went on with another that had been lagging. The third then returned with a snapshot of the lost entries. If the others had written little, it got stuck too.
+If they had written more, their entries were appended to its own, and the voters held different entries at the same indexes.
+
+## Cause
+
+Raft can't take back an entry that was applied, or that is in a snapshot. A member looked for [such a history](two-logs.md) only before it started Raft, and only if the others had noticed a restore.
+And the lagging voter had stayed up, so the group counted as running, and used the term of the lost entries again.
+
+## Fix
+
+- A member holds each call of its leader against the last entry that it has applied (`CommittedPrefix`). Terms never fall along a log, so a later term at or before that entry proves another history.
+  The member then gives way: it moves its files to `log/superseded/`, and is rebuilt. A coordinator starts anew within its process for that, where it used to stop.
+- A group counts as running only if some member has known of a leader or an election within the election timeout. Otherwise the terms go on from the wall clock.
+
+A term can still be used twice if the lagging voter was the leader, and the other was rolled back and restarted within 3 s of their link's failure.
+
+## Test
+
+`OvertakenVoterTest` and `CommittedPrefixTest`.
+
+## Cost
+
+`insitu_log_term` also jumps when a member's start gives its group a majority again. A voter that was cut off serves its lost records until the leader reaches it.
