@@ -12,7 +12,7 @@ After a rollback in place, the voters' files are exactly those of a restart. Onl
 ## Fix
 
 The members of the sites are witnesses. Twice a second, while the log grows, each active gateway gives one of them in turn a *mark*: the latest record's offset and checksum.
-The member keeps it in the file `witness`. A gateway asks each member for its mark before it replaces it, however late that member returns. If the log lacks that record or has another there,
+The member keeps it in the file `witness`, and confirms it, so one that was away gets it on its return and wastes no turn meanwhile. A gateway asks each member for its mark before it replaces it, however late that member returns. If the log lacks that record or has another there,
 the gateway proposes `Witnessed`. The state machine checks again, since the gateway may only be behind, and then jumps ahead to a `gap`.
 
 A mark is sealed with a secret that only the alert log holds. A stolen member can therefore withhold its own mark, and no more. It can't cause an entry, a gap or a jump, and a true mark
@@ -31,4 +31,4 @@ the needless gap, and `LogWitnessesTest.aRollbackThatNoWitnessOutlivesIsNoticed`
 
 ## Cost
 
-Two new messages and two new commands. An active gateway sends at most two marks a second, and none once all its witnesses have the latest. The simulator does not model them, so its byte counts lack them.
+Two new messages and two new commands. An active gateway sends at most two marks a second, each of which is answered, and none once all its witnesses have the latest. The simulator does not model them, so its byte counts lack them.

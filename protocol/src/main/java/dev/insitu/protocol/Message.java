@@ -354,10 +354,10 @@ public sealed interface Message {
   }
 
   /**
-   * Has a witness keep a mark in place of the one with this seal, or answer with the one it has.
+   * Has a witness keep a mark in place of the one with this seal, and answer with the one it has.
    */
   record KeepMark(LogMark mark, long replacedSeal) implements Message {
-    /** A witness always answers this one. */
+    /** This one replaces nothing. */
     public static final KeepMark QUESTION = new KeepMark(LogMark.NONE, 0);
   }
 

@@ -130,7 +130,8 @@ final class LogWitnesses {
 
   private void tell(String member, LogMark old, long offset, long checksum) {
     LogMark mark = new LogMark(offset, checksum, sealOf(offset, checksum));
-    held.put(member, mark);
+    // The mark may not arrive. Until the witness answers it is asked, and takes no other's turn.
+    held.remove(member);
     network.send(member, new Message.KeepMark(mark, old.seal()));
   }
 

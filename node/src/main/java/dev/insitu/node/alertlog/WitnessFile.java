@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,13 +44,12 @@ public final class WitnessFile {
     }
   }
 
-  /** Keeps the new mark, or else returns the one that its sender must check first. */
-  public Optional<LogMark> receive(Message.KeepMark keep) {
-    if (keep.equals(Message.KeepMark.QUESTION) || keep.replacedSeal() != held.seal()) {
-      return Optional.of(held);
+  /** Keeps the new mark if its sender has checked the old one, and returns the one it then has. */
+  public LogMark receive(Message.KeepMark keep) {
+    if (!keep.equals(Message.KeepMark.QUESTION) && keep.replacedSeal() == held.seal()) {
+      held = keep.mark();
     }
-    held = keep.mark();
-    return Optional.empty();
+    return held;
   }
 
   /** Call it often, on a thread of its own since a disk may hang. */

@@ -141,7 +141,9 @@ final class Member {
     monitor
         .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED))
         .ifPresent(term -> raft.orElseThrow().stand(term));
-    givesWay = monitor.identities.mustGiveWay(raft.isPresent()) || raft.filter(RaftNode::hasDiverged).isPresent();
+    givesWay =
+        monitor.identities.mustGiveWay(raft.isPresent())
+            || raft.filter(RaftNode::hasDiverged).isPresent();
     if (givesWay) {
       return;
     }

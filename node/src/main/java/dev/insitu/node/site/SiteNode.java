@@ -201,7 +201,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       site.receive(from, message);
       site.takeSuccessor().ifPresent(this::handOver);
     } else if (chassis.topology().coordinators().contains(from)) {
-      witness.receive(keep).ifPresent(mark -> chassis.links().send(from, mark));
+      chassis.links().send(from, witness.receive(keep));
     }
   }
 

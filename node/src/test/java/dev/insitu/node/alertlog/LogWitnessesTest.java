@@ -70,6 +70,18 @@ class LogWitnessesTest {
     assertThat(lossesFrom(0)).isOne();
   }
 
+  @Test
+  void aWitnessThatMissedTheLatestMarkGetsItOnItsReturn() {
+    int copy = entries.size();
+    cutOff.addAll(MEMBERS);
+    publish(1);
+    cutOff.clear();
+    pass();
+    restartWith(copy);
+    pass();
+    assertThat(lossesFrom(1)).isOne();
+  }
+
   /** A known issue: see journal/coordinators-rolled-back-in-place.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
@@ -110,7 +122,7 @@ class LogWitnessesTest {
   void aWitnessCanNotMakeUpALossOrEvenAnEntry() {
     publish(3);
     int length = entries.size();
-    Message.LogMark genuine = fileOf("a").receive(Message.KeepMark.QUESTION).orElseThrow();
+    Message.LogMark genuine = fileOf("a").receive(Message.KeepMark.QUESTION);
     for (Message.LogMark forged :
         List.of(
             new Message.LogMark(Long.MAX_VALUE, genuine.checksum(), genuine.seal()),
@@ -174,7 +186,7 @@ class LogWitnessesTest {
   private void deliver(String member, Message.KeepMark keep) {
     if (!cutOff.contains(member)) {
       WitnessFile file = fileOf(member);
-      file.receive(keep).ifPresent(mark -> witnesses.receive(member, mark));
+      witnesses.receive(member, file.receive(keep));
       file.save();
     }
   }

@@ -118,10 +118,8 @@ final class IncomingCalls {
       String leader, AppendEntriesRequest brief, RpcRequestClosure done) throws IOException {
     refuseOtherHistory(brief.getTerm(), prefix -> prefix.conflictsWith(brief));
     var request =
-        new CommittedPrefix(store.snapshot()).skipIn(brief)
-            .toBuilder()
-            .setServerId(RaftNode.idOf(leader).toString())
-            .build();
+        new CommittedPrefix(store.snapshot())
+            .skipIn(brief).toBuilder().setServerId(RaftNode.idOf(leader).toString()).build();
     if (request.getTerm() >= store.term()) {
       monitor.heardLeader(leader, request.getTerm());
     }

@@ -61,7 +61,8 @@ public final class RaftNode {
     NodeManager.getInstance().addAddress(self.getEndpoint());
     // The group's name stays in this process, where it only has to be unique.
     this.node = RaftServiceFactory.createRaftNode("run" + store.run, self);
-    this.incoming = new IncomingCalls(node, store, monitor, stateMachine::applied, workers, onFailure);
+    this.incoming =
+        new IncomingCalls(node, store, monitor, stateMachine::applied, workers, onFailure);
     if (!node.init(options)) {
       node.shutdown(null);
       throw new IOException("the Raft library could not start from these files");

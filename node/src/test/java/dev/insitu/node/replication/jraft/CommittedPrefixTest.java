@@ -30,7 +30,11 @@ class CommittedPrefixTest {
   /** Each entry holds its term's digit, as many times as that says. */
   private static AppendEntriesRequest request(long previousTerm, long previousIndex, int... terms) {
     var request = AppendEntriesRequest.newBuilder().setGroupId("").setServerId("").setPeerId("");
-    request.setTerm(5).setCommittedIndex(0).setPrevLogTerm(previousTerm).setPrevLogIndex(previousIndex);
+    request
+        .setTerm(5)
+        .setCommittedIndex(0)
+        .setPrevLogTerm(previousTerm)
+        .setPrevLogIndex(previousIndex);
     StringBuilder data = new StringBuilder();
     for (int term : terms) {
       request.addEntries(
