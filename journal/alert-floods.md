@@ -15,7 +15,7 @@ queue is full is not evaluated further until there is room, so the flood waits a
 There is no timeout. A proposal is over when this coordinator has applied its entry, or when the log says that the append failed. The proposer recognizes its entry by its
 bytes, so an alert costs no more between coordinators than before.
 
-Evidence is at most 4 KB. Readers have threads of their own. A read is first tried with very little effort, and moves to a second pool only if it needs more.
+Evidence is at most 4 KB, [unless its events are large](large-events-in-evidence.md). Readers have threads of their own. A read is first tried with very little effort, and moves to a second pool only if it needs more.
 
 ## Measured
 

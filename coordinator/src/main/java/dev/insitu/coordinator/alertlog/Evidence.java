@@ -3,6 +3,8 @@ package dev.insitu.coordinator.alertlog;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.PatternEvidence;
 import java.util.ArrayList;
@@ -15,8 +17,11 @@ import java.util.stream.Stream;
 public final class Evidence {
   private static final int MOST_EVENTS = 8;
 
-  /** The limit on the encoded values of all events together. */
+  /** An event that the alert can do without is shown only while all encoded values fit in this. */
   static final int MOST_BYTES = 4096;
+
+  /** The events that an alert must show have equal shares of this. */
+  private static final int MOST_NEEDED_BYTES = 64 << 10;
 
   /** The search for a pattern's match settles for less after this much work. */
   public static final long MOST_SEARCH_UNITS = 5 * WorkBudget.UNITS_PER_MILLISECOND;
@@ -24,7 +29,8 @@ public final class Evidence {
   private Evidence() {}
 
   /**
-   * The weightiest events that fit, or for a pattern those that its match needs most.
+   * The weightiest events that fit, or for a pattern those that its match needs most. One event, or
+   * one for each step, is shown however large it is.
    *
    * @param exhibits the events of the window that can be shown, in time order
    */
@@ -43,22 +49,43 @@ public final class Evidence {
     WorkBudget search = WorkBudget.of(MOST_SEARCH_UNITS);
     List<Command.Exhibit> ranked = pattern.matchFirst(exhibits, Command.Exhibit::event, search);
     work.charge(search.spent());
-    return fitting(ranked.stream().limit(Math.max(MOST_EVENTS, pattern.steps())));
+    return fitting(ranked.stream().limit(Math.max(MOST_EVENTS, pattern.steps())), pattern.steps());
   }
 
-  /** Those that fit, in time order. */
+  /** The first, and the others that fit, in time order. */
   static List<Command.Exhibit> fitting(Stream<Command.Exhibit> mostWantedFirst) {
+    return fitting(mostWantedFirst, 1);
+  }
+
+  private static List<Command.Exhibit> fitting(
+      Stream<Command.Exhibit> mostWantedFirst, int needed) {
     List<Command.Exhibit> chosen = new ArrayList<>();
     int bytes = 0;
     for (Command.Exhibit exhibit : mostWantedFirst.toList()) {
       ByteWriter values = new ByteWriter();
       exhibit.event().values().forEach(values::writeValue);
-      if (bytes + values.size() <= MOST_BYTES) {
+      boolean isNeeded = chosen.size() < needed;
+      if (isNeeded || bytes + values.size() <= MOST_BYTES) {
         bytes += values.size();
-        chosen.add(exhibit);
+        chosen.add(isNeeded ? cutTo(MOST_NEEDED_BYTES / needed, exhibit) : exhibit);
       }
     }
     chosen.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
     return chosen;
+  }
+
+  /** Leaves off the last columns that don't fit, so that none of them passes for missing. */
+  private static Command.Exhibit cutTo(int mostBytes, Command.Exhibit exhibit) {
+    Event whole = exhibit.event();
+    ByteWriter values = new ByteWriter();
+    List<Value> shown = new ArrayList<>();
+    for (Value value : whole.values()) {
+      values.writeValue(value);
+      if (values.size() > mostBytes) {
+        return new Command.Exhibit(exhibit.seq(), new Event(whole.time(), whole.site(), shown));
+      }
+      shown.add(value);
+    }
+    return exhibit;
   }
 }

@@ -162,6 +162,8 @@ final class RecoveredEvents {
           .flatMap(alert -> alert.evidence().stream())
           .map(Command.Exhibit::event)
           .filter(event -> unheardSiteOf(event, context) != null)
+          // A very large event may be shown without the columns of its key.
+          .filter(event -> event.values().size() >= rule.key().columns().length())
           .forEach(own.events::add);
       own.untilOffset = page.next();
     }

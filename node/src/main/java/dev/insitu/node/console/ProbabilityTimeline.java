@@ -31,8 +31,10 @@ public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete)
     List<Step> steps = new ArrayList<>();
     double probability = 0;
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+    // A very large event may be shown without the columns that the rule reads.
+    int width = Math.max(evaluator.columns().length(), rule.key().columns().length());
     for (Exhibit exhibit : exhibits) {
-      if (evaluator.isRelevant(exhibit.event())) {
+      if (exhibit.event().values().size() >= width && evaluator.isRelevant(exhibit.event())) {
         seen.add(exhibit.event());
         probability = probabilityOr(probability, evaluator, seen, work);
       }

@@ -39,6 +39,15 @@ class ProbabilityTimelineTest {
   }
 
   @Test
+  void passesOverAnEventThatWasCut() {
+    Exhibit cut = new Exhibit(2, new Event(2, "s0", List.of(new Value.Text("a"))));
+
+    assertThat(riseOf(call(1), cut, call(3)).steps())
+        .extracting(ProbabilityTimeline.Step::probability)
+        .containsExactly(0.0, 0.0, 0.25);
+  }
+
+  @Test
   void stopsWhereTheEvidenceIsTooCostly() {
     Rule sums =
         Script.parse(
