@@ -18,14 +18,30 @@ Our first answer logged a `gap`, named the healthy site as `unheard` for some of
   So such a rule is whole after a cut of any length, and preparing need not wait for the site.
 - Nothing bounds what a longer rule would need from a site that stays away. So it is refused while one of its sites is unreachable, unless its lane already has a window as long.
 
-No site is `unheard` for expired events any more. The `gap` is left only as a last resort, for a rule that a restore brings into force unprepared.
+No site is `unheard` for expired events any more. The `gap` is left only as a last resort: see below.
+
+A review found two holes in this.
+
+- The expiry of one stream's events refused a rule on any other, even on a stream that had just been created. A site now tells expiry by stream. After a restart from a trimmed log it takes
+  every stream of that log's first checkpoint to have lost events, since the checkpoint does not say which have.
+- The events that a site keeps while it is cut off, or for a rule that was refused, could fill its memory, and it would then have refused senders. A site that has no room for new rules now logs
+  that it keeps events only for the rules that it has.
+
+## What is open
+
+A rule can still reach a site after some of its events have expired there: when a cut-off site brings it back after a restore of the alert log, or when a site was short of memory during a cut.
+The log gets a `gap`, but the windows in it are judged on what is left, and an alert said 0.81 where the truth was 0.9.
+`LongerWindowTest.aRuleThatACutOffSiteBringsBackAfterARestoreGivesNoWrongProbability` is expected to fail.
+
+No fix was tried. The events are gone, and nothing says which keys they had. Raising no alert in the gap would drop the true alerts of all keys, to spare a few a probability that is too low.
+To keep the events, every site would have to keep 127 minutes at all times.
 
 ## Test
 
-`LongerWindowTest`. All five of its tests failed before the fix. The checker has no excuse for these windows, and seed 7100344 is in `OrdealTest`.
+`LongerWindowTest`. Each of its tests failed before its fix. The checker has no excuse for these windows, and seed 7100344 is in `OrdealTest`.
 
 ## Cost
 
 - A rule of over an hour may have to be put twice, up to 23 hours apart. Meanwhile all sites keep that much, whichever sites the rule covers.
-- A site that is cut off for long keeps up to 127 minutes of events, where it kept 77 under rules of ten minutes.
+- A site that is cut off for long keeps up to 127 minutes of events, where it kept 77 under rules of ten minutes, unless it is short of memory.
 - One small message to each site, and one entry in its log, every two minutes. The catalog and the site's checkpoint each have one more field.

@@ -63,7 +63,10 @@ sealed interface Entry {
 
   record Adopt(long step, Message.Catalog catalog) implements Move {}
 
-  /** At this instant there was no rule that the site's catalog lacks. */
+  /**
+   * At this instant there was no rule that the site's catalog lacks. With {@code Time.MAX_TIME},
+   * the site keeps events only for the rules that it has, until the next of these.
+   */
   record Confirm(long step, long atMs) implements Move {}
 
   /** Begins or ends a {@link RollbackCheck}. */

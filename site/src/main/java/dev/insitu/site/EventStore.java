@@ -58,6 +58,10 @@ final class EventStore {
   private final LongArrayList agedFromMs = new LongArrayList();
 
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
+
+  /** By stream, when the last batch that has expired was saved. */
+  private final Map<String, Long> streamExpiredMs = new HashMap<>();
+
   private long nextSeq;
   private long seqOffset;
   private long expiredThroughMs;
@@ -117,13 +121,17 @@ final class EventStore {
     }
   }
 
-  /** A store whose earlier events, the last saved at {@code savedAtMs}, have all expired. */
-  EventStore(String site, Tape tape, long nextSeq, long savedAtMs) {
+  /**
+   * A store whose earlier events, the last saved at {@code savedAtMs}, have all expired. They may
+   * have been of any of these streams.
+   */
+  EventStore(String site, Tape tape, long nextSeq, long savedAtMs, List<Schema> streams) {
     this.tape = tape;
     this.site = site;
 
     this.nextSeq = nextSeq;
     this.expiredThroughMs = savedAtMs;
+    streams.forEach(stream -> streamExpiredMs.put(stream.name(), savedAtMs));
   }
 
   /** From now on, events are given with the columns of these streams. */
@@ -358,9 +366,9 @@ final class EventStore {
     return oldestMs;
   }
 
-  /** No event from this instant on has expired. None is dated far ahead of its saving. */
-  long keptFromMs() {
-    return expiredThroughMs + 2 * Time.EARLIEST_MS;
+  /** No event of the stream from this instant on has expired. None is dated far ahead. */
+  long keptFromMs(Schema stream) {
+    return streamExpiredMs.getOrDefault(stream.name(), Time.MIN_TIME) + 2 * Time.EARLIEST_MS;
   }
 
   /** Time has leapt to this instant, perhaps wrongly. The batches grow no older by that. */
@@ -383,6 +391,7 @@ final class EventStore {
       }
       heldBytes -= stored.heldBytes();
       expiredThroughMs = stored.savedAtMs();
+      streamExpiredMs.put(stored.version().schema.name(), expiredThroughMs);
     }
     firstSeqs.removeElements(0, expired.size());
     agedFromMs.removeElements(0, expired.size());

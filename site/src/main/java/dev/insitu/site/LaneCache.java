@@ -436,7 +436,7 @@ final class LaneCache {
     boolean swept =
         neededMs < sweptBeforeMs
             && store.oldestSavedIn(neededMs - 2 * Time.EARLIEST_MS, Time.MAX_TIME) < sweptBeforeMs;
-    long fromMs = Math.max(store.keptFromMs(), swept ? sweptBeforeMs : Time.MIN_TIME);
+    long fromMs = Math.max(store.keptFromMs(lane.stream()), swept ? sweptBeforeMs : Time.MIN_TIME);
     return neededMs < fromMs ? fromMs : Time.MIN_TIME;
   }
 

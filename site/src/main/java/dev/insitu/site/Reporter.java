@@ -112,8 +112,13 @@ final class Reporter {
       reportDue = true;
       return new Entry.Close(state.step(), beat, leapMs(beat, provenMs));
     }
+    // No sender is to be refused for the sake of rules that may never come.
+    if (!admission.hasRoomForRules() && state.keepsSpareEvents()) {
+      return new Entry.Confirm(state.step(), Time.MAX_TIME);
+    }
     // A site without a catalog has no events, and must not begin to save before it is confirmed.
     if (confirmation != null
+        && admission.hasRoomForRules()
         && (confirmation.version() <= state.catalogVersion() || state.catalogVersion() == 0)) {
       Entry.Confirm confirm = new Entry.Confirm(state.step(), confirmation.atMs());
       confirmation = null;

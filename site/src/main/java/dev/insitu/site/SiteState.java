@@ -70,7 +70,8 @@ final class SiteState {
     this.site = site;
     this.topology = topology;
 
-    this.store = new EventStore(site, tape, start.nextSeq(), start.savedAtMs());
+    this.store =
+        new EventStore(site, tape, start.nextSeq(), start.savedAtMs(), start.catalog().streams());
     this.indexer = new Indexer(this);
     this.backlog = new Backlog(start.nextReport());
     this.incarnation = start.incarnation();
@@ -326,7 +327,8 @@ final class SiteState {
     closedSeq = store.firstSavedAfter(closedMs());
     indexer.advance();
     long reservedFromMs = reservedFromMs();
-    long floorMs = Math.min(reservedFromMs, closedMs() - Time.KEPT_MS - catalog.wantedWindowMs());
+    long wantedMs = keepsSpareEvents() ? catalog.wantedWindowMs() : 0;
+    long floorMs = Math.min(reservedFromMs, closedMs() - Time.KEPT_MS - wantedMs);
     for (LaneCache cache : lanes()) {
       cache.reserveFrom(reservedFromMs);
       floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
@@ -335,6 +337,11 @@ final class SiteState {
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
+  }
+
+  /** Whether events are kept for rules that were refused, or that the site has not heard of. */
+  boolean keepsSpareEvents() {
+    return confirmedMs < Time.MAX_TIME;
   }
 
   /**

@@ -7,8 +7,10 @@ import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.RuleStatus.State;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Script;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule is put whose window is longer than that of any rule before it. */
 class LongerWindowTest {
@@ -90,6 +92,66 @@ class LongerWindowTest {
     stage.cut("s0");
     put(179);
     assertThat(status().live().number()).isEqualTo(3);
+  }
+
+  @Test
+  void expiredEventsOfAnotherStreamAreNoReasonToRefuseIt() {
+    stage.call("s0", 1, 0.9);
+    stage.pass(81 * MINUTE_MS);
+    submit(
+        new Command.PutStream(
+            Script.parseStream("CREATE STREAM texts (caller TEXT, premium UNCERTAIN BOOLEAN);"),
+            nowMs()));
+    stage.world.sites.get("s0").forEach(Machine::kill);
+    stage.world.sites.get("s0").forEach(Machine::start);
+    stage.pass(10_000);
+    submit(new Command.PutRule(RULE.formatted(24 * 60).replace("calls", "texts"), nowMs()));
+    assertThat(status().state()).isEqualTo(State.LIVE);
+
+    put(100);
+    assertThat(status().refusal()).contains("expired at s0");
+  }
+
+  /** Senders are refused when the memory is full, and rules that may never come are no reason. */
+  @Test
+  void aSiteThatIsShortOfMemoryKeepsNoEventsForRulesThatAreNotInForce() {
+    stage.call("s0", 1, 0.5);
+    stage.pass(55 * MINUTE_MS);
+    stage.cut("s1");
+    put(180);
+    stage.cut("s0");
+    stage.pass(30 * MINUTE_MS);
+    List<SiteMachine> members = stage.world.sites.get("s0");
+    assertThat(members.get(0).site().read("calls", 0, 1).events()).hasSize(1);
+
+    members.forEach(member -> member.site().admission().setRoomForRules(false));
+    stage.pass(MINUTE_MS);
+    assertThat(members.get(0).site().read("calls", 0, 1).events()).isEmpty();
+  }
+
+  /** Only s0 has heard of the rule when the log loses it, so s1 keeps no events for it. */
+  @Test
+  @ExpectedToFail(
+      value = "A rule that a restore brings back is judged on the events that are left.",
+      withExceptions = AssertionError.class)
+  void aRuleThatACutOffSiteBringsBackAfterARestoreGivesNoWrongProbability() {
+    stage.call("s1", 1, 0.5);
+    stage.pass(55 * MINUTE_MS);
+    int copy = stage.world.alertLog.length();
+    stage.cut("s1");
+    stage.cut("s2");
+    put(60);
+    stage.cut("s0");
+    stage.restoreLog(copy);
+    stage.heal("s1");
+    stage.heal("s2");
+    stage.call("s1", 2, 0.9);
+    stage.pass(30 * MINUTE_MS);
+    stage.heal("s0");
+    stage.pass(MINUTE_MS);
+
+    assertThat(stage.alerts())
+        .allSatisfy(alert -> assertThat(alert.probability()).isCloseTo(0.9, within(1e-9)));
   }
 
   private void assertOneExactAlert(double probability) {
