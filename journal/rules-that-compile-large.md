@@ -12,12 +12,15 @@ Each copy also kept the rule's text as its name, and each filter of a pattern co
 ## Fix
 
 An `IN` has one sorted index (`Constants`), which all copies share. Copies are named by a digest of the text. A rule's filters share its evaluator and measures.
-What is left grows with `CompiledSize`, which is counted before anything is compiled. A rule may have 10,000 tests, and a cluster 200,000, retired versions included.
+What is left grows with `CompiledSize`, which is counted before anything is compiled. A rule may have 5,000 tests, and a cluster 200,000, retired versions included.
 The compiler no longer searches for a good shape once a rule is sure to be refused.
+
+A review found an accepted rule over 980 uncertain columns that made other rules' alerts 16 s late, with twelve nodes on three cores. Nodes compile on their core threads, and sorting the rule's tests into
+independent groups took quadratic time. That is now linear for such a rule, and the limit for one rule was halved. The same rule at the new limit left every alert within 1.9 s.
 
 ## Test
 
-`CompilingTest` and `HeldRulesTest.shortTextsThatCompileToMuchAreCounted`. The rule above now takes 0.9 MB. Rules of twice the limit took 10 MB and under 2 s to compile. None took over 730 bytes a test.
+`CompilingTest` and `HeldRulesTest.shortTextsThatCompileToMuchAreCounted`. The rule above now takes 0.9 MB. Rules of four times the limit took 10 MB and under 2 s to compile. None took over 730 bytes a test.
 
 ## Cost
 

@@ -56,7 +56,7 @@ public final class LaneRule {
     this.evaluator = Evaluator.of(rule);
     this.patternEvidence = PatternEvidence.of(rule, evaluator);
     this.filters = Filter.of(rule);
-    this.certain = Filter.isCertain(rule);
+    this.certain = Filter.isCertain(rule, evaluator);
     this.shares = new double[filters.size()];
     Arrays.fill(shares, SIDE_SHARE);
     // Where merely being at a site is what counts, the standard claim says just that.

@@ -8,6 +8,7 @@ import dev.insitu.rules.Predicate.Operand;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Evaluates and inspects expressions. */
@@ -62,44 +63,63 @@ public final class Expressions {
 
   /** The columns and constants of an expression. */
   public static Stream<Operand> leaves(Operand operand) {
-    return operand instanceof Call call
-        ? call.arguments().stream().flatMap(Expressions::leaves)
-        : Stream.of(operand);
+    Stream.Builder<Operand> leaves = Stream.builder();
+    forEachLeaf(operand, leaves);
+    return leaves.build();
+  }
+
+  private static void forEachLeaf(Operand operand, Consumer<Operand> action) {
+    if (operand instanceof Call call) {
+      call.arguments().forEach(argument -> forEachLeaf(argument, action));
+    } else {
+      action.accept(operand);
+    }
   }
 
   /** The declared columns that an expression reads, of its own event or of an earlier one. */
   public static BitSet columns(Operand operand) {
     BitSet columns = new BitSet();
-    for (Operand leaf : leaves(operand).toList()) {
-      if (leaf instanceof ColumnRef own && own.column() >= 0) {
-        columns.set(own.column());
-      } else if (leaf instanceof EarlierRef earlier && earlier.column() >= 0) {
-        columns.set(earlier.column());
-      }
-    }
+    forEachLeaf(
+        operand,
+        leaf -> {
+          if (leaf instanceof ColumnRef own && own.column() >= 0) {
+            columns.set(own.column());
+          } else if (leaf instanceof EarlierRef earlier && earlier.column() >= 0) {
+            columns.set(earlier.column());
+          }
+        });
     return columns;
   }
 
   /** The expressions that a predicate tests. */
   public static Stream<Operand> operands(Predicate predicate) {
+    Stream.Builder<Operand> operands = Stream.builder();
+    forEachOperand(predicate, operands);
+    return operands.build();
+  }
+
+  /** Compiling does this for every copy of every test, and nested streams would take far longer. */
+  public static void forEachOperand(Predicate predicate, Consumer<Operand> action) {
     if (predicate instanceof Predicate.IsTrue test) {
-      return Stream.of(new ColumnRef(test.column()));
+      action.accept(new ColumnRef(test.column()));
     } else if (predicate instanceof Predicate.StartsWith like) {
-      return Stream.of(new ColumnRef(like.column()));
+      action.accept(new ColumnRef(like.column()));
     } else if (predicate instanceof Predicate.Compare compare) {
-      return Stream.of(compare.left(), compare.right());
+      action.accept(compare.left());
+      action.accept(compare.right());
     } else if (predicate instanceof Predicate.In in) {
-      return Stream.of(in.operand());
+      action.accept(in.operand());
     } else if (predicate instanceof Predicate.IsNull test) {
-      return Stream.of(test.operand());
+      action.accept(test.operand());
     } else if (predicate instanceof Predicate.Not not) {
-      return operands(not.operand());
+      forEachOperand(not.operand(), action);
     } else if (predicate instanceof Predicate.And and) {
-      return Stream.concat(operands(and.left()), operands(and.right()));
+      forEachOperand(and.left(), action);
+      forEachOperand(and.right(), action);
     } else if (predicate instanceof Predicate.Or or) {
-      return Stream.concat(operands(or.left()), operands(or.right()));
+      forEachOperand(or.left(), action);
+      forEachOperand(or.right(), action);
     }
-    return Stream.of();
   }
 
   /**

@@ -19,7 +19,12 @@ public interface Filter {
 
   /** Whether the rule reads no uncertain column, so that every window's probability is 0 or 1. */
   static boolean isCertain(Rule rule) {
-    return Evaluator.of(rule).columns().stream()
+    return isCertain(rule, Evaluator.of(rule));
+  }
+
+  /** The same for a rule that has been compiled already. */
+  static boolean isCertain(Rule rule, Evaluator evaluator) {
+    return evaluator.columns().stream()
         .allMatch(column -> rule.stream().columns().get(column).type().isCertain());
   }
 

@@ -46,6 +46,23 @@ class CompilingTest {
         .hasMessageContaining("compiles to 91,100 tests");
   }
 
+  @Test
+  void aRuleOverManyUncertainColumnsIsQuickToCompileOrIsRefused() {
+    String columns = repeat(980, ", ", i -> "b" + i + " UNCERTAIN BOOLEAN");
+    List<Schema> wide = List.of(Script.parseStream("CREATE STREAM w (n INT, " + columns + ")"));
+    IntFunction<Rule> withBounds =
+        count ->
+            Script.parseRule(
+                "CREATE RULE r ON w WITHIN 1 MINUTE WHERE %s HAVING %s WITH PROBABILITY >= 0.8"
+                    .formatted(
+                        repeat(980, " AND ", i -> "b" + i),
+                        repeat(count, " OR ", i -> "MAX(n) > " + i)),
+                wide);
+
+    assertThat(bytesFor(() -> Filter.of(withBounds.apply(5)))).isLessThan(100 << 20);
+    assertThatThrownBy(() -> withBounds.apply(9)).hasMessageContaining("compiles to 8,919 tests");
+  }
+
   private static long bytesToCompile(String body) {
     return bytesFor(
         () -> {

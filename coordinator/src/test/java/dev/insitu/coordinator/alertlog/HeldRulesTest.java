@@ -93,15 +93,15 @@ class HeldRulesTest {
     found(List.of());
     String text =
         "CREATE RULE r%d ON s PARTITION BY k WITHIN 1 MINUTE WHERE "
-            + "k = 'a' OR ".repeat(89)
+            + "k = 'a' OR ".repeat(39)
             + "k = 'b' HAVING "
             + "COUNT(*) > 1 AND ".repeat(99)
             + "COUNT(*) > 2";
-    for (int i = 0; i < 25; i++) {
+    for (int i = 0; i < 45; i++) {
       apply(new Command.PutRule(text.formatted(i), ++nowMs));
     }
 
-    assertThat(log.ruleSet().held().all()).hasSize(20);
+    assertThat(log.ruleSet().held().all()).hasSize(40);
   }
 
   @Test

@@ -47,9 +47,7 @@ final class BudgetFilter implements Filter {
   BudgetFilter(Rule rule, Evaluator evaluator, List<Measure> measures, int position) {
     this.rule = rule;
     this.evaluator = evaluator;
-    certain =
-        evaluator.columns().stream()
-            .allMatch(column -> rule.stream().columns().get(column).type().isCertain());
+    certain = Filter.isCertain(rule, evaluator);
     // A certain rule holds or doesn't, whatever threshold it was given.
     threshold = certain ? new Threshold(1 - Rule.TOLERANCE) : Threshold.of(rule);
     this.measures = measures;

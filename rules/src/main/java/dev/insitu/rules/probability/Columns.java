@@ -11,13 +11,15 @@ final class Columns {
 
   static BitSet of(Predicate predicate) {
     BitSet columns = new BitSet();
-    Expressions.operands(predicate).map(Expressions::columns).forEach(columns::or);
+    Expressions.forEachOperand(predicate, operand -> columns.or(Expressions.columns(operand)));
     return columns;
   }
 
   static BitSet uncertain(Schema stream, Predicate predicate) {
-    BitSet uncertain = new BitSet();
-    of(predicate).stream().filter(column -> isUncertain(stream, column)).forEach(uncertain::set);
+    BitSet uncertain = of(predicate);
+    for (int at = uncertain.nextSetBit(0); at >= 0; at = uncertain.nextSetBit(at + 1)) {
+      uncertain.set(at, isUncertain(stream, at));
+    }
     return uncertain;
   }
 

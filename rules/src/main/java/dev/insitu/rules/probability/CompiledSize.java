@@ -11,7 +11,7 @@ import dev.insitu.rules.Rule;
  */
 public final class CompiledSize {
   /** The most for one rule. */
-  public static final int MOST_TESTS = 10_000;
+  public static final int MOST_TESTS = 5_000;
 
   /** What an aggregate, a step or a comparison of steps takes besides its tests. */
   private static final int TESTS_A_PART = 10;

@@ -77,6 +77,7 @@ final class FormulaCompiler {
     List<Clause> certain = new ArrayList<>();
     List<List<Clause>> groups = new ArrayList<>();
     List<BitSet> columns = new ArrayList<>();
+    BitSet seen = new BitSet();
     for (Clause part : junction.parts()) {
       BitSet open = unsettled(part, settled);
       if (open.isEmpty()) {
@@ -84,7 +85,9 @@ final class FormulaCompiler {
         continue;
       }
       List<Clause> group = new ArrayList<>();
-      for (int i = groups.size() - 1; i >= 0; i--) {
+      boolean isLinked = seen.intersects(open);
+      seen.or(open);
+      for (int i = groups.size() - 1; isLinked && i >= 0; i--) {
         if (columns.get(i).intersects(open)) {
           open.or(columns.remove(i));
           group.addAll(groups.remove(i));
