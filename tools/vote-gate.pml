@@ -40,8 +40,8 @@
 #define EXTENDS(l, p) (LENGTH(l) >= LENGTH(p) && CUT(l, LENGTH(p)) == (p))
 
 /* `mark` is the run that last wrote a disk which was known to be current, or 0. `intact` is the
- * mark that outlives a restart. */
-typedef Disk { byte term; byte vote = NOBODY; short log; byte mark; bool intact }
+ * mark that outlives a restart. `later` counts the runs on the disk since `mark`. */
+typedef Disk { byte term; byte vote = NOBODY; short log; byte mark; byte later; bool intact }
 
 Disk disk[3];
 Disk aside[3];        /* an earlier copy, or the very disk that was once swapped out */
@@ -60,8 +60,11 @@ byte catchUpAt[3];    /* the index of the entry that a member had appended after
 byte catchUpTerm[3];
 byte runOf[3] = 1;
 byte previous[3];
+byte laterRuns[3];
 byte met[9] = 1;      /* met[3 * w + m] is the latest run of m that w has met */
 bool vouches[9];
+byte metPrevious[9];  /* `previous` and `laterRuns` of that run, if w has vouched for it */
+byte metLater[9];
 byte polled[9];       /* the run that last answered a member that is not yet trusted */
 
 byte doubtful[3];     /* the set of members that last answered that their disks are not intact */
@@ -88,11 +91,11 @@ byte committedIn;
 
 inline copy(to, from) {
   to.term = from.term; to.vote = from.vote; to.log = from.log; to.mark = from.mark;
-  to.intact = from.intact
+  to.later = from.later; to.intact = from.intact
 }
 
 inline discard(d) {
-  d.term = 0; d.vote = NOBODY; d.log = 0; d.mark = 0; d.intact = false
+  d.term = 0; d.vote = NOBODY; d.log = 0; d.mark = 0; d.later = 0; d.intact = false
 }
 
 inline follow(one, newTerm) {
@@ -114,26 +117,32 @@ inline crash(c) {
 }
 
 inline trust(who) {
-  trusted[who] = true; disk[who].mark = runOf[who]; disk[who].intact = true;
+  trusted[who] = true; disk[who].mark = runOf[who]; disk[who].later = 0; disk[who].intact = true;
   clearGate(who)
 }
 
 inline meet(w, who) {
   if
   :: met[3 * w + who] != runOf[who] ->
-     vouches[3 * w + who] = (previous[who] != 0 && previous[who] == met[3 * w + who]);
+     vouches[3 * w + who] = (previous[who] != 0 && (previous[who] == met[3 * w + who] ||
+       (previous[who] == metPrevious[3 * w + who] && laterRuns[who] > metLater[3 * w + who])));
+     metPrevious[3 * w + who] = (vouches[3 * w + who] -> previous[who] : 0);
+     metLater[3 * w + who] = (vouches[3 * w + who] -> laterRuns[who] : 0);
      met[3 * w + who] = runOf[who]
   :: else
   fi
 }
 
 inline restart(who) {
-  restarts++; runOf[who]++; previous[who] = disk[who].mark; disk[who].mark = 0;
+  restarts++; runOf[who]++; previous[who] = disk[who].mark;
+  disk[who].later = (previous[who] == 0 -> 0 : disk[who].later + 1); laterRuns[who] = disk[who].later;
   follow(who, 0);
   started[who] = false; trusted[who] = false;
   clearGate(who);
   met[3 * who] = 0; met[3 * who + 1] = 0; met[3 * who + 2] = 0;
   vouches[3 * who] = false; vouches[3 * who + 1] = false; vouches[3 * who + 2] = false;
+  metPrevious[3 * who] = 0; metPrevious[3 * who + 1] = 0; metPrevious[3 * who + 2] = 0;
+  metLater[3 * who] = 0; metLater[3 * who + 1] = 0; metLater[3 * who + 2] = 0;
   if /* Disks that can never be used again only multiply the states. */
   :: restarts == RESTARTS -> discard(aside[0]); discard(aside[1]); discard(aside[2])
   :: else
@@ -200,7 +209,7 @@ end:
   :: d_step { /* Somebody copies its disk. A copy has no valid mark. */
        restarts < RESTARTS && m < RESTARTS && aside[m].term == 0 && aside[m].mark == 0 &&
        unsynced[m] == 0 ->
-       copy(aside[m], disk[m]); aside[m].mark = 0; aside[m].intact = false }
+       copy(aside[m], disk[m]); aside[m].mark = 0; aside[m].later = 0; aside[m].intact = false }
   :: d_step { /* It restarts on its own disk. */
        MAY_RESTART(m) -> crash(m); restart(m) }
   :: d_step { /* It restarts on the other disk, which is empty at first. */
