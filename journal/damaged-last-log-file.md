@@ -20,7 +20,11 @@ A disk stops being intact, and so counts as lost, in either of two cases.
 
 One such disk is refilled by the leader. Two stop the site until the operator accepts the loss.
 
-Damage to the very end of the log still passes for a torn write if the mark does not reach that far. That takes a power cut within a second of the write, or the loss of the mark as well.
+The mark has a second copy, the file `end`. At first there was only one, and a disk that lost it together with the end of its log passed for intact. Either copy now shows the loss, and a disk that has neither is not intact.
+
+What is cut off is kept. Later files go to `damaged/`, where they used to be deleted. If more damage follows before the member has caught up, that folder moves to `superseded/`.
+
+Damage to the very end of the log still passes for a torn write if the power failed within a second of the write, so that neither copy reaches that far.
 The files are then the same as after a write that was never confirmed. Only a second sync for every write would close that second. A test in `DamagedLogTest` shows this, and is expected to fail.
 
 ## Test
@@ -29,4 +33,4 @@ The files are then the same as after a write that was never confirmed. Only a se
 
 ## Cost
 
-One more sync a second on each member. A power cut that leaves a later part of the last write without an earlier one, on two members at once, now stops the site.
+Two more syncs a second on each member, and one more unsynced write for each sync of the log. A power cut that leaves a later part of the last write without an earlier one, on two members at once, now stops the site.

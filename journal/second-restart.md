@@ -16,7 +16,7 @@ the new run if it had vouched for the last one that it met, both name the same t
 ## Test
 
 `ForgetfulMemberTest.itsOwnDiskStillLetsItVoteAfterStartsThatEndedBeforeTheProof`, and `VoteGateTest.aProofPassesThroughRunsThatEndedBeforeTheyLearnedOfIt` for the peer's part.
-The Spin model does not have the count.
+The Spin model has the count too.
 
 ## Cost
 

@@ -30,7 +30,7 @@ final class IntactMark {
     this.forOneBoot = forOneBoot;
     folder = files.current();
     origin = folder.resolve("origin");
-    mark = folder.resolve("intact");
+    mark = files.intactMark();
   }
 
   boolean isValid() throws IOException {

@@ -38,6 +38,10 @@ public final class LogFolder {
     return root.resolve("mending");
   }
 
+  Path intactMark() {
+    return current().resolve("intact");
+  }
+
   Path forcedMark() {
     return root.resolve("forced");
   }
@@ -71,27 +75,41 @@ public final class LogFolder {
 
   /** Moves all files to {@link #damaged}, in place of what was there. */
   public void setAside() throws IOException {
-    FileUtils.deleteDirectory(damaged().toFile());
+    clearDamaged();
     Files.move(current(), damaged());
     create();
   }
 
   /** Keeps all files, which are of a log that the group has left, in a folder of their own. */
   public Path keepSuperseded() throws IOException {
+    Path kept = moveToSuperseded(current());
+    create();
+    return kept;
+  }
+
+  /** Until the member has caught up, what it set aside may be the only copy of a batch. */
+  private void clearDamaged() throws IOException {
+    if (Files.exists(intactMark())) {
+      FileUtils.deleteDirectory(damaged().toFile());
+    } else if (Files.exists(damaged())) {
+      moveToSuperseded(damaged());
+    }
+  }
+
+  private Path moveToSuperseded(Path folder) throws IOException {
     Path parent = Files.createDirectories(root.resolve("superseded"));
     int number = 1;
     while (Files.exists(parent.resolve(Integer.toString(number)))) {
       number++;
     }
-    Path kept = Files.move(current(), parent.resolve(Integer.toString(number)));
+    Path kept = Files.move(folder, parent.resolve(Integer.toString(number)));
     sync(parent);
-    create();
     return kept;
   }
 
   /** Copies one file to {@link #damaged}, in place of what was there. */
   void keepCopy(Path file) throws IOException {
-    FileUtils.deleteDirectory(damaged().toFile());
+    clearDamaged();
     Files.copy(file, Files.createDirectories(damaged()).resolve(file.getFileName()));
   }
 

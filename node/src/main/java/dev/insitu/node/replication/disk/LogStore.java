@@ -54,6 +54,10 @@ public final class LogStore implements AutoCloseable {
   private volatile long durableTerm;
   private volatile String vote = "";
   private final WriteMark mark;
+
+  /** A second copy, so that the loss of one mark hides no loss of entries. */
+  private final WriteMark endMark;
+
   private volatile boolean current;
 
   /** While the log is being cut, the entry at which it will end. */
@@ -85,14 +89,17 @@ public final class LogStore implements AutoCloseable {
       loadTerm();
       identity = identityIn(folder);
       WriteMark.Content left = WriteMark.read(markFile());
-      boolean lostEntries = left.last().compareTo(last()) > 0;
-      if (lostEntries || WriteMark.wasPutBack(markFile())) {
+      WriteMark.Content end = WriteMark.read(endFile());
+      boolean lostEntries = left.last().max(end.last()).compareTo(last()) > 0;
+      boolean lostMarks = left.equals(WriteMark.Content.NONE) && end.equals(WriteMark.Content.NONE);
+      if (lostEntries || lostMarks || WriteMark.wasPutBack(markFile())) {
         intactMark.remove();
       }
       intact = intactMark.isValid();
       previousRun = lostEntries || left.term() > term ? 0 : left.trustedRun();
       laterRuns = left.laterRuns() + 1;
       mark = new WriteMark(markFile());
+      endMark = new WriteMark(endFile());
       updateMark();
     } catch (IOException e) {
       log.close();
@@ -173,7 +180,7 @@ public final class LogStore implements AutoCloseable {
         () -> {
           cutAt = log.read(index).map(LogRecord::position).orElse(snapshot);
           updateMark();
-          mark.sync();
+          syncMark();
           log.truncateAfter(index);
           cutAt = null;
         });
@@ -225,6 +232,7 @@ public final class LogStore implements AutoCloseable {
   /** Call once all that these files may have lost is either back, or given up by the operator. */
   public void markAsIntact() throws IOException {
     if (!intact) {
+      syncMark();
       intactMark.write();
       intact = true;
     }
@@ -266,6 +274,7 @@ public final class LogStore implements AutoCloseable {
   /** Lets the mark of the last entry outlive a power cut. */
   public void syncMark() throws IOException {
     mark.sync();
+    endMark.sync();
   }
 
   /** A run that is not yet trusted hands on the proof that it found, in case it ends early. */
@@ -273,10 +282,12 @@ public final class LogStore implements AutoCloseable {
     // The values are read under the lock, so that older ones can't overwrite newer ones.
     synchronized (mark) {
       LogPosition last = Objects.requireNonNullElseGet(cutAt, this::last);
-      mark.write(
+      WriteMark.Content content =
           current
               ? new WriteMark.Content(run, 0, durableTerm, last)
-              : new WriteMark.Content(previousRun, laterRuns, durableTerm, last));
+              : new WriteMark.Content(previousRun, laterRuns, durableTerm, last);
+      mark.write(content);
+      endMark.write(content);
     }
   }
 
@@ -292,6 +303,10 @@ public final class LogStore implements AutoCloseable {
     return folder.current().resolve("mark");
   }
 
+  private Path endFile() {
+    return folder.current().resolve("end");
+  }
+
   @Override
   public void close() throws IOException {
     closing.writeLock().lock();
@@ -302,5 +317,6 @@ public final class LogStore implements AutoCloseable {
     }
     log.close();
     mark.close();
+    endMark.close();
   }
 }

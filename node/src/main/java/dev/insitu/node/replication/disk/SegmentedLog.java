@@ -61,7 +61,7 @@ public final class SegmentedLog implements AutoCloseable {
           new IntactMark(folder, false).remove();
         }
         for (int later = files.size() - 1; later > i; later--) {
-          Files.delete(files.get(later));
+          Files.move(files.get(later), folder.damaged().resolve(files.get(later).getFileName()));
         }
         break;
       }

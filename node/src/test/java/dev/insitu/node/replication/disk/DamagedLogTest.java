@@ -92,13 +92,48 @@ class DamagedLogTest {
     }
   }
 
-  /** A known issue: see journal/damaged-last-log-file.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLastFileThatIsCutShortIsALossEvenWithoutTheMark() throws IOException {
     Files.delete(mark);
     Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 2 * ENTRY_BYTES));
     assertIntact(false);
+  }
+
+  @Test
+  void aDiskThatNoLongerSaysWhereItsLogEndedIsNotIntact() throws IOException {
+    flip(mark, 30);
+    Files.deleteIfExists(mark.resolveSibling("end"));
+    assertIntact(false);
+  }
+
+  /** A known issue: see journal/damaged-last-log-file.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anEntryThatRotsIsALossEvenIfThePowerFailedJustAfterItWasWritten() throws IOException {
+    byte[] synced = Files.readAllBytes(mark);
+    try (LogStore store = open()) {
+      append(store, 4);
+    }
+    Files.write(mark, synced);
+    Files.write(mark.resolveSibling("end"), synced);
+    flip(segment, 4 * ENTRY_BYTES - 1);
+    assertIntact(false);
+  }
+
+  @Test
+  void whatIsCutOffIsKeptUntilTheMemberHasCaughtUp() throws IOException {
+    try (LogStore store = open()) {
+      ByteBuffer large = ByteBuffer.allocate(SegmentedLog.SEGMENT_BYTES);
+      store.log.append(List.of(new LogRecord(new LogPosition(1, 4), false, large)));
+      append(store, 5);
+    }
+    flip(segment, 2 * ENTRY_BYTES + 5);
+    assertIntact(false);
+    assertThat(root.resolve("damaged/segment-000000000000000005")).hasSize(ENTRY_BYTES);
+
+    flip(segment, ENTRY_BYTES + 5);
+    assertIntact(false);
+    assertThat(root.resolve("superseded/1/segment-000000000000000005")).hasSize(ENTRY_BYTES);
   }
 
   /** The answer must outlive the start that has cut the log. */
