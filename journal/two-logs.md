@@ -23,8 +23,13 @@ member refuses Raft's calls from another log. In the vote gate a member with ano
 So when the first of a site's real disks returns, the two members of the empty log give it up, and the site waits as it does for any two lost disks. `force-vote` would then go on from the real disk.
 A member that gives way moves its files to `log/superseded/`, and never deletes them. Voters that have met another log as they started record a restore.
 
+If all members have answered, and only empty disks bear the id of a used log, they give that id up. At first they went on under it, and then overwrote the real disks as those returned.
+
 **Terms go on from the wall clock** whenever a group starts and none of its members is running, and after each restore. Copies of one log have the same id, but now never write different entries in the same term, and Raft cuts off what differs.
 It can't take back a snapshot, so the members also note the term of each restore. One that returns with a snapshot and no later entry gives way.
+
+A wall clock that was once far ahead leaves terms that no right clock reaches, so at first two histories shared their terms again. A term that is over a minute ahead of the clock now takes a step whose length depends on the moment.
+The earlier history may then have the higher terms. A member whose last entry is of a later term than most others serve in gives way, with or without a snapshot.
 
 **A mirror** already showed a checksum of its last entry, but only in its first message. If that was lost after a quick restart, the voter fed it where its last run had left off. The voter now checks every message, and the mirror takes nothing before an answer.
 

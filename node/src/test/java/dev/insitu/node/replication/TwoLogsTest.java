@@ -4,12 +4,15 @@ import static dev.insitu.node.replication.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.disk.LogPosition;
+import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.node.replication.election.VoteGate;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,67 @@ class TwoLogsTest {
       putBack(group, "m1");
       group.assertAllHold(saved);
       assertThat(group.tape("m2").texts()).doesNotContain("no batch9");
+    }
+  }
+
+  @Test
+  void emptyDisksDoNotGoOnUnderTheIdOfAUsedLog() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      List<String> saved = saveAndStartWithoutVolumes(group);
+      putBack(group, "m0");
+      group.awaitLostDisks(List.of("m1", "m2"));
+      group.stop("m0");
+      Files.move(root.resolve("m0"), root.resolve("m0.volume"));
+      group.start("m0");
+      group.assertAllHold(group.writeSeries("m0", "no batch", 10, 100));
+
+      putBack(group, "m2");
+      await(
+          "a reason or a rebuild",
+          () ->
+              group.log("m2").isCaughtUp()
+                  || group.log("m2").unavailability().orElse("").startsWith("the disks of"));
+      assertThat(group.log("m2").isCaughtUp()).isFalse();
+      putBack(group, "m1");
+      group.assertAllHold(saved);
+    }
+  }
+
+  /** The clock was ten years ahead, either before the disks were copied or only afterwards. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historiesStayApartAfterAWallClockIsCorrected(boolean beforeTheCopy) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.gates = members -> new VoteGate(members, true);
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "early", 1, 100));
+      group.stopAll();
+      for (String name : group.names) {
+        group.copyDisk(name, name + ".copy");
+        advanceTerm(name);
+        if (beforeTheCopy) {
+          advanceTerm(name + ".copy");
+        }
+      }
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "lost", 5, 100));
+      unplugAll(group);
+      for (String name : group.names) {
+        group.copyDisk(name + ".copy", name);
+      }
+      group.startAll();
+      List<String> later = group.writeSeries("m0", "later", 20, 100);
+
+      putBack(group, "m2");
+      group.assertAllHold(later);
+      assertThat(group.tape("m2").texts()).isEqualTo(group.tape("m0").texts());
+    }
+  }
+
+  private void advanceTerm(String disk) throws IOException {
+    LogFolder files = new LogFolder(root.resolve(disk));
+    try (LogStore store = new LogStore(files, LogPosition.NONE, true, true, failure -> {})) {
+      store.saveTerm(store.term() + Duration.ofDays(3650).toMillis(), "");
     }
   }
 

@@ -4,6 +4,11 @@ package dev.insitu.node.replication.disk;
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
   private static final int GENERATION_SHIFT = 44;
 
+  /** Members' wall clocks that are right differ by less. */
+  private static final long SKEW_MS = 60_000;
+
+  private static final long MOST_STEP = 1 << 24;
+
   /** The end of an empty log. Terms and indexes count from 1. */
   public static final LogPosition NONE = new LogPosition(0, 0);
 
@@ -20,11 +25,17 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
   /**
    * Lets a term's low bits go on from the wall clock. Disks that were put back would otherwise
    * count through the same terms again, and Raft would take the two histories for one.
+   *
+   * <p>If a clock is wrong or once was, the term may be far ahead of it. The term then takes a step
+   * whose length depends on the moment, so that two histories still part.
    */
   public static long freshTerm(long term, long wallMs) {
     long mostMs = 1L << (GENERATION_SHIFT - 1);
     long first = generation(term) << GENERATION_SHIFT;
-    return Math.max(term, first + Math.max(0, Math.min(wallMs, mostMs)));
+    long byClock = first + Math.max(0, Math.min(wallMs, mostMs));
+    return term - byClock > SKEW_MS || wallMs > mostMs
+        ? Math.max(term, byClock) + Math.floorMod(wallMs, MOST_STEP)
+        : Math.max(term, byClock);
   }
 
   /**

@@ -60,6 +60,7 @@ public final class IdentityCheck {
   public boolean mustGiveWay(boolean started) {
     LogChoice choice = choice(recent());
     return choice.mustGiveWay()
+        || (!started && choice.hasUnknownTerms())
         || (!started && !store.snapshot().equals(LogPosition.NONE) && choice.mayHaveDiverged());
   }
 

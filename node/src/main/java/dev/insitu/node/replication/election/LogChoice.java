@@ -37,7 +37,9 @@ record LogChoice(MemberStatus own, Collection<MemberStatus> others, int members)
     Candidate best = best();
     LogIdentity log = identity();
     boolean onMostDisks = best.holders() > members / 2;
-    if (!best.log().isOtherThan(log)) {
+    if (isHollow(candidate(log))) {
+      return true;
+    } else if (!best.log().isOtherThan(log)) {
       return false;
     } else if (log.isUsed()) {
       // One disk is not enough, since it may be another site's.
@@ -48,17 +50,33 @@ record LogChoice(MemberStatus own, Collection<MemberStatus> others, int members)
 
   /**
    * Whether this member's log is from before a restore, after which the others have gone on without
-   * it, or from a history whose terms they have never had. Raft can cut off the entries that the
-   * others lack, but it can't take back a snapshot.
+   * it. Raft can cut off the entries that the others lack, but it can't take back a snapshot.
    */
   boolean mayHaveDiverged() {
-    long term = own.lastEntry().term();
     long restoredTerm = identity().restoredTerm();
-    List<MemberStatus> same =
-        others.stream().filter(it -> it.log().id() == own.log().id()).toList();
-    return (term <= restoredTerm
-            && same.stream().anyMatch(it -> it.lastEntry().term() > restoredTerm))
-        || same.stream().filter(it -> it.caughtUp() && it.term() < term).count() > members / 2;
+    return own.lastEntry().term() <= restoredTerm
+        && othersOfSameLog().anyMatch(it -> it.lastEntry().term() > restoredTerm);
+  }
+
+  /**
+   * Whether this member's log is from a history whose terms the others have never had. Raft would
+   * take it for the later one, and overwrite theirs.
+   */
+  boolean hasUnknownTerms() {
+    long term = own.lastEntry().term();
+    return othersOfSameLog().filter(it -> it.caughtUp() && it.term() < term).count() > members / 2;
+  }
+
+  private Stream<MemberStatus> othersOfSameLog() {
+    return others.stream().filter(it -> it.log().id() == own.log().id());
+  }
+
+  /**
+   * Whether only empty disks bear the id of a log that may hold batches. If they went on under that
+   * id, Raft would overwrite a disk with those batches when it returns.
+   */
+  private boolean isHollow(Candidate candidate) {
+    return candidate.log().isUsed() && candidate.holders() == 0 && others.size() == members - 1;
   }
 
   private Candidate best() {
@@ -66,6 +84,7 @@ record LogChoice(MemberStatus own, Collection<MemberStatus> others, int members)
         .map(MemberStatus::log)
         .filter(log -> log.id() != 0)
         .map(this::candidate)
+        .filter(candidate -> !isHollow(candidate))
         .max(RANK)
         .orElse(new Candidate(LogIdentity.NONE, 0, 0));
   }
