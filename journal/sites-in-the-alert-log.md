@@ -16,16 +16,22 @@ The alert log keeps the list (`SiteList`). Each coordinator proposes the one in 
 Seats are only ever added and vacated, and so the order in which files arrive does not matter.
 
 A running coordinator follows the log. It changes its links, drops its shards, and takes them over again from their checkpoints with the new sites. That is the path of every takeover, and spares each class a way to change its sites.
-A coordinator whose file lacks a change says so in `status`, which then fails.
+A coordinator whose file lacks a change says so in `status`, which then fails. So does one that has yet to take up a change in its file. A warning of a lagging site hides neither.
+
+Coordinators learn of a new site as they apply the log, and one that is behind passes over that site's events. So a checkpoint says how many sites its owner knew, and the log ignores one that
+knew too few. The next owner then replays from before the site was added. If the log has ever gone back in time, a site that is new to it may have been running all along, and all is replayed.
 
 ## Test
 
 `SiteListTest`, whose cases all fail without the fix. `SiteRemovalTest` checks the warning on real nodes.
 `SiteListFaultsTest` adds one site and removes another under load, among cuts, pauses and restarts with old files. It passed 60 seeds, and keeps three.
+`LoggedCheckpointTest.oneFromAnOwnerThatHasYetToLearnOfANewSiteIsIgnored` fails without the check of checkpoints.
 
 ## Cost
 
 There is a new command in the log. A change of sites costs one takeover, where it cost a restart of each coordinator. A removal can no longer be undone by going back to the old file.
 
-The log has no addresses, so a coordinator with an old file waits for the new site to dial it. Coordinators learn of a new site as they apply the log. One that is seconds behind could leave out events
-that the site saved in its very first seconds, which is why the guide says to wait for `status` before sending any.
+The log has no addresses, so a coordinator with an old file waits for the new site to dial it. An alert that a coordinator raises before it has learned of a new site leaves that site out
+without naming it, which is why the guide says to wait for `status` before sending it events.
+
+If the log and every coordinator's file are put back to before a site was added, nothing is left that knows of it, and the site takes that for a cut. Once it is listed again its matches are alerted, but those that have expired get no gap.

@@ -81,6 +81,7 @@ class SiteRemovalTest {
     Files.write(folder.root().resolve(OLD_FILE), Files.readAllBytes(folder.deploymentFile()));
 
     assertThatSiteRefusesEvents();
+    await("c0", "GET", "/v1/nodes", "has yet to take up");
   }
 
   private void assertThatSiteRefusesEvents() throws Exception {

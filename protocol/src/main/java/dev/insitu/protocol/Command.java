@@ -40,6 +40,21 @@ public sealed interface Command {
       return withEvidence(List.of());
     }
 
+    public Alert withUnheard(List<String> sites) {
+      return new Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          sites,
+          evidence);
+    }
+
     public Alert withEvidence(List<Exhibit> exhibits) {
       return new Alert(
           revision,
@@ -182,9 +197,16 @@ public sealed interface Command {
    *
    * @param laggards sites that were not heard. Once one is, the mentions of all sites since its
    *     beat must be looked at again.
+   * @param seats how many sites its owner had ever heard of. It says nothing of later ones.
    */
-  record Checkpoint(long shards, long beat, Map<String, Long> laggards, List<OpenKey> openKeys)
+  record Checkpoint(
+      long shards, long beat, Map<String, Long> laggards, List<OpenKey> openKeys, int seats)
       implements Command {
+    /** One that holds whatever sites there are. */
+    public Checkpoint(long shards, long beat, Map<String, Long> laggards, List<OpenKey> openKeys) {
+      this(shards, beat, laggards, openKeys, Integer.MAX_VALUE);
+    }
+
     /** A key whose windows from an instant on are undecided, and were opened since a beat. */
     public record OpenKey(int lane, String key, long fromMs, long sinceBeat) {}
 
@@ -196,7 +218,8 @@ public sealed interface Command {
           shards | other.shards,
           Math.min(beat, other.beat),
           both,
-          Stream.concat(openKeys.stream(), other.openKeys.stream()).toList());
+          Stream.concat(openKeys.stream(), other.openKeys.stream()).toList(),
+          Math.min(seats, other.seats));
     }
 
     public Checkpoint forShard(int shard) {
@@ -204,7 +227,8 @@ public sealed interface Command {
           Shards.only(shard),
           beat,
           laggards,
-          openKeys.stream().filter(open -> Shards.of(open.key()) == shard).toList());
+          openKeys.stream().filter(open -> Shards.of(open.key()) == shard).toList(),
+          seats);
     }
   }
 

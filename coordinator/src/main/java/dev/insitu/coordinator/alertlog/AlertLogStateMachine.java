@@ -398,9 +398,7 @@ public final class AlertLogStateMachine {
     } else if (command instanceof Command.Known known) {
       knownEvents.add(batch, known);
     } else if (command instanceof Command.Checkpoint checkpoint) {
-      Shards.forEach(
-          checkpoint.shards(),
-          shard -> checkpoints.put(batch, Integer.toString(shard), checkpoint.forShard(shard)));
+      noteCheckpoint(batch, checkpoint);
     } else if (command instanceof Command.Posted progress) {
       if (progress.count() >= posted()) {
         posted.put(batch, LATEST, progress);
@@ -421,6 +419,15 @@ public final class AlertLogStateMachine {
       settle(batch, later);
     } else {
       changeRules(batch, command);
+    }
+  }
+
+  /** An owner that has yet to learn of a new site has passed over that site's events. */
+  private void noteCheckpoint(Batch batch, Command.Checkpoint checkpoint) {
+    if (checkpoint.seats() >= siteList().seats().size()) {
+      Shards.forEach(
+          checkpoint.shards(),
+          shard -> checkpoints.put(batch, Integer.toString(shard), checkpoint.forShard(shard)));
     }
   }
 

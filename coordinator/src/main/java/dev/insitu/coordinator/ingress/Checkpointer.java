@@ -94,6 +94,7 @@ public final class Checkpointer {
         laggards.put(stream.site.name(), stream.receivedBeat());
       }
     }
-    return new Checkpoint(dispatcher.owned(), beat, laggards, List.of());
+    return new Checkpoint(
+        dispatcher.owned(), beat, laggards, List.of(), topology.roster().seats().size());
   }
 }

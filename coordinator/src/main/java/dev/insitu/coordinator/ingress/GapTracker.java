@@ -117,17 +117,19 @@ public final class GapTracker {
       oldestBeforeMs = oldestMs;
       oldestMs = Time.MAX_TIME;
     }
+    // What waits for a shard's turn grows old just as what waits for a site does.
+    boolean stuck = shards.delayMs(nowMs) > MINUTE_MS / 2;
     for (SiteStream stream : streams.all()) {
       // A site may also have come back while this coordinator only stood by.
       long owedMs = alertLog.owedFromMs(stream.site.name());
-      if (isAway(stream) || owedMs < Time.MAX_TIME) {
-        note(
-            stream.site,
-            isAway(stream) ? Math.min(owedMs, Math.min(oldestMs, oldestBeforeMs)) : owedMs);
+      if (stuck || isAway(stream)) {
+        note(stream.site, Math.min(owedMs, Math.min(oldestMs, oldestBeforeMs)));
+      } else if (owedMs < Time.MAX_TIME) {
+        note(stream.site, owedMs);
       }
     }
     passOnDebts(nowMs);
-    debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs));
+    debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs) && !stuck);
     if (lead && Math.abs(nowMs - settledMs) >= MINUTE_MS) {
       settledMs = nowMs;
       settle(shards, nowMs);

@@ -119,8 +119,14 @@ public final class RecoveryScheduler {
     dispatcher.acquire(starts, nowMs);
   }
 
-  /** A site that has been removed will not return, so what waited for it is replayed at once. */
+  /**
+   * A site that has been removed will not return, so what waited for it is replayed at once. One
+   * that is new to a log which has gone back in time may have been running all along.
+   */
   private long replayBeatOf(Command.Checkpoint start) {
+    if (start.seats() < topology.roster().seats().size() && alertLog.lossFoundMs().isPresent()) {
+      return Scan.EVERYTHING;
+    }
     Map<String, Long> removed = new TreeMap<>(start.laggards());
     streams.all().forEach(stream -> removed.remove(stream.site.name()));
     return removed.values().stream().reduce(start.beat(), Math::min);

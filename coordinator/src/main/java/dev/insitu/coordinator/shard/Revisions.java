@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.UnrevisedAlerts;
@@ -10,6 +11,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -261,7 +263,7 @@ final class Revisions {
             && (context.asOfBeat() == live.asOfBeat() && lost.isEmpty()
                 || finding.context().asOfBeat() < context.asOfBeat());
     if (tookPart && !finding.missesKnownEvent() && task.window.isHit(finding)) {
-      task.ticket = environment.proposer().propose(finding.revision());
+      task.ticket = environment.proposer().propose(namingRemovedSites(finding.revision(), task));
     } else if (!tookPart && !finding.awaitsBeat()) {
       ruleOut(task, back);
     } else if (finding.missesKnownEvent() || !moreMayCount) {
@@ -271,6 +273,18 @@ final class Revisions {
       drop(task);
       setAside.add(task.offset);
     }
+  }
+
+  /** The alert may have counted the events of a site that has been removed since. */
+  private Command.Alert namingRemovedSites(Command.Alert revision, Task task) {
+    AlertLogStateMachine alertLog = environment.alertLog();
+    List<String> unheard = new ArrayList<>(revision.unheard());
+    alertLog.siteList().removed().stream()
+        .filter(site -> environment.sites().named(site) == null)
+        .filter(task.window.member.rule()::covers)
+        .filter(site -> alertLog.hasGap(site, revision.endMs(), revision.endMs()))
+        .forEach(unheard::add);
+    return revision.withUnheard(unheard);
   }
 
   /** These sites have no event in the window. */

@@ -106,7 +106,7 @@ final class ShardProgress {
         open.awaited().forEach(site -> laggards.merge(site.name(), key.sinceBeat(), Math::min));
       }
     }
-    return new Checkpoint(Shards.only(shard), beat, laggards, listed);
+    return new Checkpoint(Shards.only(shard), beat, laggards, listed, received.seats());
   }
 
   /** The oldest first, but those that only wait for unheard sites last. */

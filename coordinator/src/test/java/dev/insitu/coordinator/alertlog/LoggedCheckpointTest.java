@@ -2,9 +2,11 @@ package dev.insitu.coordinator.alertlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Command.Checkpoint;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.SiteList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,18 @@ class LoggedCheckpointTest {
       assertThat(state.checkpointOf(OTHER))
           .isEqualTo(new Checkpoint(Shards.only(OTHER), 10, OF_ALL.laggards(), List.of()));
     }
+  }
+
+  @Test
+  void oneFromAnOwnerThatHasYetToLearnOfANewSiteIsIgnored() {
+    log.apply(new Checkpoint(Shards.ALL, 10, Map.of(), List.of(), 1));
+    log.apply(new Command.ListSites(new SiteList(List.of(), List.of("s0", "s1")), 0));
+
+    log.apply(new Checkpoint(Shards.only(SHARD), 30, Map.of(), List.of(), 1));
+    log.apply(new Checkpoint(Shards.only(OTHER), 30, Map.of(), List.of(), 2));
+
+    assertThat(log.state.checkpointOf(SHARD).beat()).isEqualTo(10);
+    assertThat(log.state.checkpointOf(OTHER).beat()).isEqualTo(30);
   }
 
   @Test

@@ -28,6 +28,9 @@ final class CoordinatorMachine extends Machine implements Workers {
   /** How many times slower than usual its background work is. */
   int backgroundSlowdown = 1;
 
+  /** Its shards take no turn before this instant of the simulation, while all else runs on. */
+  long workersStuckUntilMs = Long.MIN_VALUE;
+
   private Coordinator coordinator;
   private AlertProposer proposer;
   private boolean inTurn;
@@ -99,7 +102,9 @@ final class CoordinatorMachine extends Machine implements Workers {
   @Override
   public void execute(Runnable turn) {
     Processor processor = processor();
-    if (processor != null) {
+    if (monotonicMs() < workersStuckUntilMs) {
+      after(workersStuckUntilMs - monotonicMs(), () -> execute(turn));
+    } else if (processor != null) {
       processor.takeTurn(turn);
     } else if (inTurn) {
       after(TURN_MS, () -> execute(turn));

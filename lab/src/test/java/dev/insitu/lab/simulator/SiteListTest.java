@@ -6,6 +6,7 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,26 @@ class SiteListTest {
     assertThat(stage.alerts()).allMatch(alert -> alert.unheard().equals(List.of("s2")));
   }
 
+  /** The copy and all files are from before s2, which runs on and is overlooked for a while. */
+  @Test
+  void aSiteThatARestoredLogHadForgottenGetsItsAlertsOnceItIsListedAgain() {
+    Stage stage = start(Stage.RULES, BEFORE);
+    int copy = stage.world.alertLog.length();
+    restart(stage, stage.active(), WITH);
+    stage.world.coordinators.forEach(machine -> machine.topology = BEFORE);
+    stage.restoreLog(copy);
+    stage.pass(5_000);
+    // Real voters find this out from their disks.
+    Command restored = new Command.Restored(copy, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(restored)));
+    assertThat(alertsOnTime(stage, "s0", "s2")).isZero();
+    stage.pass(30_000);
+
+    restart(stage, stage.active(), WITH);
+
+    assertThat(stage.alerts().size()).isEqualTo(100);
+  }
+
   /** There are more keys than the checkpoints can list. */
   @Test
   void removingADeadSiteReleasesAllAlertsThatWaitedForIt() {
@@ -103,6 +124,26 @@ class SiteListTest {
     assertThat(stage.gaps())
         .singleElement()
         .matches(gap -> gap.site().equals("s2") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
+  void aRevisionNamesTheRemovedSiteWhoseEventItLacks() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.cut("s1");
+    stage.pass(3_000);
+    long endMs = stage.active().nowMs();
+    stage.call("s0", 1, 0.9, endMs);
+    stage.call("s1", 1, 0.75, endMs);
+    stage.call("s2", 1, 0.99, endMs);
+    stage.pass(3_000);
+
+    restart(stage, stage.active(), AFTER);
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .map(Command.Alert::unheard)
+        .containsExactly(List.of("s1"), List.of("s2"));
   }
 
   private static Stage start(String rules, Topology file) {

@@ -56,6 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -363,7 +364,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> warning() {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
-        : lags.warning().or(this::whyFileIsBehind);
+        : Stream.of(lags.warning(), whyFileIsBehind(), whyFileIsAhead())
+            .flatMap(Optional::stream)
+            .reduce((first, second) -> first + "; " + second);
   }
 
   private Optional<String> whyFileIsBehind() {
@@ -373,6 +376,15 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         : Optional.of(
             "its deployment file is behind, as it lists the sites %s and the cluster has %s: copy the latest one to it"
                 .formatted(file.names(), sites.names()));
+  }
+
+  private Optional<String> whyFileIsAhead() {
+    SiteList file = chassis.sitesInFile();
+    return sites.merge(file).equals(sites)
+        ? Optional.empty()
+        : Optional.of(
+            "it serves the sites %s, and has yet to take up the %s of its deployment file: restart one coordinator"
+                .formatted(sites.names(), file.names()));
   }
 
   @Override

@@ -246,6 +246,7 @@ public final class CommandCodec {
             time(open.fromMs());
             out.writeSignedLong(checkpoint.beat() - open.sinceBeat());
           });
+      out.writeVarLong(checkpoint.seats());
     }
 
     private void laggards(long beat, Map<String, Long> laggards) {
@@ -386,7 +387,8 @@ public final class CommandCodec {
           in.readList(
               () ->
                   new Command.Checkpoint.OpenKey(
-                      in.readVarInt(), in.readKey(), time(), beat - in.readSignedLong())));
+                      in.readVarInt(), in.readKey(), time(), beat - in.readSignedLong())),
+          in.readVarInt());
     }
 
     private Map<String, Long> laggards(long beat) {

@@ -267,7 +267,8 @@ final class Samples {
               number(),
               number(),
               laggards(),
-              few(() -> new Command.Checkpoint.OpenKey(lane(), text(), time(), number())));
+              few(() -> new Command.Checkpoint.OpenKey(lane(), text(), time(), number())),
+              lane());
       case 12 -> new Command.Restored(random.nextInt(1 << 30), 3, time());
       case 10 -> new Command.PutStream(stream(), time());
       case 11 -> new Command.Recover(catalog(), time(), time());

@@ -40,7 +40,8 @@ public final class EntryModel {
     OPEN_KEYS,
     LANE,
     OPEN_FROM,
-    OPEN_SINCE
+    OPEN_SINCE,
+    SEATS
   }
 
   private enum Flag {
@@ -57,6 +58,7 @@ public final class EntryModel {
   private final TextModel keys;
   private final AlertModel alerts;
   private long lastBeat;
+  private int lastSeats;
   private OpenKey lastOpen = BLANK_KEY;
 
   public EntryModel(Coder coder) {
@@ -118,6 +120,7 @@ public final class EntryModel {
     String shards = names.code(0, "x" + Long.toHexString(given.shards()));
     require(shards.matches("x[0-9a-f]{1,16}"), "a set of shards is garbled");
     lastBeat = number(Field.BEAT, lastBeat, given.beat());
+    lastSeats = (int) number(Field.SEATS, lastSeats, given.seats());
     Map<String, Long> laggards = new TreeMap<>();
     numbers
         .list(
@@ -133,7 +136,8 @@ public final class EntryModel {
         Long.parseUnsignedLong(shards.substring(1), 16),
         lastBeat,
         laggards,
-        numbers.list(Field.OPEN_KEYS.ordinal(), given.openKeys(), BLANK_KEY, this::openKey));
+        numbers.list(Field.OPEN_KEYS.ordinal(), given.openKeys(), BLANK_KEY, this::openKey),
+        lastSeats);
   }
 
   private OpenKey openKey(OpenKey given) {
