@@ -21,12 +21,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is remembered of every rule version, rule name and catalog version that there has ever been.
+ * What is remembered of every rule version that was live, and of every rule name and catalog version.
  * It grows with each change, so it lies in the store, and only the versions that lanes still hold
  * are on the heap. The log's thread has the one that writes. Any thread may read a {@link #view}.
  */
 final class RuleHistory {
   private static final String NAMES = "rule name/";
+  private static final byte[] FORGOTTEN = {};
 
   record VersionId(String name, int version) {}
 
@@ -76,6 +77,12 @@ final class RuleHistory {
     unwritten.put(
         NAMES + rule.name(),
         Rows.of(Math.max(old.lastVersion(), version), old.requestedMs(), old.changedMs(), reachMs));
+  }
+
+  /** Only for a version that was never live, and so has raised no alert. Its number stays used. */
+  void forget(String name, int version) {
+    unwritten.put(versionRow(name, version), FORGOTTEN);
+    held.remove(new VersionId(name, version));
   }
 
   OfName of(String name) {
@@ -135,13 +142,13 @@ final class RuleHistory {
 
   /** Moves the changes into a batch, which must be written before the next command. */
   void flush(Batch batch) {
-    unwritten.forEach((key, row) -> batch.put(STATE, Rows.of(key), row));
+    unwritten.forEach((key, row) -> { if (row.length == 0) { batch.delete(STATE, Rows.of(key)); } else { batch.put(STATE, Rows.of(key), row); } });
     unwritten.clear();
   }
 
   private byte @Nullable [] get(String key) {
     byte[] row = unwritten.get(key);
-    return row != null ? row : store.get(STATE, Rows.of(key));
+    return row == null ? store.get(STATE, Rows.of(key)) : row.length == 0 ? null : row;
   }
 
   private static Rule decode(byte[] row) {

@@ -143,6 +143,10 @@ final class RuleTable {
     if (preparing != null) {
       lanes.remove(isPreparing(preparing));
     }
+    RuleVersion candidate = named(name).candidate();
+    if (candidate != null) {
+      history.forget(name, candidate.version());
+    }
     keep(named(name).withCandidate(null));
   }
 
@@ -176,6 +180,7 @@ final class RuleTable {
       if (later != null && later.fromMs() > lost.changedMs()) {
         dropCandidate(rule.name());
         if (!named(rule.name()).hasCurrent(later.rule().text())) {
+          history.put(later.rule(), later.version());
           prepare(later);
         }
       }

@@ -194,6 +194,19 @@ class HeldRulesTest {
   }
 
   /** Returns whether the rule came into force. */
+  @Test
+  void putsThatAreOvertakenLeaveNoTextOnDisk() {
+    found(List.of());
+    for (int i = 0; i < 20; i++) {
+      apply(new Command.PutRule(rule("r", 0, LONG + i), ++nowMs));
+    }
+    long[] bytes = {0};
+    store.scan(KeyValueStore.Table.STATE, new byte[0], new byte[] {-1}, (key, row) -> (bytes[0] += row.length) > 0);
+
+    assertThat(bytes[0]).isBetween((long) LONG.length(), 3L * LONG.length());
+    assertThat(new AlertLogStateMachine(TOPOLOGY, store).catalog()).isEqualTo(log.catalog());
+  }
+
   private boolean put(String name, int site, String value) {
     long before = log.catalog().version();
     apply(new Command.PutRule(rule(name, site, value), ++nowMs));

@@ -1,5 +1,8 @@
 package dev.insitu.node.link;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.TimeUnit;
+import java.nio.file.Files;
 import static dev.insitu.node.link.TestLinks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +71,23 @@ class LinksTest {
     assertThat(site.links().distant().get(Count.MESSAGES)).isEqualTo(1000);
     assertThat(site.links().distant().get(Count.FRAMES)).isLessThan(1000);
     assertThat(site.links().near().get(Count.SENT_BYTES)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Certificates can't be revoked.", withExceptions = AssertionError.class)
+  void theCertificateOfAReplacedMachineIsRefused(@TempDir Path lost) throws Exception {
+    TlsFiles first = nodes.certificateOf("s0a");
+    TlsFiles old =
+        new TlsFiles(Files.copy(first.certificate(), lost.resolve("s0a.pem")), Files.copy(first.key(), lost.resolve("s0a.key")), first.authority());
+    End replacement = nodes.open("s0a");
+    End coordinator = coordinatorOf(replacement);
+    replacement.links().close();
+    End thief = nodes.open("s0a", old, Runnable::run);
+
+    for (int turn = 0; turn < 300; turn++) {
+      thief.links().send("c0", new Ping(turn));
+      assertThat(coordinator.received().poll(100, TimeUnit.MILLISECONDS)).isNull();
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.insitu.node.replication;
 
+import java.util.ArrayList;
+import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
@@ -72,6 +74,28 @@ class MutualTlsTest {
       group.stop("m1");
       assertThat(dialM0(group, m1)).isEqualTo(SPOKE);
       assertThat(statusOfM0(group).caughtUp()).isTrue();
+    }
+  }
+
+  @Test
+  void strangersHoldOnlySoManyConnectionsAndKeepNoMemberOut() throws Exception {
+    List<Socket> strangers = new ArrayList<>();
+    try (Group group = new Group(root, 2)) {
+      group.startAll();
+      for (int i = 0; i < 300; i++) {
+        strangers.add(new Socket());
+        strangers.get(i).connect(group.settings("m0").listen());
+      }
+      // That is half of what a handshake may take.
+      strangers.get(0).setSoTimeout(5_000);
+      strangers.get(0).getInputStream().readAllBytes();
+
+      group.stop("m1");
+      assertThat(dialM0(group, group.settings("m1").tls())).isEqualTo(SPOKE);
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.node.replication.peers;
 
+import java.util.LinkedHashSet;
 import dev.insitu.node.Timers;
 import dev.insitu.node.config.Address;
 import dev.insitu.node.link.Datagrams;
@@ -48,6 +49,9 @@ public final class Peers implements AutoCloseable {
   /** A connection that stays mute this long is replaced, as TCP may take minutes to recover. */
   private static final long MUTE_LIMIT_MS = 4000;
 
+  /** Beyond so many connections whose callers have yet to show who they are, the oldest is closed. */
+  private static final int MOST_STRANGERS = 256;
+
   private record Dialled(Address address, PeerConnection connection) {}
 
   private final LogSettings settings;
@@ -61,6 +65,10 @@ public final class Peers implements AutoCloseable {
   private final Map<String, PeerConnection> incoming = new ConcurrentHashMap<>();
   private final Set<String> complaints = ConcurrentHashMap.newKeySet();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
+
+  /** Oldest first. Only the network's thread uses it. */
+  private final Set<PeerConnection> strangers = new LinkedHashSet<>();
+
   private Optional<Channel> listener = Optional.empty();
   private volatile long logId;
   private volatile Service service = (caller, call, body) -> refuse("it is starting");
@@ -89,7 +97,7 @@ public final class Peers implements AutoCloseable {
     }
     ChannelFuture bound =
         Sockets.listener(thread.next())
-            .childHandler(initializer(false, this::accept, connection -> {}))
+            .childHandler(initializer(false, this::accept, this::noteStranger))
             .bind(settings.listen())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -103,10 +111,20 @@ public final class Peers implements AutoCloseable {
         settings.profile().heartbeatMs);
   }
 
+  private void noteStranger(PeerConnection connection) {
+    strangers.add(connection);
+    if (strangers.size() > MOST_STRANGERS) {
+      PeerConnection oldest = strangers.iterator().next();
+      strangers.remove(oldest);
+      oldest.close();
+    }
+  }
+
   private boolean accept(String name, PeerConnection connection) {
     if (!settings.others().contains(name)) {
       return false;
     }
+    strangers.remove(connection);
     PeerConnection old = incoming.put(name, connection);
     if (old != null) {
       old.close();
