@@ -14,8 +14,11 @@ Before a pattern's alert is raised, its exhibits must hold a possible match. If 
 that it knows, and asks the sites for exactly those events in full (`Windows.unshownSteps`). It stops waiting for them after 2 s, since an alert
 that shows too little is better than none.
 
+The search for a match used to give up after 5 ms, and show the likeliest events of each step, which need not fit a comparison between steps. If they hold no match, it now goes on
+under the verdict's own budget (`PatternEvidence.matchAmongFirst`), so such an alert can come later.
+
 ## Test
-`EvidenceTest.aPatternsAlertShowsEachStep`. The ordeal now demands that the evidence of every pattern is a possible match (`TruthCheck`).
+`EvidenceTest.aPatternsAlertShowsEachStep` and `aMatchIsShownEvenIfTheQuickSearchFindsNone`. The ordeal now demands that the evidence of every pattern is a possible match (`TruthCheck`).
 
 ## Cost
 An alert that would have lacked a step comes one round trip later, and costs a request and a few events. Other alerts are not affected.

@@ -29,7 +29,6 @@ So a pattern alert costs about 180 bytes more, with the copies of its record in 
 ## What is still missed
 
 - If one site holds more than eight events for a step, its likeliest may be in the wrong order. [That has since been mended](missing-step-in-evidence.md).
-- When the search takes more than 5 ms, each step is shown, but perhaps not a match.
 - All of the evidence's values must fit in 4 kB. [A step is now shown whatever its size](large-events-in-evidence.md).
 
 The 0.0% had a second cause: eight of a number's 5,000 callers also prove nothing by themselves. The console now marks such figures as lower bounds,

@@ -23,9 +23,6 @@ public final class Evidence {
   /** The events that an alert must show have equal shares of this. */
   private static final int MOST_NEEDED_BYTES = 64 << 10;
 
-  /** The search for a pattern's match settles for less after this much work. */
-  public static final long MOST_SEARCH_UNITS = 5 * WorkBudget.UNITS_PER_MILLISECOND;
-
   private Evidence() {}
 
   /**
@@ -46,10 +43,10 @@ public final class Evidence {
               .limit(MOST_EVENTS)
               .map(Map.Entry::getKey));
     }
-    WorkBudget search = WorkBudget.of(MOST_SEARCH_UNITS);
-    List<Command.Exhibit> ranked = pattern.matchFirst(exhibits, Command.Exhibit::event, search);
-    work.charge(search.spent());
-    return fitting(ranked.stream().limit(Math.max(MOST_EVENTS, pattern.steps())), pattern.steps());
+    int most = Math.max(MOST_EVENTS, pattern.steps());
+    return fitting(
+        pattern.matchAmongFirst(most, exhibits, Command.Exhibit::event, work).stream().limit(most),
+        pattern.steps());
   }
 
   /** The first, and the others that fit, in time order. */

@@ -21,9 +21,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is remembered of every rule version that was live, and of every rule name and catalog version.
- * It grows with each change, so it lies in the store, and only the versions that lanes still hold
- * are on the heap. The log's thread has the one that writes. Any thread may read a {@link #view}.
+ * What is remembered of every rule version that was live, and of every rule name and catalog
+ * version. It grows with each change, so it lies in the store, and only the versions that lanes
+ * still hold are on the heap. The log's thread has the one that writes. Any thread may read a
+ * {@link #view}.
  */
 final class RuleHistory {
   private static final String NAMES = "rule name/";
@@ -142,7 +143,14 @@ final class RuleHistory {
 
   /** Moves the changes into a batch, which must be written before the next command. */
   void flush(Batch batch) {
-    unwritten.forEach((key, row) -> { if (row.length == 0) { batch.delete(STATE, Rows.of(key)); } else { batch.put(STATE, Rows.of(key), row); } });
+    unwritten.forEach(
+        (key, row) -> {
+          if (row.length == 0) {
+            batch.delete(STATE, Rows.of(key));
+          } else {
+            batch.put(STATE, Rows.of(key), row);
+          }
+        });
     unwritten.clear();
   }
 

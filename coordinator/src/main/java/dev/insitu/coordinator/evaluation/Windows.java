@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.alertlog.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -163,9 +162,8 @@ final class Windows {
     if (pattern == null || probability(hit.stream().filter(PushedEvent::isExhibit).toList()) > 0) {
       return List.of();
     }
-    WorkBudget search = WorkBudget.of(Evidence.MOST_SEARCH_UNITS);
-    List<PushedEvent> ranked = pattern.matchFirst(hit, PushedEvent::event, search);
-    work.charge(search.spent());
+    List<PushedEvent> ranked =
+        pattern.matchAmongFirst(pattern.steps(), hit, PushedEvent::event, work);
     return ranked.stream().limit(pattern.steps()).filter(event -> !event.isExhibit()).toList();
   }
 

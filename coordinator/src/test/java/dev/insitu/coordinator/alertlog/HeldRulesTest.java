@@ -201,7 +201,11 @@ class HeldRulesTest {
       apply(new Command.PutRule(rule("r", 0, LONG + i), ++nowMs));
     }
     long[] bytes = {0};
-    store.scan(KeyValueStore.Table.STATE, new byte[0], new byte[] {-1}, (key, row) -> (bytes[0] += row.length) > 0);
+    store.scan(
+        KeyValueStore.Table.STATE,
+        new byte[0],
+        new byte[] {-1},
+        (key, row) -> (bytes[0] += row.length) > 0);
 
     assertThat(bytes[0]).isBetween((long) LONG.length(), 3L * LONG.length());
     assertThat(new AlertLogStateMachine(TOPOLOGY, store).catalog()).isEqualTo(log.catalog());

@@ -2,9 +2,11 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.lab.history.Violation;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,5 +71,12 @@ class EvidenceTest {
           .extracting(exhibit -> exhibit.event().time() - nowMs)
           .contains(-50_000L, -40_000L, -30_000L);
     }
+  }
+
+  /** Its pattern compares sites, and the likeliest events of all steps are at one. */
+  @Test
+  void aMatchIsShownEvenIfTheQuickSearchFindsNone() {
+    assertThat(new Ordeal(40_000_000_005L, true, null).run().verdict().violations())
+        .noneMatch(violation -> violation.kind() == Violation.Kind.FALSE_ALERT);
   }
 }

@@ -1,6 +1,5 @@
 package dev.insitu.lab.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.shard.ShardStats;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One site is flooded with heavy calls from numbers that never call again. */
 class FloodTest {
@@ -141,7 +141,9 @@ class FloodTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It is refused until its events expire.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "It is refused until its events expire.",
+      withExceptions = AssertionError.class)
   void aSourceIsAdmittedAgainOnceItsFloodHasEnded() {
     flood(300);
     pass(5 * 60_000);
@@ -150,20 +152,36 @@ class FloodTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A successor admits the flood anew, and later fetches what its predecessor held.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A successor admits the flood anew, and later fetches what its predecessor held.",
+      withExceptions = AssertionError.class)
   void memoryStaysBoundedAcrossATakeover() {
     flood(300);
     int before = strangers;
     long thenMs = world.sites.get("quiet").get(0).nowMs() - 150_000;
     pass(25 * 60_000);
-    world.coordinators.stream().filter(machine -> machine.coordinator().isActive()).toList().forEach(Machine::kill);
+    world.coordinators.stream()
+        .filter(machine -> machine.coordinator().isActive())
+        .toList()
+        .forEach(Machine::kill);
     for (int second = 0; second < 300; second++) {
-      strangers += save("flooded", "flood", IntStream.range(strangers, strangers + FLOOD_PER_SECOND)) ? FLOOD_PER_SECOND : 0;
+      strangers +=
+          save("flooded", "flood", IntStream.range(strangers, strangers + FLOOD_PER_SECOND))
+              ? FLOOD_PER_SECOND
+              : 0;
       pass(1_000);
     }
     // Late calls of the first strangers make the successor fetch their events.
     SiteMachine quiet = world.sites.get("quiet").get(0);
-    List<Event> late = IntStream.range(0, before).mapToObj(caller -> new Event(thenMs, "quiet", List.<Value>of(new Value.Text("+" + caller), new Value.Chance(0.4)))).toList();
+    List<Event> late =
+        IntStream.range(0, before)
+            .mapToObj(
+                caller ->
+                    new Event(
+                        thenMs,
+                        "quiet",
+                        List.<Value>of(new Value.Text("+" + caller), new Value.Chance(0.4))))
+            .toList();
     quiet.save(BatchCodec.encode(new Batch(world.script.streams().get(0), null, 0, late)));
     pass(60_000);
 

@@ -1,18 +1,18 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.rules.Script;
-import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.lab.traffic.Scenario;
-import dev.insitu.lab.simulator.PlannedFault.Action;
-import dev.insitu.lab.history.Violation;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.math.BigInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.lab.history.Violation;
+import dev.insitu.lab.simulator.PlannedFault.Action;
+import dev.insitu.lab.traffic.Scenario;
+import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -26,13 +26,17 @@ class LateAlertsTest {
   private final Stage stage = new Stage(Stage.RULES);
 
   @Test
-  @ExpectedToFail(value = "The rule lags at all sites until the returning one has prepared it.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The rule lags at all sites until the returning one has prepared it.",
+      withExceptions = AssertionError.class)
   void aSiteThatMissedANewRuleDelaysNoneOfItsMatchesElsewhere() {
     stage.save("s0", phones(20_000), 0, nowMs());
     stage.pass(60_000);
     stage.cut("s0");
     stage.pass(5_000);
-    Command put = new Command.PutRule(BUSY.replace("busy", "added").replace("WHERE premium", "WHERE NOT premium"), nowMs());
+    Command put =
+        new Command.PutRule(
+            BUSY.replace("busy", "added").replace("WHERE premium", "WHERE NOT premium"), nowMs());
     stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
     stage.pass(10_000);
     stage.world.sites.get("s0").forEach(member -> member.site().admission().setMostRulePace(200));
@@ -45,8 +49,11 @@ class LateAlertsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A returning site's replay is paced as bulk work.", withExceptions = AssertionError.class)
-  void matchesThatWaitedForASiteComeWithinFiveSecondsOfItsReturnAfterATakeover() throws IOException {
+  @ExpectedToFail(
+      value = "A returning site's replay is paced as bulk work.",
+      withExceptions = AssertionError.class)
+  void matchesThatWaitedForASiteComeWithinFiveSecondsOfItsReturnAfterATakeover()
+      throws IOException {
     assertOnTime(
         90_000,
         new PlannedFault(Action.CUT, "s3", 15_000, 55_000),
@@ -54,41 +61,46 @@ class LateAlertsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The replay is paced as bulk work, and that pace stays at its floor.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The replay is paced as bulk work, and that pace stays at its floor.",
+      withExceptions = AssertionError.class)
   void theMatchesOfALongOutageOfAllCoordinatorsComeSoonAfterIt() throws IOException {
     assertOnTime(120_000, new PlannedFault(Action.KILL, "all-coordinators", 15_000, 55_000));
   }
 
   @Test
-  @ExpectedToFail(value = "The delays of faults that overlap add up.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The delays of faults that overlap add up.",
+      withExceptions = AssertionError.class)
   void noAlertIsLateWhenFaultsStrikeTogether() {
     assertOnTime(new Ordeal(1_051_300_767, false, null).run().verdict().violations());
   }
 
   @Test
-  @ExpectedToFail(value = "One key's windows are worked off in turn.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "One key's windows are worked off in turn.",
+      withExceptions = AssertionError.class)
   void aBusyKeysHeldWindowsComeWithinFiveSecondsOfTheReturn() {
-    Stage busy = new Stage(Stage.RULES.replace("10 MINUTES", "1 SECONDS"));
-    busy.cut("s0");
-    long thenMs = busy.active().nowMs();
-    for (int call = 0; call < 10_001; call++) {
-      busy.call("s0", 1, 1, thenMs - 100L * call);
-    }
-    busy.pass(20_000);
-    busy.heal("s0");
-    busy.pass(5_000);
-
-    assertThat(busy.alerts().size()).isEqualTo(10_000);
+    assertOnTime(new Ordeal(1_008_000_500, true, null).run().verdict().violations());
   }
 
   /** A storm on slow coordinators. */
   private static void assertOnTime(long spanMs, PlannedFault... faults) throws IOException {
-    TrafficSpec traffic = TrafficSpec.of(Scenario.MIXED, 1, 4, 16_000, spanMs).withOnset(0, 1).withFraudsPerMinute(120, 1_000);
+    TrafficSpec traffic =
+        TrafficSpec.of(Scenario.MIXED, 1, 4, 16_000, spanMs)
+            .withOnset(0, 1)
+            .withFraudsPerMinute(120, 1_000);
     RecoveryRun.Settings settings =
         new RecoveryRun.Settings(
             Script.parse(Files.readString(Path.of("../examples/rules.sql"))),
-            List.of(traffic), 50, 6, new Hardware(1, 10, List.of(60, 90, 120), 4, 100, false),
-            Long.MAX_VALUE, List.of(faults), List.of(), true);
+            List.of(traffic),
+            50,
+            6,
+            new Hardware(1, 10, List.of(60, 90, 120), 4, 100, false),
+            Long.MAX_VALUE,
+            List.of(faults),
+            List.of(),
+            true);
     assertOnTime(new RecoveryRun(settings).run(1, step -> {}).violations());
   }
 
@@ -101,10 +113,13 @@ class LateAlertsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Its reports and its answers to probes wait behind its bulk.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Its reports and its answers to probes wait behind its bulk.",
+      withExceptions = AssertionError.class)
   void aSiteWhoseLineIsBusyIsNotNamedAsUnheard() {
     Random random = new Random(1);
-    List<String> keys = IntStream.range(0, 20_000).mapToObj(i -> new BigInteger(512, random).toString(36)).toList();
+    List<String> keys =
+        IntStream.range(0, 20_000).mapToObj(i -> new BigInteger(512, random).toString(36)).toList();
     stage.save("s0", keys, 0.9, nowMs());
     for (int turn = 0; turn < 200; turn++) {
       stage.pass(100);

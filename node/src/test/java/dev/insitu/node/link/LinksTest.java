@@ -1,8 +1,5 @@
 package dev.insitu.node.link;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.TimeUnit;
-import java.nio.file.Files;
 import static dev.insitu.node.link.TestLinks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,12 +26,14 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LinksTest {
   @TempDir Path folder;
@@ -78,7 +78,10 @@ class LinksTest {
   void theCertificateOfAReplacedMachineIsRefused(@TempDir Path lost) throws Exception {
     TlsFiles first = nodes.certificateOf("s0a");
     TlsFiles old =
-        new TlsFiles(Files.copy(first.certificate(), lost.resolve("s0a.pem")), Files.copy(first.key(), lost.resolve("s0a.key")), first.authority());
+        new TlsFiles(
+            Files.copy(first.certificate(), lost.resolve("s0a.pem")),
+            Files.copy(first.key(), lost.resolve("s0a.key")),
+            first.authority());
     End replacement = nodes.open("s0a");
     End coordinator = coordinatorOf(replacement);
     replacement.links().close();

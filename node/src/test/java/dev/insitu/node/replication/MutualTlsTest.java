@@ -1,7 +1,5 @@
 package dev.insitu.node.replication;
 
-import java.util.ArrayList;
-import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
@@ -23,7 +21,9 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -27,6 +27,9 @@ public final class PatternEvidence {
   /** Up to so many events are eliminated one by one, and more in blocks. */
   private static final int MOST_ONE_BY_ONE = 12;
 
+  /** After this much work, the search for the likeliest match settles for any. */
+  private static final long QUICK_SEARCH_UNITS = 5 * WorkBudget.UNITS_PER_MILLISECOND;
+
   private final Evaluator evaluator;
 
   /** One for each step. Steps with the same predicate share theirs. */
@@ -120,6 +123,35 @@ public final class PatternEvidence {
     }
     order.addAll(all);
     return order.stream().map(items::get).toList();
+  }
+
+  /**
+   * The same, but if the first so many items hold no match when the quick search is over, it goes
+   * on for as long as it takes.
+   *
+   * @throws WorkBudget.Exceeded if that takes more than {@code work} allows
+   */
+  public <T> List<T> matchAmongFirst(
+      int count, List<T> items, Function<T, Event> eventOf, WorkBudget work) {
+    WorkBudget quick = WorkBudget.of(QUICK_SEARCH_UNITS);
+    List<T> ranked = matchFirst(items, eventOf, quick);
+    work.charge(quick.spent());
+    if (ranked.size() <= count) {
+      return ranked;
+    }
+    List<Event> first =
+        ranked.stream()
+            .limit(count)
+            .map(eventOf)
+            .sorted(Comparator.comparingLong(Event::time))
+            .toList();
+    if (evaluator.probability(first, work) > 0) {
+      return ranked;
+    }
+    List<Integer> all = IntStream.range(0, items.size()).boxed().toList();
+    return eliminate(all, items.stream().map(eventOf).toList(), work).stream()
+        .map(items::get)
+        .toList();
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.insitu.node.replication.peers;
 
-import java.util.LinkedHashSet;
 import dev.insitu.node.Timers;
 import dev.insitu.node.config.Address;
 import dev.insitu.node.link.Datagrams;
@@ -15,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -49,7 +49,9 @@ public final class Peers implements AutoCloseable {
   /** A connection that stays mute this long is replaced, as TCP may take minutes to recover. */
   private static final long MUTE_LIMIT_MS = 4000;
 
-  /** Beyond so many connections whose callers have yet to show who they are, the oldest is closed. */
+  /**
+   * Beyond so many connections whose callers have yet to show who they are, the oldest is closed.
+   */
   private static final int MOST_STRANGERS = 256;
 
   private record Dialled(Address address, PeerConnection connection) {}
