@@ -59,6 +59,7 @@ public final class AlertLogStateMachine {
   private final UnrevisedAlerts unrevised;
   private final RecentEvidence evidence;
   private final TimeLeaps leaps;
+  private final KnownEvents knownEvents;
 
   private final List<CommandMap<?>> maps = new ArrayList<>();
   private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
@@ -76,7 +77,6 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.ListSites> listed = map("site list", Command.ListSites.class);
   private final CommandMap<Command.RuleProgress> ruleProgress =
       map("rule progress", Command.RuleProgress.class);
-  private final KnownEvents knownEvents = new KnownEvents(map("known", Command.Known.class));
 
   private Rulebook rulebook;
   private volatile RuleSet ruleSet;
@@ -95,6 +95,7 @@ public final class AlertLogStateMachine {
     this.unrevised = new UnrevisedAlerts(store);
     this.evidence = new RecentEvidence(records);
     this.leaps = new TimeLeaps(store);
+    this.knownEvents = new KnownEvents(store);
     load();
   }
 
@@ -309,6 +310,7 @@ public final class AlertLogStateMachine {
     unrevised.load();
     evidence.load();
     leaps.load();
+    knownEvents.load();
     rulebook = new Rulebook(store);
     votes.values().forEach(rulebook::found);
     ruleSet = rulebook.ruleSet();

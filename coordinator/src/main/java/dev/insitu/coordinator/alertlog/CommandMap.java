@@ -55,11 +55,6 @@ final class CommandMap<C extends Command> {
     return Collections.unmodifiableCollection(commands.values());
   }
 
-  Collection<C> startingWith(String idPrefix) {
-    return Collections.unmodifiableCollection(
-        commands.subMap(idPrefix, idPrefix + Character.MAX_VALUE).values());
-  }
-
   void put(Batch batch, String id, C command) {
     commands.put(id, command);
     batch.put(STATE, row(id), CommandCodec.encode(List.of(command)));

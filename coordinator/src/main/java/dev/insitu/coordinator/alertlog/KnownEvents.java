@@ -1,48 +1,160 @@
 package dev.insitu.coordinator.alertlog;
 
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.STATE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.wire.CommandCodec;
-import java.util.Base64;
+import dev.insitu.rules.KeyedHash;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 
-/** The events of unreachable sites that keep windows pending. Any thread may read them. */
+/**
+ * The events of unreachable sites that keep windows pending. They may be as many as all owners hold
+ * together, so they stay in the store, by site, shard, lane and key. Any thread may read them.
+ */
 public final class KnownEvents {
-  private final CommandMap<Command.Known> events;
+  /** A row with this and its name marks each site that has events. */
+  private static final String SITE_PREFIX = "known site/";
 
-  KnownEvents(CommandMap<Command.Known> events) {
-    this.events = events;
+  /** Reads one shard's events, a few at a time. */
+  public final class Cursor {
+    private final Queue<byte[]> prefixes = new ArrayDeque<>();
+    private byte[] from = {};
+
+    public boolean isDone() {
+      return prefixes.isEmpty();
+    }
+
+    /** At most so many further events. It must not be done. */
+    public List<Command.Known> next(int most) {
+      List<Command.Known> page = new ArrayList<>();
+      byte[] prefix = prefixes.element();
+      store.scan(
+          STATE,
+          from.length == 0 ? prefix : from,
+          endOf(prefix),
+          (row, value) -> {
+            from = Arrays.copyOf(row, row.length + 1);
+            return page.add(decode(value)) && page.size() < most;
+          });
+      if (page.size() < most) {
+        prefixes.remove();
+        from = new byte[0];
+      }
+      return page;
+    }
+  }
+
+  private final KeyValueStore store;
+  private volatile Set<String> sites = new ConcurrentSkipListSet<>();
+
+  KnownEvents(KeyValueStore store) {
+    this.store = store;
+  }
+
+  void load() {
+    Set<String> loaded = new ConcurrentSkipListSet<>();
+    byte[] prefix = Rows.of(SITE_PREFIX);
+    store.scan(
+        STATE,
+        prefix,
+        endOf(prefix),
+        (row, value) -> loaded.add(new String(value, UTF_8)));
+    sites = loaded;
   }
 
   public boolean has(Command.Known known) {
-    return events.get(id(known)) != null;
+    return sites.contains(known.event().site())
+        && store.get(STATE, rowOf(known, encode(known))) != null;
   }
 
   public Collection<Command.Known> of(int lane, String key) {
-    return events.startingWith(prefix(lane, key));
+    List<Command.Known> found = new ArrayList<>(0);
+    sites.forEach(site -> read(prefixOf(site, lane, key), found));
+    return found;
   }
 
+  public Cursor ofShard(int shard, Set<String> wantedSites) {
+    Cursor cursor = new Cursor();
+    sites.stream()
+        .filter(wantedSites::contains)
+        .forEach(site -> cursor.prefixes.add(Rows.of(prefixOf(site, shard))));
+    return cursor;
+  }
+
+  /** They may not fit the heap, so this is only for checks. */
   public Collection<Command.Known> all() {
-    return events.values();
+    List<Command.Known> found = new ArrayList<>();
+    sites.forEach(site -> read(Rows.of(prefixOf(site)), found));
+    return found;
   }
 
   void add(Batch batch, Command.Known known) {
-    events.put(batch, id(known), known);
+    String site = known.event().site();
+    if (sites.add(site)) {
+      batch.put(STATE, Rows.of(SITE_PREFIX + site), Rows.of(site));
+    }
+    byte[] encoded = encode(known);
+    batch.put(STATE, rowOf(known, encoded), encoded);
   }
 
   /** Forgets the events of all other sites, which can report for themselves again. */
-  void retainSites(Batch batch, Set<String> sites) {
-    events.removeIf(batch, known -> !sites.contains(known.event().site()));
+  void retainSites(Batch batch, Set<String> kept) {
+    for (String site : sites) {
+      if (!kept.contains(site)) {
+        byte[] prefix = Rows.of(prefixOf(site));
+        batch.deleteRange(STATE, prefix, endOf(prefix));
+        batch.delete(STATE, Rows.of(SITE_PREFIX + site));
+        sites.remove(site);
+      }
+    }
   }
 
-  private static String id(Command.Known known) {
-    return prefix(known.lane(), known.key())
-        + Base64.getEncoder().encodeToString(CommandCodec.encode(List.of(known)));
+  private void read(byte[] prefix, List<Command.Known> found) {
+    store.scan(STATE, prefix, endOf(prefix), (row, value) -> found.add(decode(value)));
   }
 
-  private static String prefix(int lane, String key) {
-    return lane + "/" + key.length() + "/" + key;
+  private static byte[] rowOf(Command.Known known, byte[] encoded) {
+    return Rows.of(
+        prefixOf(known.event().site(), known.lane(), known.key()),
+        known.event().time(),
+        KeyedHash.shared(new String(encoded, ISO_8859_1)));
+  }
+
+  private static String prefixOf(String site) {
+    return "known/" + site.length() + "/" + site + "/";
+  }
+
+  private static String prefixOf(String site, int shard) {
+    return prefixOf(site) + shard + "/";
+  }
+
+  private static byte[] prefixOf(String site, int lane, String key) {
+    return Rows.of(prefixOf(site, Shards.of(key)) + lane + "/" + key.length() + "/" + key + "/");
+  }
+
+  /** Sorts just after all rows with this prefix, which ends in a slash. */
+  private static byte[] endOf(byte[] prefix) {
+    byte[] end = prefix.clone();
+    end[end.length - 1]++;
+    return end;
+  }
+
+  private static byte[] encode(Command.Known known) {
+    return CommandCodec.encode(List.of(known));
+  }
+
+  private static Command.Known decode(byte[] value) {
+    return (Command.Known) CommandCodec.decode(value).get(0);
   }
 }

@@ -3,8 +3,6 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.alertlog.KnownEvents;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Shards;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,8 +12,7 @@ import java.util.Set;
  * while the shard is otherwise idle, and are looked up as bulk work.
  */
 final class KnownEventScan {
-  /** Most of them belong to other shards, and are only passed over. */
-  private static final int EVENTS_PER_TURN = 1024;
+  private static final int EVENTS_PER_TURN = 16;
 
   /** Each beat looks at all open keys, so the scan stays only so far ahead of the lookups. */
   private static final int MOST_LOOKUPS = 128;
@@ -26,7 +23,7 @@ final class KnownEventScan {
   private final KeyCoverage coverage;
 
   private Set<String> sites = Set.of();
-  private Iterator<Command.Known> left = Collections.emptyIterator();
+  private KnownEvents.Cursor left;
 
   KnownEventScan(
       int shard, Map<Integer, LaneState> lanes, KnownEvents events, KeyCoverage coverage) {
@@ -34,15 +31,16 @@ final class KnownEventScan {
     this.lanes = lanes;
     this.events = events;
     this.coverage = coverage;
+    this.left = events.ofShard(shard, sites);
   }
 
   void restart(Set<String> unheard) {
     sites = unheard;
-    left = events.all().iterator();
+    left = events.ofShard(shard, unheard);
   }
 
   boolean isDone() {
-    return !left.hasNext();
+    return left.isDone();
   }
 
   /** Returns whether it did anything. */
@@ -50,9 +48,7 @@ final class KnownEventScan {
     if (isDone() || coverage.lookupsUnderWay() >= MOST_LOOKUPS) {
       return false;
     }
-    for (int count = 0; count < EVENTS_PER_TURN && left.hasNext(); count++) {
-      reopen(left.next());
-    }
+    left.next(EVENTS_PER_TURN).forEach(this::reopen);
     return true;
   }
 

@@ -46,6 +46,9 @@ final class RecoveredEvents {
     }
   }
 
+  /** Its units are those of {@link PushedEvent#units}. */
+  private record Unlogged(AlertProposer.Ticket ticket, int units) {}
+
   /** The evidence at unheard sites in a key's alerts before an offset of the log. */
   private static final class Shown {
     final Set<Event> events = new LinkedHashSet<>();
@@ -54,8 +57,9 @@ final class RecoveredEvents {
 
   private final ShardEnvironment environment;
   private final AlertLogStateMachine alertLog;
-  private final Map<Command.Known, AlertProposer.Ticket> unlogged = new LinkedHashMap<>();
+  private final Map<Command.Known, Unlogged> unlogged = new LinkedHashMap<>();
   private final Map<Subject, Shown> shown = new HashMap<>();
+  private long unloggedUnits;
 
   RecoveredEvents(ShardEnvironment environment) {
     this.environment = environment;
@@ -117,8 +121,9 @@ final class RecoveredEvents {
       if (++count <= MOST_RECORDED || !grainMs.equals(lastGrainMs.put(pushed.site(), grainMs))) {
         Command.Known known =
             new Command.Known(context.lane().id(), state.key, pushed.event(), pushed.columns());
-        if (!alertLog.knownEvents().has(known)) {
-          unlogged.computeIfAbsent(known, environment.proposer()::propose);
+        if (!unlogged.containsKey(known) && !alertLog.knownEvents().has(known)) {
+          unlogged.put(known, new Unlogged(environment.proposer().propose(known), pushed.units()));
+          unloggedUnits += pushed.units();
         }
       }
     }
@@ -128,6 +133,11 @@ final class RecoveredEvents {
     return unlogged.size();
   }
 
+  /** As how many ordinary events those count in memory. */
+  long unloggedUnits() {
+    return unloggedUnits;
+  }
+
   /** Proposes again what did not reach the log, as long as its site is unheard. */
   void retry(Set<String> unheard) {
     unlogged
@@ -135,7 +145,11 @@ final class RecoveredEvents {
         .removeIf(
             known -> !unheard.contains(known.event().site()) || alertLog.knownEvents().has(known));
     unlogged.replaceAll(
-        (known, ticket) -> ticket.isDone() ? environment.proposer().propose(known) : ticket);
+        (known, last) ->
+            last.ticket().isDone()
+                ? new Unlogged(environment.proposer().propose(known), last.units())
+                : last);
+    unloggedUnits = unlogged.values().stream().mapToLong(Unlogged::units).sum();
   }
 
   private @Nullable SiteId unheardSiteOf(Event event, EvaluationContext context) {

@@ -30,8 +30,11 @@ final class ShardProcessor {
 
   private static final int SCANNED_PER_TURN = 256;
 
-  /** A lost site's events are written to the log while fewer than so many are on their way. */
-  private static final int MOST_UNLOGGED = 64;
+  /**
+   * A lost site's events are written to the log while fewer than so many are on their way. A large
+   * one counts as several.
+   */
+  private static final int MOST_UNLOGGED = 256;
 
   /** Every key sheds what has expired once in so many ticks. */
   private static final int EXPIRY_ROUNDS = 600;
@@ -324,14 +327,13 @@ final class ShardProcessor {
   /** Goes on with the scans, and returns whether one could go further at once. */
   private boolean scan() {
     boolean rescanned = !coverage.isLoading() && rescans.advance(nowMs);
-    if (lostSiteScan == null || recovered.unlogged() >= MOST_UNLOGGED) {
-      return rescanned;
-    }
-    if (lostSiteScan.advance(
-        lanes,
-        SCANNED_PER_TURN,
-        (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
-      lostSiteScan = null;
+    for (int keys = 0; keys < SCANNED_PER_TURN && lostSiteScan != null; keys++) {
+      if (recovered.unloggedUnits() >= MOST_UNLOGGED) {
+        return rescanned;
+      } else if (lostSiteScan.advance(
+          lanes, 1, (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
+        lostSiteScan = null;
+      }
     }
     return rescanned || lostSiteScan != null;
   }

@@ -91,7 +91,7 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
   }
 
   /** As how many ordinary events it counts in memory. */
-  int units() {
+  public int units() {
     int bytes = 0;
     for (Value value : event().values()) {
       bytes += extraBytes(value);
