@@ -24,10 +24,16 @@ charged to the outbox, so the link counted as congested for good.
 - An event whose texts and outcomes take over 256 KiB is refused with 400.
 - `Connection.write` frees a message's bytes whatever becomes of it.
 
+Taking back bears on all of a key's windows. At first, after one more late event, a scan then named an instant just after the beginning of time.
+Coordinators refuse that as [unsound](unsound-reports.md), so a new owner asked for the same page for ever, and never raised the alerts that its replay
+should have found. A site now names the beginning itself.
+
 ## Test
 
 `BoundedMessagesTest` puts every message through the link's encoder, and checks that each event comes back once. `CrowdedInstantTest` counts such a millisecond exactly through a takeover, in the simulator. They, `EventSizeTest` and
 the new case of `LinksTest` fail without the fix. `ScanCursorTest` loses a part of a slot. `SiteGatewayTest` sends 70,000 requests, and fails if they are not split.
+
+`TakenBackPushesTest` counts exactly under three rules, amid takeovers, cuts and restarts of the site. It missed an alert because of that refused page, for which `KeyHistoryTest` has a case too.
 
 ## Cost
 

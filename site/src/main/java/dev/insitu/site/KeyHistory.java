@@ -87,7 +87,11 @@ final class KeyHistory {
    */
   long changedFromMs(long sinceMs) {
     long fromMs = sinceMs - (mentionedLateMs >= sinceMs ? latenessMs : PROMPT_MS);
-    return mentionedMs < sinceMs ? Time.MAX_TIME : Time.floor(Math.max(Time.MIN_TIME, fromMs));
+    // A mention of all windows must give the very beginning, as coordinators refuse any instant
+    // near it.
+    return mentionedMs < sinceMs
+        ? Time.MAX_TIME
+        : fromMs < Time.MIN_TIME / 2 ? Time.MIN_TIME : Time.floor(fromMs);
   }
 
   @Nullable Sent sent(long seq) {

@@ -65,11 +65,7 @@ public final class KnownEvents {
   void load() {
     Set<String> loaded = new ConcurrentSkipListSet<>();
     byte[] prefix = Rows.of(SITE_PREFIX);
-    store.scan(
-        STATE,
-        prefix,
-        endOf(prefix),
-        (row, value) -> loaded.add(new String(value, UTF_8)));
+    store.scan(STATE, prefix, endOf(prefix), (row, value) -> loaded.add(new String(value, UTF_8)));
     sites = loaded;
   }
 
