@@ -10,11 +10,13 @@ After such a rollback every file, time and device is as it was at some earlier s
 
 ## Fix
 
-The coordinators are the witnesses. A gateway's `SiteWitness` keeps the last beat that each site has reported on, and names it in every subscription. For its successors that beat goes into the alert log with
-each checkpoint, and when a site is given up. Each alert also shows it for the sites in its evidence.
+The coordinators are the witnesses. A gateway's `SiteWitness` keeps the last beat that each site has reported on, and names it in every subscription. For its successors that beat goes into the alert log
+once in every beat. At first it went there only with each checkpoint, so a gateway that stopped along with the site forgot up to 10 s. Each alert also shows it for the sites in its evidence.
 
 A new leader whose log ended more than 1.5 s ago, or has closed no beat since its own start, sends no report until a gateway has subscribed (`RollbackCheck`). It has sent nothing new by then, so a beat beyond the old end of its log proves a loss.
 The site then saves nothing, and says why, until the operator accepts the loss. That leaves the usual `gap` and skips all numbers. The open question is in the site's log, so it outlives elections, restarts and a cut of any length.
+
+This holds for a log without streams too. Those were exempt at first, so a rollback to a snapshot of a freshly installed site went unnoticed.
 
 The site judges, and only after an outage. So a member that sends false reports can't stop a site whose leader is at work.
 
@@ -23,14 +25,15 @@ Members that have just started hold batches for up to 2 s, until the answer has 
 ## What can't be told apart
 
 - **Nobody has heard of the lost part.** If the site was cut off from the snapshot until the rollback, every disk and every coordinator is as it would be had the site stopped at the snapshot. The same holds for the last beat before any stop.
-- **The only witness is gone.** If the gateway stops within a second of the site, it forgets up to 10 s of beats. A rollback that is no longer, and that passes no alert, goes unnoticed. Only logging every beat would close that. A test in `LostSiteLogTest` shows this, and is expected to fail.
+- **The rollback is only of the last moment.** A batch is acknowledged before its beat is closed, and the alert log has that beat up to a beat later. So a rollback of half a second can go unnoticed, or of about a second if the gateway stops too. Only waiting for the coordinators before each acknowledgement would close that, and a site must save without them. A test in `LostSiteLogTest` shows this, and is expected to fail.
 - **The site can't ask.** It must save while it is cut off, and number its events without gaps after a mere restart. So if no coordinator answers within 2 s, it uses the numbers again. The loss is found when the link returns, and the `gap` covers those events too. `/ready` then does not advise to put the earlier disks back, since those lack the new batches.
 
 ## Test
 
-`LostSiteLogTest.aSiteThatIsRolledBackStaysOutUntilTheLossIsAccepted`, with each kind of witness, and `aSiteThatRestartsCutOffSavesAndIsCheckedWhenItReturns`.
+`LostSiteLogTest.aSiteThatIsRolledBackStaysOutUntilTheLossIsAccepted`, with each kind of witness, `aShortRollbackIsNoticedEvenIfTheGatewayStopsAlongWithTheSite`,
+`aRollbackToBeforeTheFirstStreamIsNoticed`, `killsAndCutsAtAnyInstantAreNotTakenForARollback` and `aSiteThatRestartsCutOffSavesAndIsCheckedWhenItReturns`.
 
 ## Cost
 
-A site that restarts while no coordinator can be reached saves 2 s later, and any restarted member waits for the next beat. Each checkpoint grows by a few bytes for each site, and a subscription by one number. A member that sends false reports
+A site that restarts while no coordinator can be reached saves 2 s later, and any restarted member waits for the next beat. Each gateway adds an entry to the alert log in every beat, with a few bytes for each site. A subscription grows by one number. A member that sends false reports
 while its site has no leader for over 1.5 s, or restarts, can make it wait for `force-vote`.

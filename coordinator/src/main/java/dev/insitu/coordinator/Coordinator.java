@@ -315,7 +315,7 @@ public final class Coordinator {
     followView(nowMs);
     gateway.poll(nowMs);
     receiver.leaveOutStalledSites(view.assignment());
-    gateway.witness().follow(gateway.unreachable(), proposer);
+    gateway.witness().poll(proposer);
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
     recovery.passOnProgress();
@@ -461,8 +461,8 @@ public final class Coordinator {
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
       recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
-    } else if (checkpointer.take((ShardOutput.Checkpointed) output)) {
-      gateway.witness().log(proposer);
+    } else {
+      checkpointer.take((ShardOutput.Checkpointed) output);
     }
   }
 }

@@ -85,14 +85,13 @@ final class RollbackCheck {
   }
 
   /**
-   * After a reboot, the end of the log may look recent until the time is known. A log without
-   * streams has never been heard, and holds no event.
+   * After a reboot, the end of the log may look recent until the time is known. A new log has
+   * closed no beat either, but it has no streams yet.
    */
   private boolean mayBeRolledBack(SiteState state, long nowMs) {
     Topology topology = state.topology();
     long silentMs = topology.timeOf(topology.beatOf(nowMs) - 1) - state.closedMs();
-    return state.catalogVersion() > 0
-        && (silentMs > Math.max(OUTAGE_MS, topology.beatMs())
-            || replayedBeat.equals(OptionalLong.of(state.closedBeat())));
+    return silentMs > Math.max(OUTAGE_MS, topology.beatMs())
+        || (state.catalogVersion() > 0 && replayedBeat.equals(OptionalLong.of(state.closedBeat())));
   }
 }

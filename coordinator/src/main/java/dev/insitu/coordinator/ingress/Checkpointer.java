@@ -68,14 +68,12 @@ public final class Checkpointer {
     Shards.forEach(awaited, shard -> dispatcher.shard(shard).checkpoint(number, received));
   }
 
-  /** Returns whether this was the last part, so that the checkpoint is proposed. */
-  public boolean take(ShardOutput.Checkpointed answer) {
+  public void take(ShardOutput.Checkpointed answer) {
     if (answer.number() == number) {
       gathered = gathered == null ? answer.part() : gathered.and(answer.part());
       awaited &= ~answer.part().shards();
       ticket = awaited == Shards.NONE ? proposer.propose(gathered) : ticket;
     }
-    return answer.number() == number && awaited == Shards.NONE;
   }
 
   /** Drops the checkpoint that is being gathered, as shards have moved or a replay has begun. */

@@ -5,21 +5,21 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the last beat that each of a gateway's sites has reported on. A site can't see that its
  * disks were rolled back, but it can see that its log ends before that beat.
  *
- * <p>For the gateway's successors the beats go into the alert log, along with each checkpoint and
- * as soon as a site is given up.
+ * <p>For the gateway's successors the beats go into the alert log.
  */
 public final class SiteWitness {
   private final AlertLogStateMachine alertLog;
   private final Map<String, Long> beats = new TreeMap<>();
   private long nowBeat = Long.MAX_VALUE;
-  private Set<String> givenUp = Set.of();
+  private long loggedInBeat;
+  private AlertProposer.@Nullable Ticket ticket;
 
   SiteWitness(AlertLogStateMachine alertLog) {
     this.alertLog = alertLog;
@@ -40,21 +40,14 @@ public final class SiteWitness {
     nowBeat = beat;
   }
 
-  /** Logs the beats at once if a site has just been given up. */
-  public void follow(Set<String> unreachable, AlertProposer proposer) {
-    if (!unreachable.equals(givenUp)) {
-      if (!givenUp.containsAll(unreachable)) {
-        log(proposer);
-      }
-      givenUp = Set.copyOf(unreachable);
+  /** Logs what is new, once in each beat. */
+  public void poll(AlertProposer proposer) {
+    if (nowBeat == loggedInBeat || (ticket != null && !ticket.isDone())) {
+      return;
     }
-  }
-
-  public void log(AlertProposer proposer) {
+    loggedInBeat = nowBeat;
     Map<String, Long> news = new TreeMap<>(beats);
     news.entrySet().removeIf(beat -> beat.getValue() <= alertLog.heardBeat(beat.getKey()));
-    if (!news.isEmpty()) {
-      proposer.propose(new Command.Heard(news));
-    }
+    ticket = news.isEmpty() ? null : proposer.propose(new Command.Heard(news));
   }
 }

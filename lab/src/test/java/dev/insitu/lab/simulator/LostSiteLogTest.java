@@ -10,6 +10,7 @@ import dev.insitu.site.BatchCodec;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.SavedEvent;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -151,9 +152,7 @@ class LostSiteLogTest {
     assertThat(stage.alerts()).hasSize(rolledBack ? 0 : 1);
   }
 
-  /** A known issue: see journal/site-rolled-back.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aShortRollbackIsNoticedEvenIfTheGatewayStopsAlongWithTheSite() {
     int entries = stage.world.alertLog.length();
     while (stage.world.alertLog.length() == entries) {
@@ -165,6 +164,61 @@ class LostSiteLogTest {
     restart(member().log::restore, copy, 1_000);
 
     assertThat(member().site().entryToAcceptLoss()).isPresent();
+  }
+
+  @Test
+  void aRollbackToBeforeTheFirstStreamIsNoticed() {
+    long lostMs = member().nowMs();
+    long lost = save("s2", "+lost", 0.9);
+    restart(member().log::restore, 1, 1_000);
+    assertThat(member().site().entryToAcceptLoss()).isPresent();
+
+    member().log.append(member(), member().site().entryToAcceptLoss().orElseThrow());
+    stage.pass(5_000);
+    assertOneGapAround(lostMs);
+    assertThat(save("s2", "+new", 0.9)).isGreaterThan(lost);
+  }
+
+  /** A known issue: see journal/site-rolled-back.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRollbackOfTheLastMomentBeforeAStopIsNoticed() {
+    stage.pass(200);
+    int copy = member().log.length();
+    stage.call("s2", 1, 0.1);
+    stage.pass(50);
+    restart(member().log::restore, copy, 1_000);
+
+    assertThat(member().site().entryToAcceptLoss()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void killsAndCutsAtAnyInstantAreNotTakenForARollback(int seed) {
+    Random random = new Random(seed);
+    stage = new Stage(Stage.RULES, 1 + seed % 2);
+    for (int fault = 0; fault < 10; fault++) {
+      stage.save("s2", List.of("+" + fault), 0.9, member().nowMs());
+      stage.save("s0", List.of("+" + fault), 0.9, member().nowMs());
+      stage.pass(random.nextInt(1_500));
+      boolean cut = random.nextInt(3) == 0;
+      if (cut) {
+        stage.cut("s2");
+      }
+      stage.world.sites.get("s2").forEach(Machine::kill);
+      stage.pass(random.nextInt(2_000));
+      stage.save("s1", List.of("+" + fault), 0.9, stage.world.sites.get("s1").get(0).nowMs());
+      if (random.nextInt(3) == 0) {
+        stage.restartCoordinators();
+      }
+      restart(length -> {}, 0, random.nextInt(6_000));
+      if (cut) {
+        stage.heal("s2");
+      }
+      stage.pass(random.nextInt(5_000));
+      assertThat(member().site().entryToAcceptLoss()).isEmpty();
+    }
+    assertThat(stage.gaps()).isEmpty();
   }
 
   private void assertOneGapAround(long timeMs) {
