@@ -21,18 +21,28 @@ Runs passed in which matches had no alert. Several checks had been widened after
 One check was wrong. `LagStatusCheck` wanted a key's window to end within a second of the question by the clock of the node that was asked. In seed 600046 that clock was 1.3 s off, and the owner's had just been set right,
 so the window ended at the true time. The check now takes either clock, with the same tolerance.
 
+An independent reader then narrowed four more things.
+
+- A flooding key that waits must be listed as `evaluating`, and not merely listed.
+- The fault of one member excused naming its site for as long as the fault lasted. Now it does so only in the first 5 s, and just after its end, when the others may be electing a leader.
+- With two sources, the test of refusals asked only for some refusal. Now the light source must never be refused, and every batch that is saved must be alerted within 2 s.
+- A seed with tiny limits could be late for any reason. Now it must be on time with the usual limits.
+
 ## Test
 
 `CheckerTest` shows that each excuse of the checker is gone.
 
 ## What is open
 
-No fix was tried for these. Each has a test that is expected to fail.
+Each of these has a test that is expected to fail. A fix was tried only for the restart of all coordinators.
 
 - **A key that is too large gets a `gap` and no verdict.** A coordinator holds a window's events in order to evaluate it, and one key may take a quarter of its budget. A fix must fold the
   slices into the evaluator as they come. `FloodingKeyTest.aKeyThatDoesNotFitStillGetsItsVerdict`, and seed 3 in `OrdealTest`.
 - **A lagging rule can take a coordinator past its memory budget.** A key that another rule brings stays open until the lagging rule's watermark has passed it, at about 1 KB each, and pausing that rule only makes it
   wait longer. With a budget of 60 KB, a coordinator held 247 KB after five minutes, and 26 KB without the lagging rule. `LaggingRuleTest.aCoordinatorStaysWithinItsMemoryWhileAnotherRuleGoesOnMatching`.
 - **After a restart of all coordinators, slow ones need over 5 s for the matches of the outage.** Alerts were up to 433 ms overdue at fbeb974, and over 3 s at 082dc9e, on coordinators that are simulated a hundred times slower than ours.
+  The step between the two is f075d86, but it adds no work. It shifts the timing, so that the first page of the replay is a third shorter, and one match's key is named in the second page. That key then waits
+  5 s in its shard's queue of lookups, which moves by one slot in a round trip while the coordinator is short of time. Looking up four slots at once, or holding the snapshots back, made live alerts late instead.
+  A fix must put the keys of the outage before those that were decided before it.
   `LoadedTakeoverTest.noAlertIsLateAfterAllCoordinatorsRestart`.
 - **A key with 45,000 events waits over 8 s for its verdict,** since a site sends 4,096 of them a second. It is listed as evaluating meanwhile, as promise 6 allows, but it once took less. `IsolationTest.aGiantKeyGetsItsVerdictWithinEightSeconds`.

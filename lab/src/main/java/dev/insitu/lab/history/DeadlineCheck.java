@@ -77,12 +77,24 @@ final class DeadlineCheck {
         .filter(it -> completedMs < owedBeforeMs(window, it.askedMs()))
         .filter(it -> excuse(window, it.askedMs(), it.answeredMs()).isEmpty())
         .filter(it -> it.answeredMs() + Fault.DEADLINE_MS <= seen.atMs())
-        .filter(
-            it ->
-                it.windows().stream()
-                    .noneMatch(one -> one.rule().equals(rule.name()) && one.key().equals(key)))
+        .filter(it -> !lists(it, key))
         .findFirst()
         .map(it -> new Violation(Kind.STATUS, it + " leaves out the overdue " + seen.alert().id()));
+  }
+
+  /** As evaluating, unless it waits for a site that may really be missing. */
+  private boolean lists(PendingAnswer answer, String key) {
+    return answer.windows().stream()
+        .filter(window -> window.rule().equals(rule.name()) && window.key().equals(key))
+        .anyMatch(
+            window ->
+                window.evaluating()
+                    || window.waitingFor().stream().anyMatch(site -> mayBeSilent(site, answer)));
+  }
+
+  private boolean mayBeSilent(String site, PendingAnswer answer) {
+    return evidence.faults.stream()
+        .anyMatch(fault -> fault.maySilence(site, answer.askedMs(), answer.answeredMs()));
   }
 
   private List<Violation> checkKey(String key) {

@@ -53,9 +53,14 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
 
   /** Whether a site's own reports may be missing in this span. A coordinator is never a reason. */
   boolean maySilence(String name, long firstMs, long lastMs) {
-    return (delaysItsSite() || kind == Kind.SITE_MACHINE)
-        && site.equals(name)
-        && showsBetween(firstMs, lastMs);
+    return site.equals(name)
+        && showsBetween(firstMs, lastMs)
+        && (delaysItsSite() || (kind == Kind.SITE_MACHINE && mayElect(firstMs, lastMs)));
+  }
+
+  /** The other members are without a leader only when one of them has just left or come back. */
+  private boolean mayElect(long firstMs, long lastMs) {
+    return firstMs <= fromMs + SHORT_CATCH_UP_MS || untilMs <= lastMs;
   }
 
   boolean delaysItsSite() {

@@ -133,6 +133,12 @@ public final class Ordeal {
     }
   }
 
+  /** The same seed without its tiny limits. */
+  Ordeal withUsualLimits() {
+    world.workLimits = WorkLimits.USUAL;
+    return this;
+  }
+
   public Result run() {
     world.reader =
         (coordinator, offset, record) -> {

@@ -94,6 +94,28 @@ class CheckerTest {
   }
 
   @Test
+  void wantsAFloodingKeyListedAsEvaluating() {
+    history.keysFloodAbove(1, HOUR_MS);
+    history.keysOverflowAbove(1);
+    publish(alert, 60_000);
+    PendingWindow listed = new PendingWindow("twice", "k", 10_000, 0, List.of("s2"));
+    history.pendingListed(List.of(listed), 20_000, 20_100);
+    assertThat(broken()).containsExactly(Kind.STATUS);
+  }
+
+  @Test
+  void takesAFailedMemberAsAReasonToNameItsSiteOnlyForAnElection() {
+    publish(alert, 10_700);
+    fault(Fault.Kind.SITE_MACHINE, "s2", 50_000, 90_000);
+    history.ruleStatus("twice", true, List.of("s2"), 51_000, 51_100);
+    history.ruleStatus("twice", true, List.of("s2"), 90_500, 90_600);
+    assertThat(broken()).isEmpty();
+
+    history.ruleStatus("twice", true, List.of("s2"), 70_000, 70_100);
+    assertThat(broken()).containsExactly(Kind.STATUS);
+  }
+
+  @Test
   void takesNoCoordinatorsFaultAsAReasonToNameASite() {
     publish(alert, 10_700);
     fault(Fault.Kind.COORDINATOR, "", 50_000, 60_000);

@@ -14,7 +14,9 @@ import dev.insitu.site.Batch;
 import dev.insitu.site.Site;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,6 +177,30 @@ class LaggingRuleTest {
     }
 
     assertThat(refused > 0).isEqualTo(hasOtherSource);
+  }
+
+  /** The old rule does not lag here, so whatever is not refused must be alerted on time. */
+  @Test
+  void ofTwoSourcesOnlyTheHeavyOneIsRefusedAndNoAlertIsLate() {
+    Stage founded = new Stage(Stage.RULES + SLIP);
+    Map<String, Long> savedMs = new HashMap<>();
+    for (int tick = 0; tick < 30; tick++) {
+      long nowMs = founded.active().nowMs();
+      List<String> light = newPhones(1);
+      assertThat(founded.offer("other", founded.batch("s0", light, 0, nowMs))).isTrue();
+      savedMs.put(light.get(0), nowMs);
+      List<String> heavy = newPhones(1_500);
+      if (founded.offer("gateway", founded.batch("s0", heavy, 0, nowMs))) {
+        heavy.forEach(phone -> savedMs.put(phone, nowMs));
+      }
+      founded.pass(200);
+    }
+    founded.pass(20_000);
+
+    assertThat(founded.alerts()).hasSameSizeAs(savedMs.keySet());
+    assertThat(founded.alerts())
+        .filteredOn(alert -> founded.servedMs(alert) - savedMs.get(alert.key()) > 2_000)
+        .isEmpty();
   }
 
   @Test

@@ -76,12 +76,19 @@ class OrdealTest {
     return LongStream.range(10, 16).map(seed -> Ordeal.FIRST_CRAMPED_SEED + seed);
   }
 
-  /** A site that needs a commit for each note of a burst can't be on time, but must be right. */
+  /**
+   * A site that needs a commit for each note of a burst can't be on time, but must be right. No
+   * real site has such limits, so a seed that is late must be on time without them.
+   */
   @ParameterizedTest
   @MethodSource("crampedSeeds")
   void everyAnswerIsRightWhileSitesWorkInTinyPieces(long seed) {
-    assertThat(new Ordeal(seed, false, null).run().verdict().violations())
-        .allMatch(it -> it.kind() == Violation.Kind.LATE);
+    List<Violation> violations = new Ordeal(seed, false, null).run().verdict().violations();
+    assertThat(violations).allMatch(it -> it.kind() == Violation.Kind.LATE);
+    if (!violations.isEmpty()) {
+      assertThat(new Ordeal(seed, false, null).withUsualLimits().run().verdict().violations())
+          .isEmpty();
+    }
   }
 
   /** Seeds that once gave a wrong answer. */
