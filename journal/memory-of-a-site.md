@@ -29,10 +29,11 @@ Limits counted events, and not bytes.
   Wide events are held without the columns that no rule reads, and a page of events, which the console's estimate also uses, ends after 1 MB.
   That estimate also stops after about 100 ms of the rules' tests.
 - A coordinator counted each event of a large key as 256 bytes. It now counts large events as several, both toward its budget and toward one key's share.
+  That includes the objects of each value, which for a short text take ten times what its characters do, and two bytes a character in a text that is not Latin.
 
 ## Test
 
-`SiteMemoryTest` has a case for each, and `SiteStatsReporterTest` and `KeyStateStoreTest` one each. All fail without the fix.
+`SiteMemoryTest` has a case for each, `SiteStatsReporterTest` one and `KeyStateStoreTest` two. All fail without the fix.
 
 ## Cost
 

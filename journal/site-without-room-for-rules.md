@@ -13,7 +13,7 @@ version after 55 s all the same, and then waited for the site to open it.
 The limit now holds back only a version that is preparing. After 5 s of that the site says so (`Message.NoRoom`), the version is `refused` with the reason, and the old one stays.
 
 A rule that is in force is always indexed and opened, so the site is always heard. That covers a new filter, lanes that are reopened after a loss, and a rule that went live while the site was away.
-Its backlog may use the memory that is kept for new events. Only when even the reserve is used up does it wait. It is then `lagging`, and leaves a `gap` for what expires.
+Its backlog may use the memory that is kept for new events. Only when even the reserve is used up does it wait. It is then `lagging`, its alerts wait at all sites, and it leaves a `gap` for what expires.
 
 ## Test
 `SiteWithoutRoomTest`. `FloodedSiteTest` used the old limit to keep a rule in force from catching up, and now fills the reserve for that.

@@ -94,16 +94,28 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
   public int units() {
     int bytes = 0;
     for (Value value : event().values()) {
-      bytes += extraBytes(value);
+      bytes += Integer.BYTES + heapBytes(value);
     }
-    return 1 + bytes / KeyStateStore.OBJECT_BYTES;
+    return Math.max(1, bytes / KeyStateStore.OBJECT_BYTES);
   }
 
-  /** A reference, a byte for each character, and the objects of each outcome. */
-  private static int extraBytes(Value value) {
+  /** A text is three objects, and a number or an outcome is one. */
+  private static int heapBytes(Value value) {
     if (value instanceof Value.Choice choice) {
-      return choice.outcomes().stream().mapToInt(outcome -> 48 + extraBytes(outcome.value())).sum();
+      return 48
+          + choice.outcomes().stream().mapToInt(outcome -> 28 + heapBytes(outcome.value())).sum();
+    } else if (value instanceof Value.Text text) {
+      return 60 + bytesPerChar(text.text()) * text.text().length();
     }
-    return Integer.BYTES + (value instanceof Value.Text text ? text.text().length() : 0);
+    return value instanceof Value.Absent ? 0 : 24;
+  }
+
+  private static int bytesPerChar(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) > 0xFF) {
+        return 2;
+      }
+    }
+    return 1;
   }
 }

@@ -13,6 +13,7 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -109,6 +110,24 @@ class KeyStateStoreTest {
     }
 
     assertThat(store.size()).isEqualTo(count);
+  }
+
+  @Test
+  void manyShortValuesAndWideCharactersCountForWhatTheyTake() {
+    assertThat(heldBytesOfEach("short", 100, new Value.Text("x"))).isBetween(6_000L, 8_000L);
+    assertThat(heldBytesOfEach("numbers", 100, new Value.Int(1))).isBetween(2_400L, 3_200L);
+    assertThat(heldBytesOfEach("greek", 4, new Value.Text("\u03a3" + "x".repeat(999))))
+        .isBetween(8_000L, 9_000L);
+  }
+
+  private long heldBytesOfEach(String key, int columns, Value value) {
+    long before = heldBytes();
+    List<Value> values = new ArrayList<>(List.of(Value.ABSENT));
+    values.addAll(Collections.nCopies(columns, value));
+    for (int i = 0; i < 300; i++) {
+      take(key, 0, new Statement.Push(0, key, i, 0, Statement.Push.NO_SEQ, values));
+    }
+    return (heldBytes() - before) / 300;
   }
 
   @Test
