@@ -54,7 +54,10 @@ class OvertakenVoterTest {
       String rolledBack = group.except(lagging).get(0);
       String returning = group.except(lagging).get(1);
       group.assertAllHold(group.writeSeries(lagging, "early", 1, 100));
-      group.copyDisk(rolledBack, "copy");
+      // While no sync returns, the mark can't get ahead of the entries.
+      synchronized (group.disk(rolledBack)) {
+        group.copyDisk(rolledBack, "copy");
+      }
       group.setLinks(lagging, Relay.State.CUT);
       for (int snapshot = 0; snapshot < 2; snapshot++) {
         group.writeSeries(returning, "lost", 5, 100);
@@ -82,7 +85,6 @@ class OvertakenVoterTest {
       LogFolder files = new LogFolder(root.resolve(rotten));
       group.writeSeries(rotten, "early", 10, 1 << 20);
       while (Files.exists(files.current().resolve("segment-000000000000000001"))) {
-        group.write(rotten, "more");
         awaitSnapshot(group, rotten);
       }
       group.stop(rotten);
@@ -121,6 +123,7 @@ class OvertakenVoterTest {
     await(
         "a snapshot",
         () -> {
+          group.write(name, "more");
           group.log(name).snapshot();
           return LogFolder.list(files.snapshots()).stream()
               .filter(folder -> !earlier.contains(folder))
