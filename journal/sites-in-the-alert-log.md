@@ -35,3 +35,4 @@ The log has no addresses, so a coordinator with an old file waits for the new si
 without naming it, which is why the guide says to wait for `status` before sending it events.
 
 If the log and every coordinator's file are put back to before a site was added, nothing is left that knows of it, and the site takes that for a cut. Once it is listed again its matches are alerted, but those that have expired get no gap.
+`SiteListTest.aMatchThatExpiresWhileItsSiteIsForgottenGetsAGap` shows that, and is expected to fail. We have not tried to mend it: the site itself would have to say since when it has been listed.

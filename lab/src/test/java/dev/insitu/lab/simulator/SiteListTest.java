@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The site s2 is added or removed, and only some coordinators have the new deployment file. */
 class SiteListTest {
@@ -84,24 +85,31 @@ class SiteListTest {
     assertThat(stage.alerts()).allMatch(alert -> alert.unheard().equals(List.of("s2")));
   }
 
-  /** The copy and all files are from before s2, which runs on and is overlooked for a while. */
   @Test
   void aSiteThatARestoredLogHadForgottenGetsItsAlertsOnceItIsListedAgain() {
-    Stage stage = start(Stage.RULES, BEFORE);
-    int copy = stage.world.alertLog.length();
-    restart(stage, stage.active(), WITH);
-    stage.world.coordinators.forEach(machine -> machine.topology = BEFORE);
-    stage.restoreLog(copy);
-    stage.pass(5_000);
-    // Real voters find this out from their disks.
-    Command restored = new Command.Restored(copy, stage.active().nowMs());
-    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(restored)));
+    Stage stage = forgetSite();
     assertThat(alertsOnTime(stage, "s0", "s2")).isZero();
     stage.pass(30_000);
 
     restart(stage, stage.active(), WITH);
 
     assertThat(stage.alerts().size()).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The log can't tell a site that it has forgotten from a new one.",
+      withExceptions = AssertionError.class)
+  void aMatchThatExpiresWhileItsSiteIsForgottenGetsAGap() {
+    Stage stage = forgetSite();
+    stage.pass(5_000);
+    long endMs = stage.active().nowMs();
+    stage.call("s2", 2, 1, endMs);
+    stage.pass(67 * 60_000);
+
+    restart(stage, stage.active(), WITH);
+
+    assertThat(stage.gaps()).anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
   /** There are more keys than the checkpoints can list. */
@@ -150,6 +158,20 @@ class SiteListTest {
     Stage stage =
         new Stage(rules, TEAM_SIZE, world -> world.coordinators.forEach(it -> it.topology = file));
     stage.pass(5_000);
+    return stage;
+  }
+
+  /** The log and all files go back to before s2 was added, which runs on. */
+  private static Stage forgetSite() {
+    Stage stage = start(Stage.RULES, BEFORE);
+    int copy = stage.world.alertLog.length();
+    restart(stage, stage.active(), WITH);
+    stage.world.coordinators.forEach(machine -> machine.topology = BEFORE);
+    stage.restoreLog(copy);
+    stage.pass(5_000);
+    // Real voters find this out from their disks.
+    Command restored = new Command.Restored(copy, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(restored)));
     return stage;
   }
 
