@@ -22,3 +22,6 @@ and `CostlyVerdictTest.aDeletedRuleStillGivesAVerdictThatTakesMinutes` and `aGap
 ## Cost
 
 Deleting a rule no longer ends its alerts, bytes and work within ten seconds. They go on until its backlog is done, for at most an hour, and the rule is not listed meanwhile.
+
+A rule that lags stays paused while a coordinator is short of memory, whether it was deleted or not, and its own open keys count toward that memory. With a budget of 60 KB, the last 57 of 1,500 matches
+waited until they expired, and got the `gap`. Promise 6 allows that, but more heap would have saved them.
