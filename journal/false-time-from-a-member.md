@@ -21,4 +21,4 @@ repeat it to the coordinators or write it down, and a member with a sure memory 
 ## Cost
 
 If one member is the only machine of a cluster that did not reboot, its memory no longer corrects the wall clocks of all others.
-Two stolen members of one site can still move the time, if all coordinators reboot at once.
+Two stolen members of one site can still move the time, if all coordinators reboot at once, or [if it is the only site](time-that-the-coordinators-lost.md).

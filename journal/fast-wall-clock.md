@@ -15,7 +15,7 @@ A site can't tell fast clocks from a long outage, so it now does what is right i
 
 - **The log moves by proven time.** That is the last that a member's memory or the log itself shows, plus what its monotonic clock has counted since.
   A guess is used for `saved_at` and beats only if it is within 10 s of that. A new site begins no log on a guess.
-- **Events are dated by the guess,** and are taken from an hour before the proven time to a day after the guess. So an event can be dated far
+- **Events are dated by the guess,** and are taken from an hour before the proven time to a minute after the latest of the members' guesses, or a day if all their wall clocks were set back. So an event can be dated far
   ahead of its `saved_at`, and `EventStore.firstDatedFrom` no longer assumes otherwise.
 - **A leap ages nothing.** When the time is learned and lies ahead, the `Close` says how much of the step no monotonic clock vouches for, and
   every member adds that to the life of its batches. The alert log notes its own leaps of over an hour (`TimeLeaps`), and retention leaves them out.
@@ -30,12 +30,12 @@ A site can't tell fast clocks from a long outage, so it now does what is right i
 
 ## Cost
 
-After a reboot, a cut-off site's `saved_at` is behind by the outage until the link returns, and it does not refuse events that are under a day ahead.
+After a reboot, a cut-off site's `saved_at` is behind by the outage until the link returns, and if its wall clocks are wrong, it takes events that are up to a day ahead.
 After an outage, events and records are kept longer by up to its length. Coordinators that have all rebooted can take 2 s longer to start, and activate
 no rule until a site is in reach. Batches and beats are a few bytes larger in a site's log.
 
 ## What is left
 
-Events that a wrong guess has dated keep their wrong times. If most machines of a whole cluster boot with fast clocks, that is exactly what a longer
+Events that a wrong guess has dated keep their wrong times. If most of the machines that start first in a whole cluster boot with fast clocks, that is exactly what a longer
 outage looks like, and the cluster must go on from there. It does not go back when the wall clocks are set right, since beats are closed and wall
 clocks are not trusted. A test in `WrongWallClocksTest` shows this, and is expected to fail.

@@ -1,5 +1,6 @@
 package dev.insitu.protocol;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,14 @@ final class ClockOffsetEstimates {
             .toList();
     ClockOffsetEstimate median = sorted.get((sorted.size() - 1) / 2);
     return kind == ClockSourceRank.BOOT_MEMORY && own.agreesWith(median) ? own : median;
+  }
+
+  /** The latest of the best kind. */
+  ClockOffsetEstimate latest() {
+    return Collections.max(
+        byNode.values(),
+        Comparator.comparing(ClockOffsetEstimate::trust)
+            .thenComparingLong(ClockOffsetEstimate::offsetMs));
   }
 
   /**

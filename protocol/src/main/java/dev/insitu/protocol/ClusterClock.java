@@ -35,18 +35,31 @@ public final class ClusterClock {
   /** A machine is off for longer than this, so a guess that is no further on is hardly ahead. */
   private static final long SHORTEST_OUTAGE_MS = 10_000;
 
+  /** A wall clock that was set back hides the outage, which is taken to be no longer than this. */
+  private static final long LONGEST_OUTAGE_MS = 24 * 3_600_000L;
+
+  /** A member objects before it goes back by more than this. It waits as long for the effect. */
+  private static final long LOST_MS = 1_000;
+
+  private static final int MOST_OBJECTIONS = 3;
+
+  /** Tells a node that it seems to have lost time. It is not answered. */
+  private static final Message.Ping OBJECTION = new Message.Ping(Time.MIN_TIME);
+
   private final String node;
   private final Network network;
   private List<String> peers;
   private Set<String> coordinators;
   private List<Topology.Group> sites;
   private final boolean atSite;
+  private final long beatMs;
 
   private final long startedMs;
   private final ClockOffsetEstimates estimates;
   private final SiteClockReadings siteReadings = new SiteClockReadings();
   private final SlowClockReadings slowReadings = new SlowClockReadings();
   private final LostTimeDetector lostTime = new LostTimeDetector();
+  private final SitesAhead sitesAhead = new SitesAhead();
   private volatile long offsetMs;
 
   /** The least that the true offset can be, or {@link Time#MIN_TIME} if nothing is known. */
@@ -54,6 +67,9 @@ public final class ClusterClock {
 
   /** No guess is earlier than this, since the log has shown that time was lost. */
   private long caughtUpOffsetMs = Time.MIN_TIME;
+
+  /** While a member guesses, the most that the true offset is likely to be. */
+  private volatile long latestOffsetMs = Time.MIN_TIME;
 
   private volatile long doubtMs;
   private volatile boolean set;
@@ -68,6 +84,11 @@ public final class ClusterClock {
   /** Whether this member of a site has nothing for its time but the word of another. */
   private boolean secondHand;
 
+  /** Whether only wall clocks told this coordinator how long the cluster was off. */
+  private boolean resumedByWallClocks;
+
+  private int objections;
+  private long objectedMs = Time.MIN_TIME;
   private String source = "";
   private long refreshedMs;
   private long nextPingMs;
@@ -82,6 +103,7 @@ public final class ClusterClock {
     this.coordinators = Set.copyOf(topology.coordinators());
     this.sites = topology.sites();
     this.atSite = !coordinators.contains(node);
+    this.beatMs = topology.beatMs();
 
     this.startedMs = start.monotonicMs();
     this.nextPingMs = startedMs;
@@ -108,7 +130,7 @@ public final class ClusterClock {
     return 3 * Time.CLOCK_NOISE_MS;
   }
 
-  /** Cluster time. This and the next six methods may be called from any thread. */
+  /** Cluster time. This and the next seven methods may be called from any thread. */
   public long now(long monotonicMs) {
     return monotonicMs + offsetMs;
   }
@@ -133,6 +155,11 @@ public final class ClusterClock {
   public long provenMs(long monotonicMs) {
     long proven = provenOffsetMs;
     return proven == Time.MIN_TIME ? now(monotonicMs) : monotonicMs + proven;
+  }
+
+  /** Cluster time or more, as far as the wall clocks of a site that has to guess can tell. */
+  public long notBehind(long monotonicMs) {
+    return monotonicMs + (confirmed ? offsetMs : Math.max(offsetMs, latestOffsetMs));
   }
 
   /** Whether the time rests on a monotonic clock, or the cluster has settled on it. */
@@ -190,7 +217,20 @@ public final class ClusterClock {
     if (atSite) {
       nextPingMs = monotonicMs;
       retryMs = RETRY_MS;
+    } else {
+      askSites(monotonicMs);
     }
+  }
+
+  /** If all coordinators have lost time, only the sites can show it. */
+  private void askSites(long monotonicMs) {
+    if (!atSite && trust.isLive() && sitesAhead.beginsCheck(monotonicMs)) {
+      lostTime.ask(siteMembers(), network, monotonicMs);
+    }
+  }
+
+  private List<String> siteMembers() {
+    return sites.stream().flatMap(site -> site.members().stream()).toList();
   }
 
   /**
@@ -267,6 +307,15 @@ public final class ClusterClock {
 
   /** Sees every message, and returns whether this one was only about time. */
   public boolean receive(String from, Message message, long monotonicMs) {
+    if (message.equals(OBJECTION)) {
+      if (!atSite) {
+        askSites(monotonicMs);
+      } else if (coordinators.contains(from)) {
+        source = from;
+        doubt(monotonicMs);
+      }
+      return true;
+    }
     if (message instanceof Message.Ping ping) {
       network.send(from, answer(from, ping, monotonicMs));
       return true;
@@ -293,6 +342,10 @@ public final class ClusterClock {
         && subscribe.action() == Message.Subscribe.Action.TRY) {
       refreshFrom(from, monotonicMs);
     }
+    if (message instanceof Message.Reports reports
+        && reports.closedBeat() > Math.floorDiv(now(monotonicMs) + LOST_MS, beatMs)) {
+      askSites(monotonicMs);
+    }
     return false;
   }
 
@@ -301,12 +354,47 @@ public final class ClusterClock {
    */
   private void catchUpWith(String from, Message.Pong pong, long monotonicMs) {
     long leastOffsetMs = pong.clusterMs() - monotonicMs;
-    if (coordinators.contains(from)
-        && ClockSourceRank.of(pong.trust()).isLive()
-        && leastOffsetMs > offsetMs + Time.CLOCK_TOLERANCE_MS) {
-      long roundTripMs = monotonicMs - pong.sentMs();
-      offsetMs = leastOffsetMs + Math.min(roundTripMs, SlowClockReadings.QUICK_MS) / 2;
+    if (!ClockSourceRank.of(pong.trust()).isLive()
+        || leastOffsetMs <= offsetMs + Time.CLOCK_TOLERANCE_MS) {
+      return;
     }
+    long roundTripMs = monotonicMs - pong.sentMs();
+    long theirOffsetMs = leastOffsetMs + Math.min(roundTripMs, SlowClockReadings.QUICK_MS) / 2;
+    if (coordinators.contains(from)) {
+      offsetMs = theirOffsetMs;
+    } else if (Topology.indexOf(sites, from) >= 0) {
+      sitesAhead.note(from, theirOffsetMs);
+      long reachedMs = sitesAhead.reachedBy(sitesToBelieve(monotonicMs), sites);
+      if (reachedMs > offsetMs) {
+        offsetMs = reachedMs;
+        siteMembers().forEach(member -> network.send(member, OBJECTION));
+      }
+    }
+  }
+
+  /** One site outweighs wall clocks, as it would have done if it had been in reach at the start. */
+  private int sitesToBelieve(long monotonicMs) {
+    boolean resumedLately = resumedByWallClocks && monotonicMs - startedMs < Time.LATEST_MS;
+    return resumedLately ? 1 : Math.min(2, sites.size());
+  }
+
+  /** A running clock does not gain a second, so it is the coordinator that seems to be behind. */
+  private boolean holdsOutAgainst(ClockOffsetEstimate heard) {
+    return atSite
+        && trust.isLive()
+        && !secondHand
+        && heard.trust().isLive()
+        && offsetMs - heard.offsetMs() > LOST_MS + heard.roundTripMs() / 2
+        && objections < MOST_OBJECTIONS;
+  }
+
+  private void object(long monotonicMs) {
+    if (monotonicMs - objectedMs >= LOST_MS) {
+      objections++;
+      objectedMs = monotonicMs;
+      peers.stream().filter(coordinators::contains).forEach(peer -> network.send(peer, OBJECTION));
+    }
+    nextPingMs = monotonicMs + LOST_MS;
   }
 
   private void read(String from, ClockOffsetEstimate heard, long monotonicMs) {
@@ -315,6 +403,8 @@ public final class ClusterClock {
         consider(from, heard);
       } else if (!coordinators.contains(from) && isContradicted(heard)) {
         consider(from, heard.asRecollection());
+      } else if (coordinators.contains(from) && holdsOutAgainst(heard)) {
+        object(monotonicMs);
       } else if (!objectsTo(heard)) {
         learn(from, heard.trust(), discounted(heard.offsetMs(), heard.roundTripMs()), monotonicMs);
       }
@@ -442,8 +532,14 @@ public final class ClusterClock {
     ClockOffsetEstimate best = estimates.best();
     doubtMs = estimates.areConvincing() ? 0 : GUESS_ERROR_MS;
     offsetMs = Math.max(offsetBy(best), caughtUpOffsetMs);
+    latestOffsetMs = latestOffsetBy(estimates.latest());
     confirmed = best.trust() == ClockSourceRank.BOOT_MEMORY;
     set = true;
+  }
+
+  private long latestOffsetBy(ClockOffsetEstimate latest) {
+    long farthestMs = offsetMs + LONGEST_OUTAGE_MS;
+    return latest.trust() == ClockSourceRank.WALL ? farthestMs : Math.min(farthestMs, latest.offsetMs());
   }
 
   private void propose() {
@@ -462,6 +558,10 @@ public final class ClusterClock {
     offsetMs = adoptedOffsetMs;
     doubtMs = 0;
     trust = gained;
+    if (!gained.isLive()) {
+      resumedByWallClocks =
+          provenOffsetMs != Time.MIN_TIME && gained.ground() != ClockSourceRank.BOOT_MEMORY;
+    }
     confirmed = gained.outranks(ClockSourceRank.BOOT_MEMORY);
     set = true;
   }
@@ -487,6 +587,7 @@ public final class ClusterClock {
     }
     if (refreshes) {
       lostTime.endDoubt(monotonicMs);
+      objections = 0;
       source = from;
       refreshedMs = monotonicMs;
       nextPingMs = monotonicMs + (steady ? Time.timeToDrift(2 * Time.CLOCK_NOISE_MS) : FRESH_MS);

@@ -71,12 +71,16 @@ final class LostTimeDetector {
   void compare(Collection<String> peers, Network network, long monotonicMs) {
     if (monotonicMs >= nextComparisonMs) {
       nextComparisonMs = monotonicMs + COMPARE_EVERY_MS;
-      comparedMs.add(monotonicMs);
-      if (comparedMs.size() > MOST_COMPARISONS) {
-        comparedMs.remove();
-      }
-      peers.forEach(peer -> network.send(peer, new Message.Ping(monotonicMs)));
+      ask(peers, network, monotonicMs);
     }
+  }
+
+  void ask(Collection<String> peers, Network network, long monotonicMs) {
+    comparedMs.add(monotonicMs);
+    if (comparedMs.size() > MOST_COMPARISONS) {
+      comparedMs.remove();
+    }
+    peers.forEach(peer -> network.send(peer, new Message.Ping(monotonicMs)));
   }
 
   /** Such an answer corrects nothing but lost time, or noise would move the clock every second. */

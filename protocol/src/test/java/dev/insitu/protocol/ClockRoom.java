@@ -64,6 +64,16 @@ final class ClockRoom {
       return clock.notAhead(trueMs - startedMs) - trueMs;
     }
 
+    /** How far ahead of true time it would still believe a sender to be in the present. */
+    long latestErrorMs() {
+      return clock.notBehind(trueMs - startedMs) - trueMs;
+    }
+
+    /** As when its wall clock steps ahead. */
+    void doubt() {
+      clock.doubt(trueMs - startedMs);
+    }
+
     boolean isSet() {
       return clock.isSet();
     }

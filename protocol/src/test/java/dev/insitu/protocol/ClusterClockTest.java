@@ -268,9 +268,51 @@ class ClusterClockTest {
     assertTime(ALL, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "a", SITE})
+  void coordinatorsThatWereAllFrozenCatchUpWithASiteWhoeverChecksFirst(String checking) {
+    room.run(SETTLE_MS);
+    room.freeze(COORDINATORS, 20_000);
+    room.hosts(checking).forEach(Host::doubt);
+    room.run(SETTLE_MS);
+    assertTime(ALL, 0);
+  }
+
+  @Test
+  void oneMemberCannotMoveRunningCoordinatorsThatCheckTheirTime() {
+    room.host("a").lieMs = 100 * 86_400_000L;
+    room.cut = true;
+    room.closeLog(100 * 86_400_000L);
+    room.run(SETTLE_MS);
+    room.cut = false;
+    room.hosts(COORDINATORS).forEach(Host::doubt);
+    room.run(SETTLE_MS);
+    assertTime(COORDINATORS, 0);
+  }
+
+  @Test
+  void aSiteThatRebootsWithRightWallClocksTakesNoEventsFromTheFuture() {
+    room.cut = true;
+    room.cutPower(SITE);
+    room.run(120_000);
+    start(SITE);
+    assertThat(room.hosts(SITE)).extracting(Host::latestErrorMs).containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-100_000, -7_200_000})
+  void aSiteThatRebootsWithSlowWallClocksStillTakesEventsOfThePresent(long errorMs) {
+    room.cut = true;
+    room.cutPower(SITE);
+    room.run(120_000);
+    room.setWalls(SITE, errorMs, errorMs, errorMs < -120_000 ? errorMs : 6_000);
+    start(SITE);
+    assertThat(room.hosts(SITE)).allMatch(host -> host.latestErrorMs() >= 0);
+  }
+
   /** No node can tell this from wall clocks that were all set, which must not move the time. */
   @Test
-  @ExpectedToFail("Cluster time stays behind after all coordinators were frozen at once")
+  @ExpectedToFail("Cluster time stays behind after all machines were frozen at once")
   void theTimeCatchesUpAfterAllMachinesWereFrozen() {
     room.freeze(ALL, 20_000);
     room.run(SETTLE_MS);

@@ -137,15 +137,15 @@ final class CoordinatorMachine extends Machine implements Workers {
   private void poll() {
     LivenessTracker liveness = coordinator.liveness();
     liveness.setCommitting(log.reachesLeader(this, Timeouts.LOG_SILENCE_MS));
-    liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
+    liveness.poll(log.isCaughtUp(this), countedMs(), nowMs());
     Processor processor = processor();
     if (processor == null) {
       pollCore();
     } else {
       processor.poll(this::pollCore);
     }
-    liveness.poll(log.isCaughtUp(this), monotonicMs(), nowMs());
-    clock().followLead(liveness.view().assignment().lead(), monotonicMs());
+    liveness.poll(log.isCaughtUp(this), countedMs(), nowMs());
+    clock().followLead(liveness.view().assignment().lead(), countedMs());
     after(processor == null ? POLL_MS : Chassis.POLL_MS, this::poll);
   }
 

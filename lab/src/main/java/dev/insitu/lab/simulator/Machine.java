@@ -31,6 +31,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   private ClusterClock clock;
   private Optional<ClockMemory> clockMemory = Optional.empty();
   private long wallSkewMs;
+  private long frozenMs;
   private int boots;
   private long bootedMs;
   private int life;
@@ -83,13 +84,18 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     return partition.timeline.nowMs();
   }
 
+  /** What the monotonic clock of this machine shows. It leaves out the time spent frozen. */
+  long countedMs() {
+    return monotonicMs() - frozenMs;
+  }
+
   long nowMs() {
-    return exactOr(clock.now(monotonicMs()));
+    return exactOr(clock.now(countedMs()));
   }
 
   /** The time by which a site saves and closes. */
   long savingMs() {
-    return exactOr(clock.notAhead(monotonicMs()));
+    return exactOr(clock.notAhead(countedMs()));
   }
 
   private long exactOr(long learnedMs) {
@@ -113,7 +119,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   /** Makes the next start one on a machine that has been off, and kept only its wall clock. */
   void reboot() {
     boots++;
-    bootedMs = monotonicMs();
+    bootedMs = countedMs();
   }
 
   void start() {
@@ -137,6 +143,12 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   void pause() {
     paused = true;
+  }
+
+  /** Ends a pause in which the monotonic clock too stood still for so long. */
+  void thaw(long spanMs) {
+    frozenMs += spanMs;
+    resume();
   }
 
   void resume() {
@@ -167,8 +179,8 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   void receive(String from, Message message) {
-    if (!clock.receive(from, message, monotonicMs())) {
-      clock.poll(monotonicMs());
+    if (!clock.receive(from, message, countedMs())) {
+      clock.poll(countedMs());
       handle(from, message);
     }
   }
@@ -192,7 +204,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   private void tendClock() {
     clockMemory = clock.memory(moment()).or(() -> clockMemory);
-    after(Math.min(1_000, Math.max(1, clock.poll(monotonicMs()) - monotonicMs())), this::tendClock);
+    after(Math.min(1_000, Math.max(1, clock.poll(countedMs()) - countedMs())), this::tendClock);
   }
 
   private ClusterClock newClock() {
@@ -201,9 +213,9 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   private Moment moment() {
     return new Moment(
-        monotonicMs(),
+        countedMs(),
         "boot " + boots,
-        monotonicMs() - bootedMs,
+        countedMs() - bootedMs,
         exactOr(monotonicMs() + wallSkewMs));
   }
 }

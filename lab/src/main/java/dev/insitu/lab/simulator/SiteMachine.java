@@ -123,7 +123,7 @@ final class SiteMachine extends Machine {
           || (world.wallClocksAreRight && !clock().canBeginLog())) {
         site.poll(savingMs());
       } else {
-        site.poll(clock(), monotonicMs());
+        site.poll(clock(), countedMs());
       }
     }
   }

@@ -1,14 +1,17 @@
 package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Machines lose power, and boot with wall clocks that are far off. Simulated time is true time. */
@@ -146,6 +149,57 @@ class WrongWallClocksTest {
     assertThat(
             stage.world.topology.timeOf(stage.active().coordinator().alertLog().settledBeat("s1")))
         .isBetween(trueMs() - 2 * MINUTE_MS, trueMs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 150_000})
+  void coordinatorsThatWereAllFrozenCatchUpWithTheSites(long spanMs) {
+    stage.pass(10_000);
+    stage.world.coordinators.forEach(Machine::pause);
+    stage.pass(spanMs - 1_000);
+    fraud("+1");
+    stage.world.coordinators.forEach(machine -> machine.thaw(spanMs));
+    passComparingClocks(5_000);
+    fraud("+2");
+
+    assertTrueTime();
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+  }
+
+  @Test
+  void aSiteThatKeptTrueTimeBringsItBackToAClusterThatBootedWithSlowClocks() {
+    List<Machine> others = new ArrayList<>(stage.world.machines());
+    others.removeAll(site);
+    stage.cut("s0");
+    cutPower(others, 3 * MINUTE_MS);
+    others.forEach(machine -> boot(machine, -HOUR_MS));
+    stage.pass(20_000);
+    fraud("+1");
+
+    stage.heal("s0");
+    passComparingClocks(5_000);
+    stage.save("s0", List.of("+2"), 0.9, trueMs());
+    stage.save("s1", List.of("+2"), 0.9, trueMs());
+    stage.pass(2_000);
+
+    assertTrueTime();
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+  }
+
+  /** Simulated coordinators don't do this by themselves, as real ones do. */
+  private void passComparingClocks(long spanMs) {
+    for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
+      stage.world.coordinators.forEach(machine -> machine.clock().compare(machine.countedMs()));
+      stage.pass(100);
+    }
+  }
+
+  private void assertTrueTime() {
+    for (Machine machine : stage.world.machines()) {
+      assertThat(machine.nowMs())
+          .as(machine.name)
+          .isCloseTo(trueMs(), within(Time.CLOCK_TOLERANCE_MS));
+    }
   }
 
   private void fraud(String phone) {

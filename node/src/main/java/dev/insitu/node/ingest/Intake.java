@@ -24,16 +24,13 @@ public record Intake(
 
   /** A span of cluster time, with both its ends. */
   public record Times(long oldestMs, long newestMs) {
-    /** A site whose wall clocks were reset goes on saving after an outage of up to this long. */
-    private static final long LONGEST_OUTAGE_MS = 24 * 3_600_000L;
-
     public static Times around(long nowMs) {
-      return new Times(nowMs - Time.LATEST_MS, nowMs + Time.EARLIEST_MS);
+      return between(nowMs, nowMs);
     }
 
-    /** For a site that only guesses the time. The guess may be fast or slow. */
-    public static Times inDoubt(long notAheadMs, long guessedMs) {
-      return new Times(notAheadMs - Time.LATEST_MS, guessedMs + LONGEST_OUTAGE_MS);
+    /** For a site that knows only that the time is between these two. */
+    public static Times between(long notAheadMs, long notBehindMs) {
+      return new Times(notAheadMs - Time.LATEST_MS, notBehindMs + Time.EARLIEST_MS);
     }
   }
 

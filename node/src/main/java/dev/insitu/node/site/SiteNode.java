@@ -405,9 +405,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public Intake.Times acceptedTimes(long monotonicMs) {
     ClusterClock clock = chassis.clock();
-    return clock.isConfirmed()
-        ? Intake.Times.around(clock.now(monotonicMs))
-        : Intake.Times.inDoubt(clock.notAhead(monotonicMs), clock.now(monotonicMs));
+    return Intake.Times.between(clock.notAhead(monotonicMs), clock.notBehind(monotonicMs));
   }
 
   @Override
