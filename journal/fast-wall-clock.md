@@ -16,7 +16,7 @@ A site can't tell fast clocks from a long outage, so it now does what is right i
 - **The log moves by proven time.** That is the last that a member's memory or the log itself shows, plus what its monotonic clock has counted since.
   A guess is used for `saved_at` and beats only if it is within 10 s of that. A new site begins no log on a guess.
 - **Events are dated by the guess,** and are taken from an hour before the proven time to a minute after the latest of the members' guesses, or a day if all their wall clocks were set back. So an event can be dated far
-  ahead of its `saved_at`, and `EventStore.firstDatedFrom` no longer assumes otherwise.
+  ahead of its `saved_at`, and `EventStore.firstDatedFrom` no longer assumes otherwise. Nor does `keptFromMs`, by which a rule is refused whose events have expired.
 - **A leap ages nothing.** When the time is learned and lies ahead, the `Close` says how much of the step no monotonic clock vouches for, and
   every member adds that to the life of its batches. The alert log notes its own leaps of over an hour (`TimeLeaps`), and retention leaves them out.
 - **A lead hears the others first,** for up to 2 s, unless the time is plain. Before that, a coordinator with a memory evaluates nothing. A proposal from
@@ -26,7 +26,7 @@ A site can't tell fast clocks from a long outage, so it now does what is right i
 ## Test
 
 `WrongWallClocksTest` boots members, coordinators or all with clocks that are fast or slow, and has a real outage of 80 minutes as the control.
-`ClusterClockTest` has the proposals, and `RetentionTest` a leap of 400 days.
+`ClusterClockTest` has the proposals, `RetentionTest` a leap of 400 days, and `EventStoreTest` the events that expire before their site has learned the time.
 
 ## Cost
 
@@ -36,6 +36,6 @@ no rule until a site is in reach. Batches and beats are a few bytes larger in a 
 
 ## What is left
 
-Events that a wrong guess has dated keep their wrong times. If most of the machines that start first in a whole cluster boot with fast clocks, that is exactly what a longer
+Events that a wrong guess has dated keep their wrong times. A member that replays a trimmed log does not know how far ahead of their saving the expired events were dated. If most of the machines that start first in a whole cluster boot with fast clocks, that is exactly what a longer
 outage looks like, and the cluster must go on from there. It does not go back when the wall clocks are set right, since beats are closed and wall
 clocks are not trusted. A test in `WrongWallClocksTest` shows this, and is expected to fail.

@@ -59,8 +59,8 @@ final class EventStore {
 
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
 
-  /** By stream, when the last batch that has expired was saved. */
-  private final Map<String, Long> streamExpiredMs = new HashMap<>();
+  /** For each stream, its last batch that has expired. */
+  private final Map<String, Expired> lastExpired = new HashMap<>();
 
   private long nextSeq;
   private long seqOffset;
@@ -77,6 +77,8 @@ final class EventStore {
       return (int) KeyedHash.of(high ^ low);
     }
   }
+
+  private record Expired(long agedFromMs, long datedBeforeMs) {}
 
   /** All events of this batch and of the earlier ones are dated before {@code datedBeforeMs}. */
   private record Stored(
@@ -131,7 +133,8 @@ final class EventStore {
 
     this.nextSeq = nextSeq;
     this.expiredThroughMs = savedAtMs;
-    streams.forEach(stream -> streamExpiredMs.put(stream.name(), savedAtMs));
+    Expired last = new Expired(savedAtMs, savedAtMs + 2 * Time.EARLIEST_MS);
+ streams.forEach(stream -> lastExpired.put(stream.name(), last));
   }
 
   /** From now on, events are given with the columns of these streams. */
@@ -366,13 +369,15 @@ final class EventStore {
     return oldestMs;
   }
 
-  /** No event of the stream from this instant on has expired. None is dated far ahead. */
+  /** No event of the stream from this instant on has expired, unless it was dated wrongly: further ahead of its saving than the time has leapt since. */
   long keptFromMs(Schema stream) {
-    return streamExpiredMs.getOrDefault(stream.name(), Time.MIN_TIME) + 2 * Time.EARLIEST_MS;
+    Expired last = lastExpired.get(stream.name());
+ return last == null ? Time.MIN_TIME : Math.min(last.datedBeforeMs(), last.agedFromMs() + 2 * Time.EARLIEST_MS);
   }
 
   /** Time has leapt to this instant, perhaps wrongly. The batches grow no older by that. */
   void discountLeap(long leapMs, long toMs) {
+    lastExpired.replaceAll((stream, last) -> new Expired(last.agedFromMs() + leapMs, last.datedBeforeMs()));
     for (int i = 0; leapMs > 0 && i < agedFromMs.size() && agedFromMs.getLong(i) < toMs; i++) {
       agedFromMs.set(i, Math.min(toMs, agedFromMs.getLong(i) + leapMs));
     }
@@ -384,14 +389,15 @@ final class EventStore {
       count++;
     }
     List<Stored> expired = batches.subList(0, count);
-    for (Stored stored : expired) {
+    for (int i = 0; i < count; i++) {
+      Stored stored = expired.get(i);
       Batch.Identity identity = stored.header().identity();
       if (identity != null) {
         byKey.remove(new IdempotencyKey(identity), stored);
       }
       heldBytes -= stored.heldBytes();
       expiredThroughMs = stored.savedAtMs();
-      streamExpiredMs.put(stored.version().schema.name(), expiredThroughMs);
+      lastExpired.put(stored.version().schema.name(), new Expired(agedFromMs.getLong(i), stored.datedBeforeMs()));
     }
     firstSeqs.removeElements(0, expired.size());
     agedFromMs.removeElements(0, expired.size());
