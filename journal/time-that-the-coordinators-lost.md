@@ -32,3 +32,4 @@ Two stolen members of each of two sites can now move the time of running coordin
 ## What is left
 
 If fewer sites than that have kept the time, they go back after three seconds, and their alerts wait once, for as long as was lost.
+To believe one site always would let two stolen members move the time. `WrongWallClocksTest.oneSiteThatRanOnBringsBackTheTimeThatAllOthersLostInAFreeze` shows this, and is expected to fail.

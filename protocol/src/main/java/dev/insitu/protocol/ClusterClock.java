@@ -354,13 +354,14 @@ public final class ClusterClock {
    */
   private void catchUpWith(String from, Message.Pong pong, long monotonicMs) {
     long leastOffsetMs = pong.clusterMs() - monotonicMs;
-    if (!ClockSourceRank.of(pong.trust()).isLive()
+    ClockSourceRank theirs = ClockSourceRank.of(pong.trust());
+    if (theirs.ground() != ClockSourceRank.BOOT_MEMORY
         || leastOffsetMs <= offsetMs + Time.CLOCK_TOLERANCE_MS) {
       return;
     }
     long roundTripMs = monotonicMs - pong.sentMs();
     long theirOffsetMs = leastOffsetMs + Math.min(roundTripMs, SlowClockReadings.QUICK_MS) / 2;
-    if (coordinators.contains(from)) {
+    if (coordinators.contains(from) && theirs.isLive()) {
       offsetMs = theirOffsetMs;
     } else if (Topology.indexOf(sites, from) >= 0) {
       sitesAhead.note(from, theirOffsetMs);
@@ -381,7 +382,7 @@ public final class ClusterClock {
   /** A running clock does not gain a second, so it is the coordinator that seems to be behind. */
   private boolean holdsOutAgainst(ClockOffsetEstimate heard) {
     return atSite
-        && trust.isLive()
+        && confirmed
         && !secondHand
         && heard.trust().isLive()
         && offsetMs - heard.offsetMs() > LOST_MS + heard.roundTripMs() / 2
@@ -539,7 +540,9 @@ public final class ClusterClock {
 
   private long latestOffsetBy(ClockOffsetEstimate latest) {
     long farthestMs = offsetMs + LONGEST_OUTAGE_MS;
-    return latest.trust() == ClockSourceRank.WALL ? farthestMs : Math.min(farthestMs, latest.offsetMs());
+    return latest.trust() == ClockSourceRank.WALL
+        ? farthestMs
+        : Math.min(farthestMs, latest.offsetMs());
   }
 
   private void propose() {

@@ -134,7 +134,7 @@ final class EventStore {
     this.nextSeq = nextSeq;
     this.expiredThroughMs = savedAtMs;
     Expired last = new Expired(savedAtMs, savedAtMs + 2 * Time.EARLIEST_MS);
- streams.forEach(stream -> lastExpired.put(stream.name(), last));
+    streams.forEach(stream -> lastExpired.put(stream.name(), last));
   }
 
   /** From now on, events are given with the columns of these streams. */
@@ -369,15 +369,21 @@ final class EventStore {
     return oldestMs;
   }
 
-  /** No event of the stream from this instant on has expired, unless it was dated wrongly: further ahead of its saving than the time has leapt since. */
+  /**
+   * No event of the stream from this instant on has expired, unless it was dated wrongly: further
+   * ahead of its saving than the time has leapt since.
+   */
   long keptFromMs(Schema stream) {
     Expired last = lastExpired.get(stream.name());
- return last == null ? Time.MIN_TIME : Math.min(last.datedBeforeMs(), last.agedFromMs() + 2 * Time.EARLIEST_MS);
+    return last == null
+        ? Time.MIN_TIME
+        : Math.min(last.datedBeforeMs(), last.agedFromMs() + 2 * Time.EARLIEST_MS);
   }
 
   /** Time has leapt to this instant, perhaps wrongly. The batches grow no older by that. */
   void discountLeap(long leapMs, long toMs) {
-    lastExpired.replaceAll((stream, last) -> new Expired(last.agedFromMs() + leapMs, last.datedBeforeMs()));
+    lastExpired.replaceAll(
+        (stream, last) -> new Expired(last.agedFromMs() + leapMs, last.datedBeforeMs()));
     for (int i = 0; leapMs > 0 && i < agedFromMs.size() && agedFromMs.getLong(i) < toMs; i++) {
       agedFromMs.set(i, Math.min(toMs, agedFromMs.getLong(i) + leapMs));
     }
@@ -397,7 +403,9 @@ final class EventStore {
       }
       heldBytes -= stored.heldBytes();
       expiredThroughMs = stored.savedAtMs();
-      lastExpired.put(stored.version().schema.name(), new Expired(agedFromMs.getLong(i), stored.datedBeforeMs()));
+      lastExpired.put(
+          stored.version().schema.name(),
+          new Expired(agedFromMs.getLong(i), stored.datedBeforeMs()));
     }
     firstSeqs.removeElements(0, expired.size());
     agedFromMs.removeElements(0, expired.size());

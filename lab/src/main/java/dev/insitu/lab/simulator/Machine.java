@@ -213,9 +213,6 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   private Moment moment() {
     return new Moment(
-        countedMs(),
-        "boot " + boots,
-        countedMs() - bootedMs,
-        exactOr(monotonicMs() + wallSkewMs));
+        countedMs(), "boot " + boots, countedMs() - bootedMs, exactOr(monotonicMs() + wallSkewMs));
   }
 }

@@ -166,13 +166,32 @@ class WrongWallClocksTest {
     assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
   }
 
+  /** One site could be in a thief's hands, so its word does not move running coordinators. */
   @Test
-  void aSiteThatKeptTrueTimeBringsItBackToAClusterThatBootedWithSlowClocks() {
+  @ExpectedToFail("Cluster time stays behind if only one of several sites was not frozen")
+  void oneSiteThatRanOnBringsBackTheTimeThatAllOthersLostInAFreeze() {
+    List<Machine> others = new ArrayList<>(stage.world.machines());
+    others.removeAll(site);
+    others.forEach(Machine::pause);
+    stage.pass(20_000);
+    others.forEach(machine -> machine.thaw(20_000));
+    passComparingClocks(10_000);
+
+    assertTrueTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteThatKeptTrueTimeBringsItBackToAClusterThatBootedWithSlowClocks(boolean restarted) {
     List<Machine> others = new ArrayList<>(stage.world.machines());
     others.removeAll(site);
     stage.cut("s0");
     cutPower(others, 3 * MINUTE_MS);
     others.forEach(machine -> boot(machine, -HOUR_MS));
+    if (restarted) {
+      site.forEach(Machine::kill);
+      site.forEach(Machine::start);
+    }
     stage.pass(20_000);
     fraud("+1");
 
