@@ -7,6 +7,7 @@ import dev.insitu.site.HeapPages;
 import dev.insitu.site.Receipt;
 import dev.insitu.site.Site;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 
@@ -86,6 +87,12 @@ final class SiteMachine extends Machine {
   @Override
   void handle(String from, Message message) {
     poll();
+    if (message instanceof Message.IncarnationRequest && !world.replays.test(location)) {
+      // Only the first member follows the log here, and the others would know what it knows.
+      Site first = Objects.requireNonNull(world.sites.get(location)).get(0).site;
+      first.incarnation().ifPresent(known -> send(from, known));
+      return;
+    }
     site.receive(from, message);
     site.takeSuccessor().ifPresent(successor -> log.handOver(this, world.machine(successor)));
   }
