@@ -57,3 +57,92 @@ One file for each key decision: the problem, the options with their numbers, and
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
 - [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).
+
+## Bugs
+
+One file for each bug: how it showed, its cause, the fix, its test and its cost. A file also says what is left of its bug.
+
+**Lost data**
+- [A fast wall clock made a site drop its events](fast-wall-clock.md)
+- [Two histories of one log](two-logs.md)
+- [A voter kept a history that the others had lost](overtaken-voter.md)
+- [A reused idempotency key split a site](reused-idempotency-key.md)
+- [Damage in a site's last log file](damaged-last-log-file.md)
+- [One rotten bit in the alert store spread to every coordinator](rotten-alert-store.md)
+- [A forced voter that then lost its disk skipped the gap](forced-voter-loses-its-disk.md)
+- [A rollback in place of the coordinators went unnoticed](coordinators-rolled-back-in-place.md)
+- [A site that is rolled back in place](site-rolled-back.md)
+
+**Missed, double or wrong answers**
+- [A withdrawn allowance skipped every 512th key](withdrawal-skips-a-key.md)
+- [Removing a dead site lost the alerts that waited for it](removing-a-dead-site.md)
+- [Coordinators disagreed on which sites there are](sites-in-the-alert-log.md)
+- [Matches that expired in a stall had no gap](gaps-after-a-stall.md)
+- [A rule that reaches back to expired events](longer-windows.md)
+- [A key's later matches waited behind its flood](matches-behind-a-flood.md)
+- [Deleting a lagging rule dropped fresh matches](deleted-lagging-rule.md)
+- [Events were saved at wrong times](misdated-events.md)
+- [Cluster time moved at restarts](time-that-moved-at-restarts.md)
+- [Coordinators lost time that the sites had kept](time-that-the-coordinators-lost.md)
+- [A gap that named healthy sites](gap-for-a-healthy-site.md)
+- [A cut-off coordinator served empty pages for ever](cut-off-coordinator-serves-empty-pages.md)
+- [Raising QUIET alerted a key twice](raised-quiet.md)
+- [Commands changed text on its way in and out](text-that-is-not-utf8.md)
+- [`send` did not say what it had saved](send-hides-what-it-saved.md)
+- [A matching key was called clear in another spelling](key-in-another-spelling.md)
+- [Outcomes that sum to just under 1](rounded-outcomes.md)
+- [A paused member refused a valid batch for good](paused-member-refuses-a-new-column.md)
+- [A pattern's alert lacked a step in its evidence](missing-step-in-evidence.md)
+- [Large events were missing from an alert's evidence](large-events-in-evidence.md)
+- [A removed site went on acknowledging events](removed-site-saves-nothing.md)
+- [An event stream ended without saying why](event-stream-without-an-error.md)
+- [A record that the webhook always refuses held up all others](refused-webhook-record.md)
+
+**Crashes and hangs**
+- [Keys that were chosen to collide](colliding-keys.md)
+- [Valid input exhausted a site's heap](memory-of-a-site.md)
+- [A lost site's events exhausted the coordinators' heap](events-of-a-lost-site.md)
+- [Short rules that compiled to hundreds of megabytes](rules-that-compile-large.md)
+- [Kafka records that killed, blocked or stalled a site](kafka-backlogs.md)
+- [Functions that cost far more than their price](price-of-functions.md)
+- [A full disk during a flush ended a coordinator](full-disk-in-a-flush.md)
+- [Rules that never went live stayed on disk for good](overtaken-puts.md)
+
+**Security**
+- [One message from a site's member changed all rules](forged-catalog.md)
+- [One member could claim that its site had lost its log](forged-loss.md)
+- [A site's malformed report stopped the coordinators, or silenced the site](unsound-reports.md)
+- [One member of a site could move cluster time](false-time-from-a-member.md)
+- [What a token that may only read could do](greedy-readers.md)
+- [Any token could shift another sender's events](shifted-by-another-token.md)
+- [Data folders that every local user could read](private-data-folders.md)
+- [Nothing limited the connections to the replication port](strangers-at-the-replication-port.md)
+
+**Stalls**
+- [One broken link stopped the alerts](broken-links.md)
+- [A site's leader lost the wide area, and hid its site](site-leader-without-wide-area.md)
+- [A site at 85% of its cache budget silenced rules, and was never heard again](site-without-room-for-rules.md)
+- [A message that was too large was tried for ever](oversized-messages.md)
+- [A site that was alive but made no progress held back all alerts](site-that-makes-no-progress.md)
+- [Two locations did not outlive the lone voter](two-locations.md)
+- [A second restart while another member is down](second-restart.md)
+- [Nodes never learned the time over long lines](long-round-trips.md)
+- [A deployment file that was unreadable for a moment was never read again](unreadable-deployment-file.md)
+
+**Still wholly open**
+- [A window with a sent event gets a verdict while its site is away](window-is-not-held.md)
+- [The list of pending windows leaves some out](pending-list-is-incomplete.md)
+- [A healthy site with a busy line is named as unheard](busy-line-is-called-unheard.md)
+- [A site that has returned is still named while it prepares a rule](unheard-while-preparing.md)
+- [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
+- [One Kafka record can still exhaust a heap](huge-kafka-record.md)
+- [A flood over many keys](flood-over-many-keys.md)
+- [Compiling many of the largest rules holds up other alerts](compiling-many-large-rules.md)
+- [A replaced machine's certificate stays valid](certificates-cannot-be-revoked.md)
+- [Alerts that are right, but late](late-alerts.md)
+
+**The checks**
+- [The promises, and how each has fared](promises.md)
+- [Checks that excused more than the promises do](strict-checks.md)
+- [The ordeal missed bugs at the limits of a report](auditing-the-invariant.md)
+- [What the fixes since 6c9dd5b cost in bytes](cost-of-the-fixes.md)

@@ -1,0 +1,12 @@
+# What the fixes since 6c9dd5b cost in bytes
+
+Each bug's own file has its cost. This is their sum, from one run of `insitu simulate` on each version: 400 sites, the three example rules, and 30 minutes of mixed traffic with 8,000 phones.
+
+| | 6c9dd5b | b4f5ffa2 |
+| --- | --- | --- |
+| record bytes in all | 141,716 | 141,821 |
+| upkeep bytes in the eleventh minute | 2,377,294 | 3,172,049 |
+| slowest alert | 928 ms | 928 ms |
+
+Upkeep does not grow with the events. At 2 million events a second, the difference would be about 7 bytes for 1,000 events. We have not broken it down, but gateways now
+[log how far each site has reported](site-rolled-back.md) in every beat. The simulator does not count the catalogs' signatures, or the marks that sites keep of the alert log.
