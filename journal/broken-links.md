@@ -32,13 +32,24 @@ With fewer than three locations, one of them may call a site unreachable by itse
 What a coordinator has heard no longer counts from the moment at which it lost the log's leader. If the log has no leader at all, `GET /v1/rules` therefore
 answers 503 within about 2 s, where it used to say `live`. So it does if an owner gets nothing of a site that is not `unheard`.
 
+These further cases showed when we cut two links at random, or let a site's leader choose whom it answers.
+
+- A site that had been given up was not probed, so a gateway that lost the wide area meanwhile kept it unreachable. Such a site is now probed for 3 s in every 12.
+- A member gave way to a teammate that heard nothing, and then nobody worked. One that can commit no longer gives way to one that can't.
+- A member that heard nobody, but was still heard, kept its shards. One that hears neither the log's leader nor any other coordinator is no longer fit.
+- A stolen leader of a site drove out each gateway in turn, without end, by answering all coordinators but that one. If the site's followers answer a gateway,
+  it now gives way only to a teammate, since other locations can carry the reports. If that happens twice within two minutes, it stays out for a minute.
+
 ## Test
 
 `BrokenLinkTest` cuts single links in the simulator, one way and both, with one, two and three teams. It demands the alerts, that no site is ever `unheard`,
 that no work moves a second time while the cut lasts, and that all members return when it ends. It also takes the log's leader away for 5 s, in which no work may move.
+It has a test for each of the further cases.
 
 ## Cost
 
 - Such a fault is noticed later than a death. Alerts that fall into its first second or two can miss the 2 s.
 - A heartbeat has two more fields. While a teammate is away, the first member of its team sends ten more small messages a second to each other location.
 - The coordinator that gives way does nothing until its link is mended, although most of its links work.
+- A site that is away costs some 150 probes in 12 s, and if its gateway has meanwhile lost the wide area, it is heard up to 12 s late.
+- With fewer than three locations, a stolen leader of a site can still make all but one member of a team give way, about once a minute.

@@ -14,11 +14,16 @@ unsound, and a scan for lost reports that is never answered.
 
 A slow coordinator must never get a site named. So the time counts only while another site keeps up by way of the same gateway.
 
+A gateway's only site has none to be compared with. At first it was named when its gateway was merely slow, and never when it sent nothing at all.
+Now it counts as stalled only while it closes no further beat, and a gateway gives up any site of which it has had no report for 10 s.
+
 ## Test
-The four tests of `StolenMemberTest` whose names end in `NoOtherSite`.
+The four tests of `StolenMemberTest` whose names end in `NoOtherSite`, and in `BrokenLinkTest`,
+`aSlowGatewayGetsNoSiteNamed` and `aGatewaysOnlySiteAnswersProbesButReportsNothing`.
 
 ## Cost
 Other sites' alerts are up to 5 s late each time a site begins to stall. A healthy site whose line is over 5 s behind is now named as `unheard`, where all alerts used to wait for it.
+They still wait for one that is its gateway's only site, for as long as it goes on closing beats.
 
 ## What is still open
 A member that keeps to the protocol can still hold back a rule that covers its site, by saying that the rule lags there. The rule then shows as `lagging`.

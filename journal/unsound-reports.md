@@ -15,10 +15,11 @@ coordinator to relay its report to a teammate.
 - A coordinator relays nothing from a site to a teammate.
 
 Random statements found one more case: a time close to the end of the range was passed on in a pull, and corrupted what an honest site had promised. Such times are refused too.
+So is a claim that events of the future have expired, which left a gap that reached as far ahead as the member liked.
 
 ## Test
 `StolenMemberTest.aPushThatDoesNotFitItsStreamIsNeverEvaluated`, `aReportThatClosesAFutureBeatDoesNotSilenceTheSite` and
-`aReportCannotGoAroundTheGatewayByWayOfATeammate`. `HostileSiteTest` sends random statements, reports and answers to scans.
+`aReportCannotGoAroundTheGatewayByWayOfATeammate`. `aClaimThatEventsOfTheFutureHaveExpiredLeavesNoGap` is for the gap. `HostileSiteTest` sends random statements, reports and answers to scans.
 
 ## Cost
 The control thread looks at each pushed value once. We have not measured that.

@@ -200,6 +200,11 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private boolean areSound(SiteStream stream, List<Statement> statements) {
     long lastBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
     for (Statement statement : statements) {
+      if (statement instanceof Statement.Allowance allowance
+          && allowance.keptFromMs() > topology.timeOf(lastBeat)) {
+        // Nothing of the future can have expired, and its gap would never end.
+        return false;
+      }
       Lane lane = dispatcher.lane(statement.lane());
       if (lane != null && !StatementCheck.isSound(statement, lane, stream.site.name(), lastBeat)) {
         return false;

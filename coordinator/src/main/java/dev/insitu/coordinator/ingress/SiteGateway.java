@@ -45,6 +45,20 @@ public final class SiteGateway {
    */
   private static final long HANDOVER_MS = 2 * Timeouts.SESSION_TIMEOUT_MS;
 
+  /**
+   * A site that sends nothing for so long is given up, although it answers probes. That is longer
+   * than any announced message may take.
+   */
+  private static final long MUTE_MS = 2 * StalledSites.STALL_MS;
+
+  /**
+   * A site that was given up is called overdue again for the end of each such period. The probes
+   * then show whether it is back, and only this gateway can't reach it.
+   */
+  private static final long RECHECK_EVERY_MS = 12_000;
+
+  private static final long RECHECK_MS = 3_000;
+
   private static final int MOST_EARLY_SCANS = 16;
 
   private final String node;
@@ -150,6 +164,7 @@ public final class SiteGateway {
           subscription.receive(
               member, via, reports, sinceBeatMs, topology.beatMs(), clock.awakeMs());
       if (next != null) {
+        subscription.sharedMs = clock.awakeMs();
         witness.note(site.name(), Math.min(next.closedBeat(), topology.beatOf(nowMs)));
         deal(site, member, Shards.ALL, next.statements(), next::share);
         checkCatalog(subscription, next.catalog(), nowMs);
@@ -164,6 +179,7 @@ public final class SiteGateway {
     } else if (message instanceof Message.Restatements claimed
         && isBeat(claimed.closedBeat())
         && subscription.onRestatements(member, via, claimed, clock.awakeMs())) {
+      subscription.sharedMs = clock.awakeMs();
       Message.Restatements restated = claimed.closingBy(lastCredibleBeat(nowMs));
       deal(site, member, restated.page().shards(), restated.statements(), restated::share);
     }
@@ -226,11 +242,17 @@ public final class SiteGateway {
     heardBeat = view.assignment().active() ? beat : 0;
     for (SiteSubscription subscription : subscriptions.values()) {
       String site = subscription.site.name();
+      long muteMs = awakeMs - subscription.sharedMs;
+      if (muteMs > MUTE_MS + slackMs) {
+        unreachable.add(site);
+      }
       if (subscription.isOverdue(slackMs / 2, awakeMs)) {
         subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
         if (view.silent().contains(site) && awakeMs >= subscription.sparedUntilMs) {
           unreachable.add(site);
-        } else if (!unreachable.contains(site)) {
+        }
+        if (!unreachable.contains(site)
+            || muteMs % RECHECK_EVERY_MS > RECHECK_EVERY_MS - RECHECK_MS) {
           late.add(site);
         }
       } else if (!unreachable.isEmpty() && subscription.closedBeat() >= beat - 1) {
@@ -274,6 +296,7 @@ public final class SiteGateway {
         if (assignment.members().contains(before.gatewayOf(position))) {
           fresh.sparedUntilMs = clock.awakeMs() + HANDOVER_MS;
         }
+        fresh.sharedMs = clock.awakeMs();
         fresh.witnessedBeat = () -> witness.heardBeat(site.name());
         subscriptions.put(site, fresh);
         fresh.tryAllPaths(carriersOf(position), 0, clock.awakeMs());

@@ -32,6 +32,9 @@ final class SiteSubscription {
   /** The site is not given up before this, however silent it is. */
   long sparedUntilMs = Time.MIN_TIME;
 
+  /** When it last had reports or restatements to pass on, or else when it began. */
+  long sharedMs;
+
   /** The last beat that any gateway is known to have had from the site. */
   LongSupplier witnessedBeat = () -> Subscribe.NEVER;
 

@@ -13,13 +13,16 @@ import java.util.Map;
  *
  * <p>A slow coordinator is never a reason to leave a site out. So a site counts as stalled only for
  * as long as another that comes by the same gateway keeps up. If it is its gateway's only site, any
- * other will do, provided that its own messages do get through.
+ * other will do, provided that its own messages do get through. That gateway may be the slow one,
+ * so such a site is never stalled while it closes further beats.
  */
 final class StalledSites {
   /** Longer than it takes to replace a leader, a gateway or a path, or to give up a silent site. */
   static final long STALL_MS = 5 * Timeouts.ALERT_DEADLINE_MS / 2;
 
   private final Map<SiteStream, Long> stalledSinceMs = new HashMap<>();
+
+  private final Map<SiteStream, Long> closedBeats = new HashMap<>();
 
   /** Call it once in each beat, with the streams in the order of the topology. */
   List<SiteStream> find(List<SiteStream> streams, Assignment assignment, long beat, long nowMs) {
@@ -34,7 +37,8 @@ final class StalledSites {
       SiteStream stream = streams.get(position);
       List<SiteStream> beside = byGateway.getOrDefault(assignment.gatewayOf(position), List.of());
       boolean arrives = nowMs - stream.sharedMs <= Timeouts.ALERT_DEADLINE_MS;
-      List<SiteStream> witnesses = beside.size() == 1 && arrives ? streams : beside;
+      boolean trails = hasAdvanced(stream) && !stream.isCurrent(beat);
+      List<SiteStream> witnesses = beside.size() == 1 && arrives && !trails ? streams : beside;
       if (!stream.heard
           || keepsUp(stream, beat)
           || witnesses.stream().noneMatch(other -> keepsUp(other, beat))) {
@@ -48,6 +52,11 @@ final class StalledSites {
 
   void clear() {
     stalledSinceMs.clear();
+  }
+
+  private boolean hasAdvanced(SiteStream stream) {
+    Long before = closedBeats.put(stream, stream.closedBeat);
+    return before != null && stream.closedBeat > before;
   }
 
   private static boolean keepsUp(SiteStream stream, long beat) {

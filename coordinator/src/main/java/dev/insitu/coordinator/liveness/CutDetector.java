@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Finds out that this coordinator can't reach the alert log's leader, or a site, although another
@@ -27,6 +28,9 @@ final class CutDetector {
 
   private static final long PROBE_EVERY_MS = 1_000;
 
+  /** If a site's leader alone has twice in a row driven it out, it stays out for so long. */
+  private static final long HOLD_MS = 60_000;
+
   private final List<String> voters;
   private final Network network;
   private final Map<String, Long> missedSinceMs = new HashMap<>();
@@ -38,6 +42,11 @@ final class CutDetector {
   private boolean commits = true;
   private boolean lostLog;
   private long probedMs = Time.MIN_TIME;
+
+  /** When it last gave way although the site's followers answered. */
+  private long shunnedMs = Time.MIN_TIME;
+
+  private long heldUntilMs = Time.MIN_TIME;
 
   CutDetector(List<String> voters, Network network) {
     this.voters = voters;
@@ -75,25 +84,51 @@ final class CutDetector {
     }
   }
 
-  /** Looks for sites that answer others, while this gateway gets neither reports nor answers. */
-  void compareSites(MemberStatus own, List<List<MemberStatus>> heard, long slackMs, long nowMs) {
+  /**
+   * Looks for sites that answer others, while this gateway gets neither reports nor answers.
+   *
+   * @param heard the live members of each location
+   * @param reachesFollower whether a site's other members answer this coordinator
+   */
+  void compareSites(
+      MemberStatus own,
+      List<List<MemberStatus>> heard,
+      int location,
+      Predicate<String> reachesFollower,
+      long slackMs,
+      long nowMs) {
     List<String> missed =
         own.silent().stream()
             .filter(site -> own.ingress().overdue().contains(site))
-            .filter(site -> answersAnother(site, own, heard))
+            .filter(
+                site ->
+                    answersAnother(site, own, rivals(heard, location, reachesFollower.test(site))))
             .toList();
     missedSinceMs.keySet().retainAll(missed);
     for (String site : missed) {
-      if (nowMs - missedSinceMs.computeIfAbsent(site, unused -> nowMs) > SITE_GRACE_MS + slackMs) {
-        lostSites.add(site);
+      if (nowMs - missedSinceMs.computeIfAbsent(site, unused -> nowMs) > SITE_GRACE_MS + slackMs
+          && lostSites.add(site)
+          && reachesFollower.test(site)) {
+        heldUntilMs = nowMs - shunnedMs < HOLD_MS * 2 ? nowMs + HOLD_MS : heldUntilMs;
+        shunnedMs = nowMs;
       }
     }
   }
 
-  private static boolean answersAnother(
-      String site, MemberStatus own, List<List<MemberStatus>> heard) {
-    return heard.stream()
-        .flatMap(List::stream)
+  /**
+   * Those to whom it may leave a site. If the followers answer, then all rests on the word of one
+   * member, who could drive out one gateway after another. The other locations can then carry the
+   * reports. Teammates can't, so it gives way only to them.
+   */
+  private static List<MemberStatus> rivals(
+      List<List<MemberStatus>> heard, int location, boolean followersAnswer) {
+    return followersAnswer && !heard.isEmpty()
+        ? heard.get(location)
+        : heard.stream().flatMap(List::stream).toList();
+  }
+
+  private static boolean answersAnother(String site, MemberStatus own, List<MemberStatus> rivals) {
+    return rivals.stream()
         .anyMatch(it -> it.fit() && !it.node().equals(own.node()) && it.answering().contains(site));
   }
 
@@ -110,8 +145,8 @@ final class CutDetector {
         .forEach(member -> network.send(member, new Message.Probe()));
   }
 
-  void receive(String site, Message.ProbeAck ack) {
-    if (ack.state() != Message.ProbeAck.State.FOLLOWING) {
+  void receive(String site, Message.ProbeAck ack, long nowMs) {
+    if (ack.state() != Message.ProbeAck.State.FOLLOWING && nowMs >= heldUntilMs) {
       lostSites.remove(site);
     }
   }

@@ -92,6 +92,12 @@ final class SiteProber {
     return List.copyOf(leaderAnsweredMs.keySet());
   }
 
+  /** Whether any member of a site that is being probed has just answered. */
+  boolean reaches(String site, long nowMs) {
+    Probing probing = sites.get(site);
+    return probing != null && probing.state != null && !isStale(probing, nowMs);
+  }
+
   /** Sends the probes that are due, and returns the sites that have had their time to answer. */
   List<String> poll(Set<String> givenUp, long slackMs, long nowMs) {
     if (sites.isEmpty()) {
@@ -103,7 +109,7 @@ final class SiteProber {
         .entrySet()
         .removeIf(
             site ->
-                givenUp.contains(site.getKey())
+                givenUp.contains(site.getKey()) && site.getValue().suspectedMs != nowMs
                     || isWorking(site.getValue())
                         && nowMs - site.getValue().answeredMs > Timeouts.ROUND_TRIP_MS);
     List<String> silent = new ArrayList<>();

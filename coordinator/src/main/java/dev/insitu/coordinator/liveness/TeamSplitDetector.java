@@ -64,12 +64,16 @@ final class TeamSplitDetector {
         .map(teammate -> "its link to its teammate " + teammate + " is broken");
   }
 
-  /** Takes a teammate's status that has come by way of another coordinator. */
-  void receive(MemberStatus teammate, List<String> team, long slackMs, long nowMs) {
+  /**
+   * Takes a teammate's status that has come by way of another coordinator. A member that can commit
+   * does not give way to one that can't.
+   */
+  void receive(
+      MemberStatus teammate, List<String> team, boolean commits, long slackMs, long nowMs) {
     String name = teammate.node();
     if (team.indexOf(name) > team.indexOf(node)) {
       owed.add(name);
-    } else if (team.contains(name) && teammate.fit()) {
+    } else if (team.contains(name) && teammate.fit() && (teammate.commits() || !commits)) {
       Long beforeMs = lastMs.put(name, nowMs);
       if (beforeMs == null || nowMs - beforeMs > HOLD_MS) {
         sinceMs.put(name, nowMs);

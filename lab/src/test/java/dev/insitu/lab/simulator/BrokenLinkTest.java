@@ -3,8 +3,10 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.node.link.TrafficClass;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;
@@ -13,8 +15,10 @@ import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
 import dev.insitu.site.BatchCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -146,6 +150,147 @@ class BrokenLinkTest {
     saveMatches();
     pass(2_000);
     assertThat(alerts).hasSize(batches * KEYS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3 3 3", "3"})
+  void theGatewayOfASiteThatWasGivenUpLosesTheWideArea(String teams) {
+    start(teams);
+    CoordinatorMachine gateway = gatewayOf(1);
+    world.sites.get("s1").forEach(Machine::kill);
+    pass(SETTLED_MS);
+    cut(gateway, it -> !it.location.equals(gateway.location), Ways.BOTH);
+    assertNoWorkMovesFor(15_000);
+    world.sites.get("s1").forEach(Machine::start);
+    pass(15_000);
+
+    assertMatchesAreAlerted(2_000);
+  }
+
+  @Test
+  void aSlowGatewayGetsNoSiteNamed() {
+    start("3 3 3");
+    CoordinatorMachine gateway = gatewayOf(1);
+    Set<Message> late = Collections.newSetFromMap(new IdentityHashMap<>());
+    long beganMs = world.timeline.nowMs();
+    for (CoordinatorMachine owner : active()) {
+      // It passes the reports on at half their pace.
+      world.fabric.loseBetween(
+          gateway.name,
+          owner.name,
+          message -> {
+            boolean held = message instanceof Message.Relay && late.add(message);
+            if (held) {
+              gateway.after(
+                  world.timeline.nowMs() - beganMs, () -> gateway.send(owner.name, message));
+            }
+            return held;
+          });
+    }
+    pass(20_000);
+
+    assertThat(everUnheard).isEmpty();
+  }
+
+  private CoordinatorMachine gatewayOf(int site) {
+    Assignment assignment = active().get(0).coordinator().liveness().view().assignment();
+    return (CoordinatorMachine) world.machine(assignment.gatewayOf(site));
+  }
+
+  /** A stolen leader reports nothing, and answers all coordinators but the one that needs it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1 1 1", "2 2 2", "3", "2 2"})
+  void aLeaderThatShunsEachGatewayInTurnCannotKeepTheWorkMoving(String teams) {
+    start(teams);
+    Machine stolen = leaderOf("s2");
+    for (CoordinatorMachine to : world.coordinators) {
+      world.fabric.loseBetween(
+          stolen.name,
+          to.name,
+          message ->
+              message instanceof Message.ProbeAck
+                  ? isGatewayOf(to, "s2")
+                  : !(message instanceof Message.Probe));
+    }
+    pass(15_000);
+
+    assertNoWorkMovesFor(10_000);
+    saveMatches();
+    pass(2_000);
+    assertThat(alerts).hasSize(KEYS);
+    assertThat(everUnheard).isSubsetOf("s2");
+  }
+
+  @Test
+  void aGatewaysOnlySiteAnswersProbesButReportsNothing() {
+    start("3 3 3");
+    Machine stolen = leaderOf("s1");
+    assertThat(gatewayOf(1).coordinator().contacts()).hasSize(1);
+    for (CoordinatorMachine to : world.coordinators) {
+      world.fabric.loseBetween(
+          stolen.name,
+          to.name,
+          message -> !(message instanceof Message.ProbeAck || message instanceof Message.Probe));
+    }
+    pass(11_000);
+    saveMatchesAt("s0", "s2");
+    pass(2_000);
+
+    assertThat(alerts).hasSize(KEYS);
+    assertThat(everUnheard).containsExactly("s1");
+  }
+
+  @Test
+  void aMemberDoesNotGiveWayToATeammateThatHearsNothing() {
+    start("2 1");
+    List<CoordinatorMachine> team = active();
+    cut(team.get(0), it -> it == team.get(1), Ways.BOTH);
+    cut(team.get(0), it -> !it.location.equals(team.get(0).location), Ways.IN);
+    pass(2 * SETTLED_MS);
+
+    assertMatchesAreAlerted(2_000);
+    assertNoWorkMovesFor(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, IN", "3, OUT", "2 2, BOTH", "2 2 2, BOTH"})
+  void aGatewayLosesOnlyTheLeaderOfItsSite(String teams, Ways ways) {
+    start(teams);
+    Machine leader = leaderOf("s1");
+    cut(gatewayOf(1), it -> it == leader, ways);
+    saveMatches();
+    pass(SETTLED_MS);
+
+    assertAlertsGoOnAndAllReturn();
+  }
+
+  @Test
+  void aMemberThatHearsNobodyIsStillHeardByOneTeammate() {
+    start("3");
+    List<CoordinatorMachine> team = active();
+    cut(team.get(1), it -> it == team.get(0), Ways.BOTH);
+    cut(team.get(1), it -> it == team.get(2), Ways.IN);
+    pass(2 * SETTLED_MS);
+
+    assertAlertsGoOnAndAllReturn();
+  }
+
+  /** It answers all probes, and then again none of its gateway's, every few seconds. */
+  @Test
+  void aLeaderThatShunsItsGatewayOnAndOffMovesTheWorkOnlyTwice() {
+    start("3");
+    Machine stolen = leaderOf("s1");
+    CoordinatorMachine gateway = gatewayOf(1);
+    world.fabric.loseBetween(
+        stolen.name, gateway.name, message -> gateway.coordinator().liveness().isFit());
+    pass(10_000);
+
+    assertNoWorkMovesFor(20_000);
+    assertMatchesAreAlerted(2_000);
+  }
+
+  private static boolean isGatewayOf(CoordinatorMachine machine, String site) {
+    return machine.coordinator().contacts().stream().anyMatch(it -> it.site().equals(site));
   }
 
   @Test
@@ -280,8 +425,12 @@ class BrokenLinkTest {
 
   /** Each key has one call at each of two sites. */
   private void saveMatches() {
+    saveMatchesAt("s0", "s1");
+  }
+
+  private void saveMatchesAt(String one, String other) {
     batches++;
-    for (String site : List.of("s0", "s1")) {
+    for (String site : List.of(one, other)) {
       SiteMachine member = world.sites.get(site).get(0);
       List<Event> events =
           IntStream.range(0, KEYS)

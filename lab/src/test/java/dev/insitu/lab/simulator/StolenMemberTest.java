@@ -156,6 +156,18 @@ class StolenMemberTest {
     assertOthersGoOnDuring(turn -> forge(reports(turn == 0, next[0]++, beat(), lag)));
   }
 
+  @Test
+  void aClaimThatEventsOfTheFutureHaveExpiredLeavesNoGap() {
+    stage.pass(2_000);
+    Statement claim =
+        new Statement.Allowance(lane(), 0, Steps.NONE, RuleWatermark.CURRENT, nowMs() + YEAR_MS);
+    forge(reports(true, FAR_REPORT, beat() + 2, claim));
+    stage.pass(8_000);
+
+    assertThat(stage.gaps()).isEmpty();
+    assertOwnSiteWorks();
+  }
+
   static Stream<List<Value>> unfitValues() {
     Value.Outcome half = new Value.Outcome(new Value.Int(1), 0.5);
     return Stream.of(
