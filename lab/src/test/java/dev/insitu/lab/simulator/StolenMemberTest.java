@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
@@ -12,6 +13,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Value;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -166,6 +168,34 @@ class StolenMemberTest {
 
     assertThat(stage.gaps()).isEmpty();
     assertOwnSiteWorks();
+  }
+
+  /** The budget is two fifths of the heap. */
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator only asks a site to slow down, and keeps whatever it pushes",
+      withExceptions = AssertionError.class)
+  void aFloodOfPushesStaysWithinTheHeap() {
+    long budgetBytes = 100_000;
+    stage = new Stage(Stage.RULES, 1, world -> world.budgetBytes = budgetBytes);
+    stage.restartCoordinators();
+    stage.pass(5_000);
+    repeat(
+        100,
+        turn -> {
+          Statement[] pushes = new Statement[200];
+          Arrays.setAll(pushes, key -> push(turn + "-" + key));
+          forge(reports(turn == 0, FAR_REPORT + turn, beat() + 1, pushes));
+        });
+
+    List<ShardStats> shards = stage.active().coordinator().stats();
+    assertThat(shards.stream().mapToLong(ShardStats::totalHeldBytes).sum())
+        .isLessThan(budgetBytes * 5 / 2);
+  }
+
+  private Statement push(String key) {
+    List<Value> values = List.of(Value.ABSENT, new Value.Chance(0.9));
+    return new Statement.Push(lane(), key, nowMs(), beat(), 1, values);
   }
 
   static Stream<List<Value>> unfitValues() {
