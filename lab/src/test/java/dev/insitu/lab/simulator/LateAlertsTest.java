@@ -68,12 +68,27 @@ class LateAlertsTest {
     assertOnTime(120_000, new PlannedFault(Action.KILL, "all-coordinators", 15_000, 55_000));
   }
 
+  /** Each site's leader dies in turn, and then the active coordinator, at various paces. */
   @Test
   @ExpectedToFail(
       value = "The delays of faults that overlap add up.",
       withExceptions = AssertionError.class)
   void noAlertIsLateWhenFaultsStrikeTogether() {
-    assertOnTime(new Ordeal(1_051_300_767, false, null).run().verdict().violations());
+    for (int apartMs = 400; apartMs <= 600; apartMs += 10) {
+      Stage struck = new Stage(Stage.RULES);
+      struck.pass(2_000);
+      struck.call("s0", 1, 0.9);
+      struck.call("s1", 1, 0.9);
+      struck.pass(20);
+      for (String site : List.of("s0", "s1", "s2")) {
+        struck.world.sites.get(site).get(0).log.leader().kill();
+        struck.pass(apartMs);
+      }
+      struck.active().kill();
+      struck.pass(2_000 - 3 * apartMs);
+
+      assertThat(struck.alerts()).as("faults %d ms apart", apartMs).hasSize(1);
+    }
   }
 
   @Test
