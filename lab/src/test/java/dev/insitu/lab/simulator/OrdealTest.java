@@ -40,11 +40,11 @@ class OrdealTest {
     assertThat(ofTheLargeKey(new Ordeal(OVERFLOW_SEED, true, null))).isEmpty();
   }
 
-  /** Any other violation is not expected, and so fails the test. */
+  /** Any other violation fails the test. A rule on the account has the key without its letter. */
   private static List<Violation> ofTheLargeKey(Ordeal ordeal) {
     List<Violation> all = ordeal.run().verdict().violations();
     if (!all.stream()
-        .allMatch(it -> it.kind() == Violation.Kind.MISSED && it.detail().contains("/k200000/"))) {
+        .allMatch(it -> it.kind() == Violation.Kind.MISSED && it.detail().matches(".*/k?200000/.*"))) {
       throw new IllegalStateException("other promises are broken too: " + all);
     }
     return all;
