@@ -7,7 +7,7 @@ No fix has been tried yet for any of these. The figures are of 6c9dd5b. The test
 | Held matches come up to 10.6 s after their site returns, if there was a takeover meanwhile. | The site's replay is paced as bulk work. | `matchesThatWaitedForASite…` |
 | After an outage of all coordinators in a storm, its matches come seconds to minutes late. | The same, and `BulkWindow` stays at its floor. | `theMatchesOfALongOutage…` |
 | A rule that was put while a site was away lags at all sites when it returns. | A rule has one watermark for all sites. | `aSiteThatMissedANewRule…` |
-| Two faults together take up to 2.5 s. | Their delays add up. | `noAlertIsLateWhenFaultsStrikeTogether` |
+| Faults that strike together take up to 2.5 s. | Their delays add up. | `noAlertIsLateWhenFaultsStrikeTogether` |
 | Hundreds of one key's held windows take over 5 s. | One thread works them off. | `aBusyKeysHeldWindows…` |
 | One fault in a storm at 50 sites took up to 2.9 s, and the loss of three sites 6.2 s. | It is not known. | None: it shows only on real machines. |
 | Very many slow readers, or costly verdicts, delayed other alerts to 2.5 s on a busy machine. | It is not known. | None: it shows only on real processes. |

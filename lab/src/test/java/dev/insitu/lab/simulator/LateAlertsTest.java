@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -74,6 +75,7 @@ class LateAlertsTest {
       value = "The delays of faults that overlap add up.",
       withExceptions = AssertionError.class)
   void noAlertIsLateWhenFaultsStrikeTogether() {
+    List<Integer> lateAtMs = new ArrayList<>();
     for (int apartMs = 400; apartMs <= 600; apartMs += 10) {
       Stage struck = new Stage(Stage.RULES);
       struck.pass(2_000);
@@ -86,9 +88,16 @@ class LateAlertsTest {
       }
       struck.active().kill();
       struck.pass(2_000 - 3 * apartMs);
-
-      assertThat(struck.alerts()).as("faults %d ms apart", apartMs).hasSize(1);
+      if (struck.alerts().isEmpty()) {
+        lateAtMs.add(apartMs);
+      }
+      struck.pass(20_000);
+      if (struck.alerts().size() != 1) {
+        throw new IllegalStateException("the alert is lost or double: " + struck.alerts());
+      }
     }
+
+    assertThat(lateAtMs).as("how far apart the faults were").isEmpty();
   }
 
   @Test

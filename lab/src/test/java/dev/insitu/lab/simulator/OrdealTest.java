@@ -44,7 +44,8 @@ class OrdealTest {
   private static List<Violation> ofTheLargeKey(Ordeal ordeal) {
     List<Violation> all = ordeal.run().verdict().violations();
     if (!all.stream()
-        .allMatch(it -> it.kind() == Violation.Kind.MISSED && it.detail().matches(".*/k?200000/.*"))) {
+        .allMatch(
+            it -> it.kind() == Violation.Kind.MISSED && it.detail().matches(".*/k?200000/.*"))) {
       throw new IllegalStateException("other promises are broken too: " + all);
     }
     return all;
@@ -96,6 +97,12 @@ class OrdealTest {
   @ValueSource(longs = {400_674, 600_049, 7_100_344, 12_000_345, 21_000_008, 21_000_195})
   void anOldWrongAnswerStaysMended(long seed) {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
+  }
+
+  /** It once had a late alert, while faults overlapped. */
+  @Test
+  void anOldLateAlertStaysOnTime() {
+    assertThat(new Ordeal(1_051_300_767, false, null).run().verdict().violations()).isEmpty();
   }
 
   @Test
