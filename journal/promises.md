@@ -150,6 +150,7 @@ Each check adds a row to the first table, and a column to the second.
 | check | date | commit | seed | what was run |
 | --- | --- | --- | --- | --- |
 | 1 | 2027-01-05 | 6c9dd5b | 7101 | An independent check on real processes: 15 clusters, 2.2 million events and about 29,300 alerts. |
+| 2 | 2027-01-05 | 591132f | 7103 | An independent check on real processes: 13 clusters, 2.1 million events and about 28,400 alerts. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -158,84 +159,91 @@ against each promise. "Held" means that the record shows no violation. It is no 
 members and coordinators, whole and one-way cuts, old and empty disks, restores of the alert log, the death of all nodes, storms, late events, steps of senders'
 clocks, and changes of streams and rules. No power was lost, no node's wall clock was set, no file was damaged, no input was made to be costly, and no cluster ran for over five minutes.
 
-| no. | check 1, at 6c9dd5b |
-| --- | --- |
-| P1 | held; no power loss was tried |
-| P2 | held |
-| P3 | held |
-| P4 | held |
-| P5 | held |
-| P6 | held: 10 ms at p99 with no fault, and at most 44 ms in any cluster |
-| P7 | held |
-| P8 | held when two of a site's disks were emptied; rollbacks and damaged files were not tried |
-| P9 | held |
-| P10 | held |
-| P11 | **broken**: 8 alerts were late, and the slowest took 2,485 ms |
-| P12 | **broken**: 68 alerts were late, and the slowest came 10.6 s after its site's return |
-| P13 | held |
-| P14 | held |
-| P15 | held |
-| P16 | held |
-| P17 | held |
-| P18 | held on real processes; simulations were not compared |
-| P19 | held |
-| P20 | held |
-| P21 | **broken**: after faults, 57 records of a pattern lacked a step in their evidence |
-| P22 | not checked |
-| P23 | held |
-| P24 | held |
-| P25 | **broken**: 14 alerts went out on windows that were known to hold an event of an unreachable site |
-| P26 | **broken**: 157 windows were left out of the list, and twice no coordinator gave the list, for up to 35 s |
-| P27 | **broken**: 53 held matches were left out of the list; no alert was raised early |
-| P28 | held |
-| P29 | held |
-| P30 | held for a hot key; hostile keys, rules and clients were not tried |
-| P31 | held for faults; hostile input was not tried |
-| P32 | not checked |
-| P33 | held |
-| P34 | not checked |
-| P35 | held for restarts, though one of all coordinators moved cluster time by 160 ms; wall clocks were not set |
-| P36 | **in doubt**: 117 batches were shifted up to 312 ms from true time, at a site that had restarted while cut off. That was within 150 ms of the other sites' cluster time |
-| P37 | held |
-| P38 | not checked |
-| P39 | held |
-| P40 | held |
-| P41 | held |
-| P42 | not checked |
-| P43 | **broken**: a member that had been paused answered 400 to a valid batch with a new column, in 2 of 2 tries; the rest held |
-| P44 | held for pages, long polls, filters, event streams and 416; retention's 410 was not tried |
-| P45 | held |
-| P46 | not checked |
-| P47 | not checked |
-| P48 | not checked |
-| P49 | held |
-| P50 | held |
-| P51 | not checked |
-| P52 | not checked |
-| P53 | held |
-| P54 | held for dead, cut-off and emptied nodes, and for lost majorities; lagging rules, connectors and the logs were not checked |
-| P55 | held for tokens and roles |
-| P56 | not checked |
-| P57 | not checked |
-| P58 | held for the nodes' logs and metrics |
-| P59 | not checked |
-| P60 | not checked |
-| P61 | not checked |
-| P62 | held |
-| P63 | not checked |
-| P64 | not checked |
-| P65 | held for `?site=` and negative amounts; the time of arrival was not checked |
-| P66 | held for the sizes of a body, a text and a rule; the other limits were not tried |
-| P67 | not checked |
-| P68 | held |
-| P69 | held for putting the same stream again; the rest was not checked |
-| P70 | not checked |
-| P71 | not checked |
-| P72 | not checked |
-| P73 | not checked |
-| P74 | not checked |
-| P75 | held for adding tokens by restarts; the rest was not checked |
-| P76 | not checked |
-| P77 | not checked |
-| P78 | not checked |
-| P79 | not checked |
+**Check 2** repeated 13 of those 15 clusters with another seed, once each, on eight cores, while other work loaded the machine's other cores. The two that cover
+P8, P9, P43, P54, tokens' roles and parts of P65 to P75 were not run, for lack of time, so it does not show that P43 is mended. No node died of itself.
+The logs of the cluster without faults and of the storm with five takeovers show no takeover without a fault, and no change of a site's leader.
+
+Catching up after a takeover and a site's return was slower than in check 1. Under the `central` plan 9 alerts were late, where none had been, and `/v1/pending` answered 503
+for up to 7 s after the return, where it had been 2 s. An unfinished run on an earlier commit, with seed 7102, had 432 late alerts in that case. Whether the code or the machine's load is the cause is not known.
+
+| no. | check 1, at 6c9dd5b | check 2, at 591132f |
+| --- | --- | --- |
+| P1 | held; no power loss was tried | held; no power loss was tried |
+| P2 | held | held |
+| P3 | held | held |
+| P4 | held | held |
+| P5 | held | held |
+| P6 | held: 10 ms at p99 with no fault, and at most 44 ms in any cluster | held: 22 ms at p99 with no fault, and at most 49 ms in any cluster |
+| P7 | held | held |
+| P8 | held when two of a site's disks were emptied; rollbacks and damaged files were not tried | not checked |
+| P9 | held | not checked |
+| P10 | held | held |
+| P11 | **broken**: 8 alerts were late, and the slowest took 2,485 ms | **broken**: 16 alerts were late, and the slowest took 3,247 ms |
+| P12 | **broken**: 68 alerts were late, and the slowest came 10.6 s after its site's return | **broken**: 86 alerts were late, and the slowest came 15.3 s after its site's return |
+| P13 | held | held |
+| P14 | held | held |
+| P15 | held | held |
+| P16 | held | held |
+| P17 | held | held |
+| P18 | held on real processes; simulations were not compared | held on real processes; simulations were not compared |
+| P19 | held | held |
+| P20 | held | held |
+| P21 | **broken**: after faults, 57 records of a pattern lacked a step in their evidence | held |
+| P22 | not checked | not checked |
+| P23 | held | held |
+| P24 | held | held |
+| P25 | **broken**: 14 alerts went out on windows that were known to hold an event of an unreachable site | **broken**: 15 alerts went out on windows that were known to hold an event of an unreachable site |
+| P26 | **broken**: 157 windows were left out of the list, and twice no coordinator gave the list, for up to 35 s | **broken**: 18 windows were left out of the list, and three times no coordinator gave the list, for up to 37 s |
+| P27 | **broken**: 53 held matches were left out of the list; no alert was raised early | **broken**: 14 held matches were left out of the list; no alert was raised early |
+| P28 | held | held |
+| P29 | held | held |
+| P30 | held for a hot key; hostile keys, rules and clients were not tried | held for a hot key; hostile keys, rules and clients were not tried |
+| P31 | held for faults; hostile input was not tried | held for faults; hostile input was not tried |
+| P32 | not checked | not checked |
+| P33 | held | held |
+| P34 | not checked | not checked |
+| P35 | held for restarts, though one of all coordinators moved cluster time by 160 ms; wall clocks were not set | held for restarts; wall clocks were not set |
+| P36 | **in doubt**: 117 batches were shifted up to 312 ms from true time, at a site that had restarted while cut off. That was within 150 ms of the other sites' cluster time | held |
+| P37 | held | held |
+| P38 | not checked | not checked |
+| P39 | held | held |
+| P40 | held | held |
+| P41 | held | held |
+| P42 | not checked | not checked |
+| P43 | **broken**: a member that had been paused answered 400 to a valid batch with a new column, in 2 of 2 tries; the rest held | not checked |
+| P44 | held for pages, long polls, filters, event streams and 416; retention's 410 was not tried | held for pages and long polls; the rest was not checked |
+| P45 | held | held for the errors that the faults and bad batches caused; unknown parameters were not tried |
+| P46 | not checked | not checked |
+| P47 | not checked | not checked |
+| P48 | not checked | not checked |
+| P49 | held | held |
+| P50 | held | held |
+| P51 | not checked | not checked |
+| P52 | not checked | not checked |
+| P53 | held | held |
+| P54 | held for dead, cut-off and emptied nodes, and for lost majorities; lagging rules, connectors and the logs were not checked | not checked |
+| P55 | held for tokens and roles | held for a wrong token at `/metrics`; the rest was not checked |
+| P56 | not checked | not checked |
+| P57 | not checked | not checked |
+| P58 | held for the nodes' logs and metrics | held for the nodes' logs |
+| P59 | not checked | not checked |
+| P60 | not checked | not checked |
+| P61 | not checked | not checked |
+| P62 | held | held as far as the faults used these commands |
+| P63 | not checked | not checked |
+| P64 | not checked | not checked |
+| P65 | held for `?site=` and negative amounts; the time of arrival was not checked | not checked |
+| P66 | held for the sizes of a body, a text and a rule; the other limits were not tried | not checked |
+| P67 | not checked | not checked |
+| P68 | held | not checked |
+| P69 | held for putting the same stream again; the rest was not checked | not checked |
+| P70 | not checked | not checked |
+| P71 | not checked | not checked |
+| P72 | not checked | not checked |
+| P73 | not checked | not checked |
+| P74 | not checked | not checked |
+| P75 | held for adding tokens by restarts; the rest was not checked | not checked |
+| P76 | not checked | not checked |
+| P77 | not checked | not checked |
+| P78 | not checked | not checked |
+| P79 | not checked | not checked |
