@@ -139,6 +139,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A flood over many keys](flood-over-many-keys.md)
 - [Compiling many of the largest rules holds up other alerts](compiling-many-large-rules.md)
 - [A replaced machine's certificate stays valid](certificates-cannot-be-revoked.md)
+- [A site's member can fill the coordinators' memory](flood-from-a-member.md)
 - [Alerts that are right, but late](late-alerts.md)
 
 **The checks**
