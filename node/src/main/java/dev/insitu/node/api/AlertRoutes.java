@@ -129,6 +129,10 @@ final class AlertRoutes {
           failure.getCause() instanceof Problem problem
               ? problem
               : Problem.unavailable("this node can't read the alert log");
+      if (end.reply().status() == 503) {
+        // The reader has only to reconnect, as it does after any stream's end.
+        throw end;
+      }
       return ("event: error\ndata: " + new String(end.reply().body(), UTF_8) + "\n\n")
           .getBytes(UTF_8);
     }

@@ -113,6 +113,27 @@ class CoordinatorRoutesTest {
   }
 
   @Test
+  void anEventStreamThatAnotherCoordinatorCanGoOnWithHoldsOnlyRecords() throws IOException {
+    FakeCoordinator leaderless =
+        new FakeCoordinator() {
+          @Override
+          public CompletableFuture<AlertPage> records(
+              AlertFilter filter, long offset, int limit, long waitMs) {
+            return offset == 0
+                ? super.records(filter, offset, limit, waitMs)
+                : CompletableFuture.failedFuture(Problem.unavailable("no leader"));
+          }
+        };
+    leaderless.publish(List.of(GAP));
+    try (HttpServer other =
+        Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), leaderless)) {
+      assertThat(new TestClient(other).converse(FOLLOW + "\r\n"))
+          .contains("id: 0\n")
+          .containsOnlyOnce("data: ");
+    }
+  }
+
+  @Test
   void anEventStreamIsRefusedWhileTheCoordinatorCannotServe() {
     coordinator.hindrance = Optional.of("catching up");
     assertThat(client.get("/v1/alerts", "Accept", "text/event-stream").status()).isEqualTo(503);
