@@ -24,13 +24,14 @@ The mark has a second copy, the file `end`. At first there was only one, and a d
 
 What is cut off is kept. Later files go to `damaged/`, where they used to be deleted. If more damage follows before the member has caught up, that folder moves to `superseded/`.
 
-Damage to the very end of the log still passes for a torn write if the power failed within a second of the write, so that neither copy reaches that far.
-The files are then the same as after a write that was never confirmed. Only a second sync for every write would close that second. A test in `DamagedLogTest` shows this, and is expected to fail.
+Damage to the very end of the log still passed for a torn write if the power had failed within a second of the write, so that neither copy reached that far.
+A site's member therefore now syncs `end` after its entries, and before it confirms them. Coordinators need not, since they take any reboot for a loss.
 
 ## Test
 
 `DamagedLogTest`, and `StorageTest.anAcknowledgedEntryThatHasRottedOnEveryMemberStopsTheGroup`. The test of torn writes used to damage an acknowledged entry. It now tears the write after it.
+The test of the power cut used to take for granted that no mark had been synced. It now keeps of each mark what the last sync saw.
 
 ## Cost
 
-Two more syncs a second on each member, and one more unsynced write for each sync of the log. A power cut that leaves a later part of the last write without an earlier one, on two members at once, now stops the site.
+Two more syncs a second on each member. Each write to a site's log takes two syncs in turn, where it took one, so an acknowledgement waits for one more. A power cut that leaves a later part of the last write without an earlier one, on two members at once, now stops the site.

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /** A member's directory: the files in use under {@code raft}, and those that were set aside. */
-public final class LogFolder {
+public class LogFolder {
   private final Path root;
 
   public LogFolder(Path root) {
@@ -126,6 +126,11 @@ public final class LogFolder {
   /** Tests hold this object's monitor to make the disk hang. */
   synchronized void sync(Segment segment) throws IOException {
     segment.sync();
+  }
+
+  /** Tests override it to learn what a power cut would leave of the mark. */
+  void sync(WriteMark mark) throws IOException {
+    mark.sync();
   }
 
   /** Syncs a file, or the names in a folder. */

@@ -58,6 +58,7 @@ public final class LogStore implements AutoCloseable {
   /** A second copy, so that the loss of one mark hides no loss of entries. */
   private final WriteMark endMark;
 
+  private final boolean restorable;
   private volatile boolean current;
 
   /** While the log is being cut, the entry at which it will end. */
@@ -77,6 +78,7 @@ public final class LogStore implements AutoCloseable {
       throws IOException {
     this.folder = folder;
     this.intactMark = new IntactMark(folder, restorable);
+    this.restorable = restorable;
     this.snapshot = snapshot;
     this.onFailure = onFailure;
     this.log = new SegmentedLog(folder);
@@ -206,8 +208,14 @@ public final class LogStore implements AutoCloseable {
       if (closed) {
         return false;
       }
+      LogPosition before = log.last();
       change.run();
       updateMark();
+      if (!restorable && log.last().compareTo(before) > 0) {
+        // Damage to these entries must not pass for a torn write, even after a power cut. A
+        // restorable group takes any reboot for a loss.
+        folder.sync(endMark);
+      }
       return true;
     } catch (IOException e) {
       onFailure.accept(e);
@@ -273,8 +281,8 @@ public final class LogStore implements AutoCloseable {
 
   /** Lets the mark of the last entry outlive a power cut. */
   public void syncMark() throws IOException {
-    mark.sync();
-    endMark.sync();
+    folder.sync(mark);
+    folder.sync(endMark);
   }
 
   /** A run that is not yet trusted hands on the proof that it found, in case it ends early. */

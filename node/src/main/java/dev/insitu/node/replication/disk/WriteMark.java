@@ -19,8 +19,8 @@ import java.util.zip.CRC32C;
  * inode, the time of the write, which must match the inode's change time, and the kernel's boot id.
  * The page cache outlives a process, and a reboot voids that proof anyway.
  *
- * <p>The last entry also shows whether the log has lost its end. For that the mark is synced about
- * once a second.
+ * <p>The last entry also shows whether the log has lost its end. For that a site syncs one copy of
+ * the mark before it confirms an entry.
  */
 final class WriteMark implements AutoCloseable {
   /**
@@ -45,10 +45,12 @@ final class WriteMark implements AutoCloseable {
    */
   private static final long STAMP_TOLERANCE_MS = 20;
 
+  final Path path;
   private final RandomAccessFile file;
   private final long identity;
 
   WriteMark(Path path) throws IOException {
+    this.path = path;
     this.file = new RandomAccessFile(path.toFile(), "rw");
     this.identity = identityOf(path);
     if (file.length() > BYTES) {

@@ -1,5 +1,7 @@
 package dev.insitu.node.replication.disk;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site's disk that has lost an entry is no longer intact, and one with a torn write is. */
 class DamagedLogTest {
@@ -106,16 +107,25 @@ class DamagedLogTest {
     assertIntact(false);
   }
 
-  /** A known issue: see journal/damaged-last-log-file.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anEntryThatRotsIsALossEvenIfThePowerFailedJustAfterItWasWritten() throws IOException {
-    byte[] synced = Files.readAllBytes(mark);
-    try (LogStore store = open()) {
+    Map<Path, byte[]> synced = new HashMap<>();
+    for (Path copy : List.of(mark, mark.resolveSibling("end"))) {
+      synced.put(copy, Files.readAllBytes(copy));
+    }
+    LogFolder disk =
+        new LogFolder(root) {
+          @Override
+          void sync(WriteMark written) throws IOException {
+            synced.put(written.path, Files.readAllBytes(written.path));
+          }
+        };
+    try (LogStore store = new LogStore(disk, LogPosition.NONE, true, false, failure -> {})) {
       append(store, 4);
     }
-    Files.write(mark, synced);
-    Files.write(mark.resolveSibling("end"), synced);
+    for (Map.Entry<Path, byte[]> left : synced.entrySet()) {
+      Files.write(left.getKey(), left.getValue());
+    }
     flip(segment, 4 * ENTRY_BYTES - 1);
     assertIntact(false);
   }
