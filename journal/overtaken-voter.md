@@ -17,8 +17,8 @@ And the lagging voter had stayed up, so the group counted as running, and used t
 - A member holds each call of its leader against the last entry that it has applied (`CommittedPrefix`). Terms never fall along a log, so a later term at or before that entry proves another history.
   The member then gives way: it moves its files to `log/superseded/`, and is rebuilt. A coordinator starts anew within its process for that, where it used to stop.
 - A group counts as running only if some member has known of a leader or an election within the election timeout. Otherwise the terms go on from the wall clock.
-
-A term can still be used twice if the lagging voter was the leader, and the other was rolled back and restarted within 3 s of their link's failure.
+- A leader takes seconds to notice that it has lost its majority, and a member that was rolled back within that time let it go on in its old term. The third voter's later term then overwrote those entries.
+  So a starting member no longer takes one other's word that the group is running. It waits until the third has answered, or until such a leader must have given up (`IdentityCheck.mayHaveMissedTerms`).
 
 ## Test
 
@@ -26,4 +26,5 @@ A term can still be used twice if the lagging voter was the leader, and the othe
 
 ## Cost
 
+A member that starts while it can reach only one other waits up to 4.5 s longer. If the third is down, the wait ends about 3 s after the group lost its majority.
 `insitu_log_term` also jumps when a member's start gives its group a majority again. A voter that was cut off serves its lost records until the leader reaches it.

@@ -30,7 +30,8 @@ It can't take back a snapshot, so the members also note the term of each restore
 
 A wall clock that was once far ahead leaves terms that no right clock reaches, so at first two histories shared their terms again. A term that is over a minute ahead of the clock now takes a step whose length depends on the moment.
 The earlier history may then have the higher terms. A member whose last entry is of a later term than most others serve in gives way, with or without a snapshot.
-One case is left, which we know only by reasoning and have no test for: a disk with such far-ahead terms wins if it returns while all three members restart.
+Such a disk still won if it returned while all three members restarted, since nobody was serving. A member whose last term is ahead of the clock now also gives way if most disks are intact and end in earlier terms.
+Whatever it had committed is on one of those. The others in turn do not give way to one disk that stands alone like that.
 
 **A mirror** already showed a checksum of its last entry, but only in its first message. If that was lost after a quick restart, the voter fed it where its last run had left off. The voter now checks every message, and the mirror takes nothing before an answer.
 

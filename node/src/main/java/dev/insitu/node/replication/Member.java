@@ -148,7 +148,9 @@ final class Member {
       return;
     }
     if (raft.isEmpty() && gate.termFloor().isPresent()) {
-      startRaft(gate.termFloor().getAsLong());
+      if (!monitor.identities.mayHaveMissedTerms()) {
+        startRaft(Math.max(gate.termFloor().getAsLong(), monitor.identities.highestTerm()));
+      }
     } else if (gate.termFloor().orElse(0) > store.term()) {
       // An override has raised the floor since Raft started.
       restoredAt = monitor.restores.restoredAt(true);

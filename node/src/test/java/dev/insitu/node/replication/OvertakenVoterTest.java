@@ -1,5 +1,7 @@
 package dev.insitu.node.replication;
 
+import dev.insitu.node.replication.disk.LogStore;
+import dev.insitu.node.replication.disk.LogPosition;
 import static dev.insitu.node.replication.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +75,47 @@ class OvertakenVoterTest {
 
       group.start(returning);
       assertSameLog(group, returning, lagging);
+    }
+  }
+
+  /** The lagging voter still takes itself for the leader when the one that was rolled back asks. */
+  @Test
+  void aRollbackInPlaceJustAfterACutIsNotFollowedByEntriesOfTheOldTerm() throws Exception {
+    try (Group group = startGroup()) {
+      String lagging = group.leader();
+      String rolledBack = group.except(lagging).get(0);
+      String returning = group.except(lagging).get(1);
+      group.assertAllHold(group.writeSeries(lagging, "early", 1, 100));
+      synchronized (group.disk(rolledBack)) {
+        group.copyDisk(rolledBack, "copy");
+      }
+      group.setLinks(lagging, Relay.State.CUT);
+      group.write(group.leaderAmong(group.except(lagging)), "lost");
+      group.stop(returning);
+      group.stop(rolledBack);
+      rollBackInPlace(rolledBack);
+      group.setLinks(lagging, Relay.State.OPEN);
+      group.start(rolledBack);
+      List<String> later = group.writeSeries(lagging, "later", 3, 100);
+
+      assertThat(lastEntryOf(group, rolledBack).term())
+          .isGreaterThan(lastEntryOfStopped(returning).term());
+      group.start(returning);
+      group.assertAllHold(later);
+    }
+  }
+
+  private LogPosition lastEntryOf(Group group, String name) throws Exception {
+    group.stop(name);
+    LogPosition last = lastEntryOfStopped(name);
+    group.start(name);
+    return last;
+  }
+
+  private LogPosition lastEntryOfStopped(String name) throws Exception {
+    LogFolder files = new LogFolder(root.resolve(name));
+    try (LogStore store = new LogStore(files, LogPosition.NONE, true, true, failure -> {})) {
+      return store.last();
     }
   }
 

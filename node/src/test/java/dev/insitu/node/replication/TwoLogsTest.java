@@ -92,6 +92,42 @@ class TwoLogsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskWithTermsFarAheadGivesWayAlsoWhileAllRestart(boolean withSnapshots) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.gates = members -> new VoteGate(members, true);
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "early", 1, 100));
+      group.stopAll();
+      for (String name : group.names) {
+        group.copyDisk(name, name + ".copy");
+        advanceTerm(name);
+        // This start records a restore, as it would after the reboot that spoils a clock.
+        Files.delete(root.resolve(name + "/raft/intact"));
+      }
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "lost", 5, 100));
+      unplugAll(group);
+      for (String name : group.names) {
+        group.copyDisk(name + ".copy", name);
+      }
+      group.startAll();
+      List<String> later = group.writeSeries("m0", "later", 20, 100);
+      for (String name : withSnapshots ? group.names : List.<String>of()) {
+        awaitSnapshot(group, name);
+      }
+
+      group.stopAll();
+      group.wipeDisk("m2");
+      Files.move(root.resolve("m2.volume"), root.resolve("m2"));
+      for (String name : List.of("m2", "m0", "m1")) {
+        group.start(name);
+      }
+      group.assertAllHold(later);
+    }
+  }
+
   private void advanceTerm(String disk) throws IOException {
     LogFolder files = new LogFolder(root.resolve(disk));
     try (LogStore store = new LogStore(files, LogPosition.NONE, true, true, failure -> {})) {

@@ -38,6 +38,11 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
         : Math.max(term, byClock);
   }
 
+  /** Whether only a wall clock that was once far ahead of this one can have led to this term. */
+  public static boolean isAheadOfClock(long term, long wallMs) {
+    return term - (generation(term) << GENERATION_SHIFT) - wallMs > SKEW_MS;
+  }
+
   /**
    * A term's high bits. This rises only when an operator has let the group go on without entries
    * that may have been acknowledged, so those were lost just before the first entry of a

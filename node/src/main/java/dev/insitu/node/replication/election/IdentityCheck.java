@@ -18,6 +18,9 @@ import java.util.function.Supplier;
  * Safe for concurrent use.
  */
 public final class IdentityCheck {
+  /** A leader without a majority has stepped down by then, and is known to have been silent. */
+  private static final long LEADER_GIVES_UP_MS = 3L * LogSettings.ELECTION_TIMEOUT_MS;
+
   private record Heard(MemberStatus status, long atMs) {}
 
   private final LogSettings settings;
@@ -60,7 +63,7 @@ public final class IdentityCheck {
   public boolean mustGiveWay(boolean started) {
     LogChoice choice = choice(recent());
     return choice.mustGiveWay()
-        || (!started && choice.hasUnknownTerms())
+        || (!started && choice.hasUnknownTerms(System.currentTimeMillis()))
         || (!started && !store.snapshot().equals(LogPosition.NONE) && choice.mayHaveDiverged());
   }
 
@@ -84,6 +87,24 @@ public final class IdentityCheck {
     return recent().values().stream()
         .map(it -> it.seenFrom(store.identity()))
         .anyMatch(it -> it.votes() && it.silentMs() < LogSettings.ELECTION_TIMEOUT_MS);
+  }
+
+  /**
+   * Whether it is too early for {@link #isGroupRunning} to tell. This member's disk may have lost a
+   * later term, which only the silent members know of, while the leader of an earlier one has yet
+   * to notice that it has no majority.
+   */
+  public boolean mayHaveMissedTerms() {
+    return clock.nowMs() < LEADER_GIVES_UP_MS
+        && recent().size() <= settings.members().size() - settings.majority()
+        && isGroupRunning();
+  }
+
+  /** The highest term of the members of this log that are in contact. */
+  public long highestTerm() {
+    return recent().values().stream()
+        .mapToLong(it -> it.seenFrom(store.identity()).term())
+        .reduce(0, Math::max);
   }
 
   /** Whether this term is later than any that the others were in when this member met them. */

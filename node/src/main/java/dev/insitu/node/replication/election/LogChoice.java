@@ -55,16 +55,29 @@ record LogChoice(MemberStatus own, Collection<MemberStatus> others, int members)
   boolean mayHaveDiverged() {
     long restoredTerm = identity().restoredTerm();
     return own.lastEntry().term() <= restoredTerm
-        && othersOfSameLog().anyMatch(it -> it.lastEntry().term() > restoredTerm);
+        && othersOfSameLog()
+            .filter(it -> it.caughtUp() || (others.size() == members - 1 && !standsAlone(it)))
+            .anyMatch(it -> it.lastEntry().term() > restoredTerm);
   }
 
   /**
    * Whether this member's log is from a history whose terms the others have never had. Raft would
-   * take it for the later one, and overwrite theirs.
+   * take it for the later one, and overwrite theirs. Members that do not serve yet may have been
+   * rolled back instead, so their word counts only against a term that no right clock has reached.
    */
-  boolean hasUnknownTerms() {
+  boolean hasUnknownTerms(long wallMs) {
     long term = own.lastEntry().term();
-    return othersOfSameLog().filter(it -> it.caughtUp() && it.term() < term).count() > members / 2;
+    return othersOfSameLog().filter(it -> it.caughtUp() && it.term() < term).count() > members / 2
+        || (LogPosition.isAheadOfClock(term, wallMs) && standsAlone(own));
+  }
+
+  /** Whether most disks are intact and end before the term of this member's last entry. */
+  private boolean standsAlone(MemberStatus member) {
+    return all()
+            .filter(it -> it.log().id() == member.log().id() && it.intact())
+            .filter(it -> it.lastEntry().term() < member.lastEntry().term())
+            .count()
+        > members / 2;
   }
 
   private Stream<MemberStatus> othersOfSameLog() {
