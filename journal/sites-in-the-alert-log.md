@@ -34,5 +34,6 @@ There is a new command in the log. A change of sites costs one takeover, where i
 The log has no addresses, so a coordinator with an old file waits for the new site to dial it. An alert that a coordinator raises before it has learned of a new site leaves that site out
 without naming it, which is why the guide says to wait for `status` before sending it events.
 
-If the log and every coordinator's file are put back to before a site was added, nothing is left that knows of it, and the site takes that for a cut. Once it is listed again its matches are alerted, but those that have expired get no gap.
-`SiteListTest.aMatchThatExpiresWhileItsSiteIsForgottenGetsAGap` shows that, and is expected to fail. We have not tried to mend it: the site itself would have to say since when it has been listed.
+If the log and every coordinator's file are put back to before a site was added, nothing is left that knows of it, and the site takes that for a cut. Alerts leave it out without naming it until it is listed again.
+Its matches are then alerted. At first those that had expired got no gap. The site's incarnation says when its log was begun, so the alert log now writes a gap from then, or from the restore, up to an hour ago
+(`SiteListTest.aMatchThatExpiresWhileItsSiteIsForgottenGetsAGap`, which fails without that).

@@ -51,6 +51,9 @@ public final class AlertLogStateMachine {
    */
   private static final long OFFSETS_PER_MS = 1000;
 
+  /** A match that is this close to expiring may do so before a replay reaches it. */
+  private static final long REPLAY_MS = 60_000;
+
   private final Topology topology;
 
   private final KeyValueStore store;
@@ -483,6 +486,9 @@ public final class AlertLogStateMachine {
     if (!incarnationOf(site).map(next::succeeds).orElse(true)) {
       return;
     }
+    if (incarnationOf(site).isEmpty()) {
+      lossFoundMs().ifPresent(lossMs -> noteForgotten(batch, register, lossMs));
+    }
     if (next.followsLoss()) {
       // What was never settled may be part of an earlier loss, of which the site could not tell.
       long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settledBeat(site)));
@@ -490,6 +496,18 @@ public final class AlertLogStateMachine {
       changeRules(batch, register);
     }
     sites.put(batch, site, register);
+  }
+
+  /**
+   * A site that is new to a log which has gone back in time may have been saving all along. The
+   * loss has its own gap, and the replay finds what is young enough, so this gap is for the rest.
+   */
+  private void noteForgotten(Batch batch, Command.Register register, long lossMs) {
+    long fromMs = Math.max(lossMs, register.incarnation().sinceMs() - Time.LATEST_MS);
+    long atMs = register.atMs();
+    if (fromMs < atMs - Time.EVALUATED_MS + REPLAY_MS) {
+      publish(batch, new Command.Gap(register.site(), fromMs, atMs - Time.LATEST_MS, atMs));
+    }
   }
 
   /** From now on, verdicts leave a removed site's events out without naming it. */

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The site s2 is added or removed, and only some coordinators have the new deployment file. */
 class SiteListTest {
@@ -97,9 +96,6 @@ class SiteListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log can't tell a site that it has forgotten from a new one.",
-      withExceptions = AssertionError.class)
   void aMatchThatExpiresWhileItsSiteIsForgottenGetsAGap() {
     Stage stage = forgetSite();
     stage.pass(5_000);
@@ -110,6 +106,21 @@ class SiteListTest {
     restart(stage, stage.active(), WITH);
 
     assertThat(stage.gaps()).anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
+  void aSiteThatIsAddedLongAfterARestoreGetsNoGap() {
+    Stage stage = start(Stage.RULES, BEFORE);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    Command restored = new Command.Restored(0, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(restored)));
+    stage.pass(67 * 60_000);
+
+    stage.world.sites.get("s2").forEach(Machine::start);
+    restart(stage, stage.active(), WITH);
+
+    assertThat(alertsOnTime(stage, "s0", "s2")).isEqualTo(100);
+    assertThat(stage.gaps()).singleElement().matches(gap -> !gap.site().equals("s2"));
   }
 
   /** There are more keys than the checkpoints can list. */

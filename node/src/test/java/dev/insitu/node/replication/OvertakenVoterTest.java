@@ -1,11 +1,11 @@
 package dev.insitu.node.replication;
 
-import dev.insitu.node.replication.disk.LogStore;
-import dev.insitu.node.replication.disk.LogPosition;
 import static dev.insitu.node.replication.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.replication.disk.LogFolder;
+import dev.insitu.node.replication.disk.LogPosition;
+import dev.insitu.node.replication.disk.LogStore;
 import dev.insitu.node.replication.election.VoteGate;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
