@@ -1,22 +1,29 @@
-# One Kafka record can still exhaust a heap
+# One Kafka record could exhaust a heap
 
 ## How it showed
 
-A record of 56 MB of spaces takes a few kilobytes in its topic, and the source allocates over 100 MB for it. A larger one would end each member of a site in turn. This is still open.
+A record of 56 MB of spaces takes a few kilobytes in its topic, and the source allocated over 100 MB for it. A larger one would have ended each member of a site in turn.
+A huge key or header did the same.
 
 ## Cause
 
-Kafka's client allocates a record's whole unpacked size before any deserializer or interceptor sees it.
+Kafka's client allocates a record's whole unpacked size before any deserializer or interceptor sees it. Its consumer has no setting or hook for that.
 
 ## Fix
 
-None yet. [Many records](kafka-backlogs.md) are now read one at a time, which does not help with one. The client of Kafka 4.4 has the check for a record's size, but only brokers use it, and its consumer has no setting or hook for it.
-A node ends on any `OutOfMemoryError`, so that can't be caught either. What is left is to fetch with a client of our own, or to read in a separate process. Until then, the topic's `max.decompressed.message.bytes` keeps such records out.
+The source unpacks the fetched batches itself (`RecordTrimmer`). It keeps a kilobyte of a key and just over 512 KiB of a value, and skips the rest and all headers as they are unpacked.
+So each record has the same fate as before: a value that is too long is a dead letter, and any other is saved. Fetching, transactions and changes of leader are still the client's work.
+
+`TrimmedFetches` puts that in place by reflection on three private fields of the consumer. A client of our own would have had to repeat all that work, and a second process to be supervised.
 
 ## Test
 
-`KafkaBacklogTest.aSingleHugeRecordIsNotUnpacked`, which is expected to fail.
+`KafkaBacklogTest.aSingleHugeRecordIsNotUnpacked` and `noPartOfARecordIsHeldWholeAndItsNeighboursAreSaved`. Both fail without the fix.
 
 ## Cost
 
-None.
+We depend on the insides of Kafka's client 4.4.0, and these tests fail if a later release changes them. Sources ignore the setting `group.protocol`.
+A batch in a format from before Kafka 0.11 is not trimmed, but handed to the client's own check of a record's size, which we have not tested.
+
+As each record is now bounded, a poll takes 16 again instead of one. From a local broker into a stand-in for a site, on three cores, records of 100 bytes came at
+165,000 to 332,000 a second instead of 127,000 to 226,000 with 3 partitions, and at 178,000 to 210,000 instead of 61,000 to 71,000 with 100.

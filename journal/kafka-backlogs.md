@@ -10,7 +10,7 @@ A poll was limited by its number of records, and a batch by the bytes that were 
 
 ## Fix
 
-Records are unpacked one at a time until half a megabyte is held. A batch also ends by the size of its decoded events. Admission treats the source like any other, and `PartitionBacklog` halves a batch that the site can't take whole.
+Records are unpacked a few at a time until half a megabyte is held. A batch also ends by the size of its decoded events. Admission treats the source like any other, and `PartitionBacklog` halves a batch that the site can't take whole.
 A single record that is too large or too costly becomes a dead letter.
 
 ## Test
@@ -19,5 +19,5 @@ A single record that is too large or too costly becomes a dead letter.
 
 ## Cost
 
-The setting `max.poll.records` is ignored for sources, and one record a poll is slower. From a local broker into a stand-in for a site, on three cores, records of 100 bytes came at 185,000 a second instead of 296,000
-with 3 partitions, and at 64,000 instead of 388,000 with 100. Kafka's client still unpacks each single record whole before we see its size.
+The setting `max.poll.records` is ignored for sources, and at first a poll took one record, which was slower. From a local broker into a stand-in for a site, on three cores, records of 100 bytes came at 185,000 a second instead of 296,000
+with 3 partitions, and at 64,000 instead of 388,000 with 100. A poll takes 16 now that [each is trimmed](huge-kafka-record.md).

@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,7 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
@@ -78,13 +80,33 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Kafka's client unpacks a record whole, whatever its size",
-      withExceptions = AssertionError.class)
   void aSingleHugeRecordIsNotUnpacked() throws Exception {
     read("huge", 1, n -> " ".repeat(56 << 20));
 
     assertThat(mostAllocatedForASave).isLessThan(100 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zstd", "gzip", "lz4"})
+  void noPartOfARecordIsHeldWholeAndItsNeighboursAreSaved(String compression) throws Exception {
+    String topic = "parts-" + compression;
+    broker.create(topic, topic + "-dead");
+    String huge = " ".repeat(30 << 20);
+    List<ProducerRecord<String, String>> records =
+        List.of(
+            new ProducerRecord<>(topic, 0, huge, event(0)),
+            new ProducerRecord<>(topic, 0, "", event(-1) + huge),
+            new ProducerRecord<>(topic, 0, null, event(1)),
+            new ProducerRecord<>(topic, 0, null, null),
+            new ProducerRecord<>(topic, 0, null, event(2)));
+    records.get(2).headers().add("long", new byte[30 << 20]);
+    readRecords(topic, compression, records.size(), records::get);
+
+    assertThat(saved).containsExactly(0L, 1L, 2L);
+    assertThat(broker.read(topic + "-dead"))
+        .extracting(letter -> new String(letter.headers().lastHeader("insitu-origin").value(), UTF_8))
+        .containsExactlyInAnyOrder(topic + "/0/1", topic + "/0/3");
+    assertThat(mostAllocatedForASave).isLessThan(30 << 20);
   }
 
   private static String event(int n) {
@@ -92,12 +114,21 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   }
 
   private void read(String topic, int records, IntFunction<String> value) throws Exception {
+    readRecords(topic, "zstd", records, n -> new ProducerRecord<>(topic, 0, null, value.apply(n)));
+  }
+
+  private void readRecords(
+      String topic,
+      String compression,
+      int records,
+      IntFunction<ProducerRecord<String, String>> record)
+      throws Exception {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",
             broker.address,
             "compression.type",
-            "zstd",
+            compression,
             "max.request.size",
             64 << 20,
             "buffer.memory",
@@ -105,7 +136,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     try (var producer =
         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       for (int n = 0; n < records; n++) {
-        producer.send(new ProducerRecord<>(topic, 0, null, value.apply(n)));
+        producer.send(record.apply(n));
       }
     }
     recordsLeft = records;

@@ -23,7 +23,6 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +34,12 @@ import org.slf4j.LoggerFactory;
 public final class KafkaSource implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
 
-  /** What holding a record or a header takes besides its content. */
+  /** What holding a record takes besides its content. */
   private static final int RECORD_BYTES = 64;
+
+  /** Once they are trimmed, so many records take 8 MB at most. */
+  private static final Map<String, Object> CONSUMER =
+      Map.of("max.poll.records", 16, "group.protocol", "classic");
 
   private record Offer(
       PartitionBacklog backlog, PartitionBatch batch, CompletableFuture<Receipt> receipt) {}
@@ -68,7 +71,8 @@ public final class KafkaSource implements Connector {
     if (site.hindrance().isPresent()) {
       return;
     }
-    try (KafkaClients clients = KafkaClients.open(kafka, Map.of("max.poll.records", 1))) {
+    try (KafkaClients clients = KafkaClients.open(kafka, CONSUMER)) {
+      TrimmedFetches.install(clients.consumer());
       Map<TopicPartition, PartitionBacklog> backlogs = resume(clients);
       long countedMs = site.monotonicMs();
       Map<TopicPartition, Long> drainedMs = new HashMap<>();
@@ -127,7 +131,7 @@ public final class KafkaSource implements Connector {
 
   /**
    * Reads about a batch's worth. Kafka limits only the compressed size of what it fetches, so the
-   * records are unpacked one at a time and counted here.
+   * records are unpacked a few at a time and counted here.
    */
   private static void fetch(KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs) {
     long bytes = 0;
@@ -145,14 +149,7 @@ public final class KafkaSource implements Connector {
   }
 
   private static long sizeOf(ConsumerRecord<byte[], byte[]> record) {
-    long bytes = RECORD_BYTES + (long) record.serializedKeySize() + record.serializedValueSize();
-    for (Header header : record.headers()) {
-      bytes +=
-          RECORD_BYTES
-              + header.key().length()
-              + (header.value() == null ? 0 : header.value().length);
-    }
-    return bytes;
+    return RECORD_BYTES + (long) record.serializedKeySize() + record.serializedValueSize();
   }
 
   /** Saves the next records. Returns false if the bookmarks must be looked up again. */

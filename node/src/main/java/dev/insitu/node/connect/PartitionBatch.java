@@ -26,7 +26,7 @@ record PartitionBatch(
    */
   static final int MAX_BYTES = 512 << 10;
 
-  private static final int MAX_KEY_BYTES = 1024;
+  static final int MAX_KEY_BYTES = 1024;
 
   record DeadLetter(ConsumerRecord<byte[], byte[]> record, String reason) {
     /** Cut to a size that a broker will take, or it would hold up its partition for ever. */

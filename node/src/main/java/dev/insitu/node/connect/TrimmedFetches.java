@@ -1,0 +1,113 @@
+package dev.insitu.node.connect;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.RequestCompletionHandler;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/**
+ * Has a consumer unpack what it fetches with a {@link RecordTrimmer}. By itself it would allocate
+ * whatever size a record unpacks to, and it has no setting or hook against that.
+ *
+ * <p>So this reaches into the classic consumer of the release that we ship. With a release that is
+ * built otherwise a source fails to start, and so do its tests.
+ */
+final class TrimmedFetches {
+  private TrimmedFetches() {}
+
+  /** Call it before the consumer is used. */
+  static void install(Consumer<?, ?> consumer) {
+    try {
+      Object classic = field(consumer, "delegate").get(consumer);
+      Object network = field(classic, "client").get(classic);
+      Field client = field(network, "client");
+      client.set(network, trimming((KafkaClient) client.get(network)));
+    } catch (ReflectiveOperationException otherRelease) {
+      throw new IllegalStateException("this release of Kafka's client is unknown", otherRelease);
+    }
+  }
+
+  private static KafkaClient trimming(KafkaClient client) {
+    return proxy(
+        KafkaClient.class,
+        (self, method, arguments) -> {
+          if (method.getName().equals("newClientRequest")
+              && arguments[arguments.length - 1] instanceof RequestCompletionHandler handler) {
+            RequestCompletionHandler trimFirst = response -> handler.onComplete(trim(response));
+            arguments[arguments.length - 1] = trimFirst;
+          }
+          return call(client, method, arguments);
+        });
+  }
+
+  private static ClientResponse trim(ClientResponse response) {
+    if (response.responseBody() instanceof FetchResponse fetched) {
+      for (var topic : fetched.data().responses()) {
+        for (var partition : topic.partitions()) {
+          partition.setRecords(trimming(FetchResponse.recordsOrFail(partition)));
+        }
+      }
+    }
+    return response;
+  }
+
+  private static Records trimming(Records records) {
+    return proxy(
+        Records.class,
+        (self, method, arguments) ->
+            method.getName().equals("batches")
+                ? batchesOf(records)
+                : call(records, method, arguments));
+  }
+
+  private static List<RecordBatch> batchesOf(Records records) {
+    List<RecordBatch> batches = new ArrayList<>();
+    records.batches().forEach(batch -> batches.add(trimming(batch)));
+    return batches;
+  }
+
+  /** A batch in a format from before 2017 can't be trimmed, so a huge record in it is refused. */
+  private static RecordBatch trimming(RecordBatch batch) {
+    return proxy(
+        RecordBatch.class,
+        (self, method, arguments) -> {
+          if (!method.getName().equals("streamingIterator")) {
+            return call(batch, method, arguments);
+          }
+          BufferSupplier buffers = (BufferSupplier) arguments[0];
+          return batch instanceof DefaultRecordBatch current
+              ? new RecordTrimmer(current, buffers)
+              : batch.streamingIterator(buffers, 2 * RecordTrimmer.MOST_VALUE_BYTES);
+        });
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static Object call(Object target, Method method, Object[] arguments) throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException thrown) {
+      throw thrown.getTargetException();
+    }
+  }
+}
