@@ -104,7 +104,8 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
     assertThat(saved).containsExactly(0L, 1L, 2L);
     assertThat(broker.read(topic + "-dead"))
-        .extracting(letter -> new String(letter.headers().lastHeader("insitu-origin").value(), UTF_8))
+        .extracting(
+            letter -> new String(letter.headers().lastHeader("insitu-origin").value(), UTF_8))
         .containsExactlyInAnyOrder(topic + "/0/1", topic + "/0/3");
     assertThat(mostAllocatedForASave).isLessThan(30 << 20);
   }

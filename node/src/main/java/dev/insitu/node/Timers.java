@@ -21,9 +21,9 @@ public final class Timers {
   }
 
   /** The task goes on after a failure. */
-  public static void repeat(
+  public static Future<?> repeat(
       ScheduledExecutorService executor, Runnable task, long firstDelayMs, long periodMs) {
-    executor.scheduleWithFixedDelay(
+    return executor.scheduleWithFixedDelay(
         new Logged(task), firstDelayMs, periodMs, TimeUnit.MILLISECONDS);
   }
 

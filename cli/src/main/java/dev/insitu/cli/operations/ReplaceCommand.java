@@ -2,6 +2,7 @@ package dev.insitu.cli.operations;
 
 import dev.insitu.node.config.Deployment;
 import dev.insitu.node.config.DeploymentFolder;
+import dev.insitu.node.config.Placement;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replace",
     description = {
-      "Moves the nodes of a failed machine to a new one.",
+      "Moves the nodes of a failed machine to a new one, and ends the old one's certificates.",
       "Prints a line for each node that moved, as 'deploy' does."
     })
 public final class ReplaceCommand implements Callable<Integer> {
@@ -27,18 +28,14 @@ public final class ReplaceCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     DeploymentFolder folder = where.folder();
     Deployment before = Deployment.read(folder.deploymentFile());
-    Deployment after = before.replacing(oldHost, newHost);
+    Deployment after = folder.replace(oldHost, newHost);
 
-    for (String node : after.addresses().keySet()) {
-      if (!after.endpointsOf(node).equals(before.endpointsOf(node))) {
-        folder.certifyHost(node, after);
-        System.out.println(folder.summary(node, after));
-      }
+    for (String node : new Placement(before.addresses()).nodesOn(oldHost)) {
+      System.out.println(folder.summary(node, after));
     }
-    folder.save(after);
     System.err.printf(
-        "Give every machine the new %s, start these nodes on %s, and keep %s switched off.%n",
-        folder.deploymentFile(), newHost, oldHost);
+        "Give every machine the new %s, and start these nodes on %s, with their new keys.%n",
+        folder.deploymentFile(), newHost);
     return 0;
   }
 }

@@ -20,7 +20,7 @@ public final class SiteCommand {
       throws IOException {
     DeploymentFolder folder = where.folder();
     Deployment before = Deployment.read(folder.deploymentFile());
-    Deployment after = before.withSite(site, hosts);
+    Deployment after = folder.withNewTokens(site, before.withSite(site, hosts));
     for (String node : after.addresses().keySet()) {
       if (!before.addresses().containsKey(node)) {
         folder.enrol(node, after);

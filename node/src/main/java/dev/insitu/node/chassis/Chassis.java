@@ -174,7 +174,8 @@ public final class Chassis implements AutoCloseable {
         members.stream()
             .collect(toMap(name -> name, name -> () -> config.peers().of(name).replication())),
         config.tls(),
-        wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL);
+        wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL,
+        config.peers()::certifiedFrom);
   }
 
   private void receive(String from, Message message) {

@@ -1,6 +1,7 @@
 package dev.insitu.node.config;
 
 import dev.insitu.protocol.Topology;
+import java.time.Instant;
 import java.util.Optional;
 
 /** Where this node reaches the others. Ask again for each dial, since a node may have moved. */
@@ -12,5 +13,13 @@ public interface AddressBook {
   /** The topology as it is listed now, if that can change. It may read a file. */
   default Optional<Topology> topology() {
     return Optional.empty();
+  }
+
+  /**
+   * A certificate of this node that was valid before this instant has been replaced. It never waits
+   * for a file.
+   */
+  default Instant certifiedFrom(String node) {
+    return Instant.MIN;
   }
 }

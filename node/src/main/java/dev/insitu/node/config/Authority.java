@@ -23,6 +23,7 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -55,7 +56,8 @@ public final class Authority {
     byte[] mayIssue = new BasicConstraints(0).getEncoded();
     Files.createDirectories(certificate.toAbsolutePath().getParent());
     Files.writeString(
-        certificate, sign(ISSUER, keys, new Extension(Extension.basicConstraints, true, mayIssue)));
+        certificate,
+        sign(ISSUER, keys, Instant.MIN, new Extension(Extension.basicConstraints, true, mayIssue)));
   }
 
   /** An authority whose key was kept. */
@@ -75,12 +77,37 @@ public final class Authority {
 
   /** Writes a key and a certificate for the node into the folder. */
   public TlsFiles issue(String node, Path folder) throws IOException {
+    return issue(node, folder, Instant.MIN);
+  }
+
+  /**
+   * Peers take the certificate that is valid from the latest instant to replace the others. So
+   * whatever the clock says, this one begins after the given instant, and after the one in the
+   * folder.
+   */
+  TlsFiles issue(String node, Path folder, Instant replaced) throws IOException {
     TlsFiles files =
         new TlsFiles(folder.resolve(node + ".pem"), folder.resolve(node + ".key"), certificate);
     KeyPair keys = newKeys();
+    Instant before = Files.exists(files.certificate()) ? validFrom(files.certificate()) : replaced;
+    Instant earliest = latest(before, replaced).plusSeconds(1);
     write(files.key(), keys.getPrivate());
-    Files.writeString(files.certificate(), sign(new X500Name("CN=" + node), keys, naming(node)));
+    Files.writeString(
+        files.certificate(), sign(new X500Name("CN=" + node), keys, earliest, naming(node)));
     return files;
+  }
+
+  static Instant validFrom(Path certificate) throws IOException {
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(certificate))) {
+      if (!(parser.readObject() instanceof X509CertificateHolder holder)) {
+        throw new IOException(certificate + " holds no certificate");
+      }
+      return holder.getNotBefore().toInstant();
+    }
+  }
+
+  private static Instant latest(Instant one, Instant other) {
+    return one.isAfter(other) ? one : other;
   }
 
   /** Writes a key and a certificate for HTTPS at a host name or an IP address. */
@@ -90,7 +117,8 @@ public final class Authority {
     Extension purpose = new Extension(Extension.extendedKeyUsage, false, serving);
     write(files.key(), keys.getPrivate());
     Files.writeString(
-        files.certificate(), sign(new X500Name("CN=Insitu node"), keys, naming(host), purpose));
+        files.certificate(),
+        sign(new X500Name("CN=Insitu node"), keys, Instant.MIN, naming(host), purpose));
   }
 
   private static Extension naming(String name) throws IOException {
@@ -103,14 +131,15 @@ public final class Authority {
         Extension.subjectAlternativeName, false, new GeneralNames(typed).getEncoded());
   }
 
-  private String sign(X500Name subject, KeyPair subjectKeys, Extension... extensions)
+  private String sign(
+      X500Name subject, KeyPair subjectKeys, Instant earliest, Extension... extensions)
       throws IOException {
     Instant now = Instant.now();
     X509v3CertificateBuilder builder =
         new JcaX509v3CertificateBuilder(
             ISSUER,
             new BigInteger(63, random),
-            Date.from(now.minus(BACKDATING)),
+            Date.from(latest(earliest, now.minus(BACKDATING))),
             Date.from(now.plus(VALIDITY)),
             subject,
             subjectKeys.getPublic());

@@ -9,6 +9,7 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -26,6 +28,8 @@ import java.util.stream.IntStream;
  * @param rules the streams and rules that a new cluster starts with
  * @param authority the certificate that signed those of all nodes
  * @param addresses where each node is reached
+ * @param certifiedFrom for each node whose machine was replaced, the instant from which its present
+ *     certificate is valid. Its earlier ones are refused.
  */
 public record Deployment(
     Path rules,
@@ -33,7 +37,8 @@ public record Deployment(
     Tokens tokens,
     Path authority,
     Topology topology,
-    Map<String, Endpoints> addresses) {
+    Map<String, Endpoints> addresses,
+    Map<String, Instant> certifiedFrom) {
 
   /** Names go into certificates as DNS labels. */
   static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,62}");
@@ -46,12 +51,14 @@ public record Deployment(
                 "plan",
                 "token",
                 "tokens",
+                "siteTokens",
                 "authority",
                 "beatMs",
                 "sites",
                 "teams",
                 "roster",
-                "membership");
+                "membership",
+                "certifiedFrom");
     Map<String, Endpoints> addresses = new LinkedHashMap<>();
     Set<String> groupNames = new HashSet<>();
     List<Group> sites = groups(root.get("sites"), groupNames, addresses);
@@ -67,13 +74,22 @@ public record Deployment(
             root.find("membership")
                 .map(given -> MembershipSettings.read(given, teams))
                 .orElse(Membership.of(teams)));
+    Map<String, Instant> certifiedFrom = new TreeMap<>();
+    root.find("certifiedFrom")
+        .map(Setting::fields)
+        .orElse(Map.of())
+        .forEach((node, from) -> certifiedFrom.put(node, from.instant()));
     return new Deployment(
         root.get("rules").readableFile(),
         root.find("plan").map(Deployment::plan).orElse(Plan.ADAPTIVE),
-        Tokens.read(root.get("token"), root.find("tokens")),
+        Tokens.read(
+            root.get("token"),
+            root.find("tokens"),
+            root.find("siteTokens").map(Setting::fields).orElse(Map.of())),
         root.get("authority").readableFile(),
         topology,
-        addresses);
+        addresses,
+        certifiedFrom);
   }
 
   public Endpoints endpointsOf(String node) {
@@ -97,6 +113,8 @@ public record Deployment(
     List<String> present = placement.nodesOn(newHost);
     if (moving.isEmpty()) {
       throw new IllegalArgumentException("no node of this deployment runs on " + oldHost);
+    } else if (oldHost.equals(newHost)) {
+      return this;
     }
     for (Group site : topology.sites()) {
       if (!disjoint(site.members(), moving) && !disjoint(site.members(), present)) {
@@ -104,7 +122,24 @@ public record Deployment(
       }
     }
     moving.forEach(node -> placement.place(node, newHost));
-    return new Deployment(rules, plan, tokens, authority, topology, placement.addresses());
+    return having(topology, placement.addresses());
+  }
+
+  /** The same deployment, in which a node's certificates from before this instant are refused. */
+  Deployment certifying(String node, Instant from) {
+    Map<String, Instant> later = new TreeMap<>(certifiedFrom);
+    later.put(node, from);
+    return new Deployment(rules, plan, tokens, authority, topology, addresses, later);
+  }
+
+  Deployment withTokens(Tokens others) {
+    return new Deployment(rules, plan, others, authority, topology, addresses, certifiedFrom);
+  }
+
+  /** The tokens that a node takes. */
+  Tokens tokensAt(String node) {
+    int own = Topology.indexOf(topology.sites(), node);
+    return tokens.keeping(site -> own >= 0 && topology.sites().get(own).name().equals(site));
   }
 
   /** The same deployment with one more site, whose members run on these machines. */
@@ -162,25 +197,28 @@ public record Deployment(
   public Deployment withCoordinator(String name, String team, Endpoints at) {
     Map<String, Endpoints> more = new LinkedHashMap<>(addresses);
     more.put(name, at);
-    return new Deployment(rules, plan, tokens, authority, topology.adding(name, team), more);
+    return having(topology.adding(name, team), more);
   }
 
   public Deployment draining(String coordinator) {
-    return new Deployment(
-        rules, plan, tokens, authority, topology.draining(coordinator), addresses);
+    return having(topology.draining(coordinator), addresses);
   }
 
   public Deployment withoutCoordinator(String name) {
     Map<String, Endpoints> remaining = new LinkedHashMap<>(addresses);
     remaining.remove(name);
-    return new Deployment(rules, plan, tokens, authority, topology.removing(name), remaining);
+    return having(topology.removing(name), remaining);
   }
 
   private Deployment having(List<Group> sites, Roster roster, Map<String, Endpoints> nodes) {
     Topology changed =
         new Topology(
             List.copyOf(sites), topology.teams(), topology.beatMs(), roster, topology.membership());
-    return new Deployment(rules, plan, tokens, authority, changed, nodes);
+    return having(changed, nodes);
+  }
+
+  private Deployment having(Topology changed, Map<String, Endpoints> nodes) {
+    return new Deployment(rules, plan, tokens, authority, changed, nodes, certifiedFrom);
   }
 
   private static Roster roster(Setting setting, List<Group> sites) {

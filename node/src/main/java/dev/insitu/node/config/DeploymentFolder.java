@@ -11,6 +11,7 @@ import dev.insitu.rules.Rule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -110,12 +111,26 @@ public record DeploymentFolder(Path root) {
     Tokens tokens = vault().newTokens(!isGuarded());
     Deployment deployment =
         new Deployment(
-            root.resolve(RULES), plan, tokens, root.resolve(AUTHORITY), topology, addresses);
+            root.resolve(RULES),
+            plan,
+            tokens,
+            root.resolve(AUTHORITY),
+            topology,
+            addresses,
+            Map.of());
     for (String node : addresses.keySet()) {
       enrol(node, deployment);
     }
+    for (Group site : topology.sites()) {
+      deployment = withNewTokens(site.name(), deployment);
+    }
     save(deployment);
     return deployment;
+  }
+
+  /** Gives a site tokens of its own, in place of any that it had. */
+  public Deployment withNewTokens(String site, Deployment deployment) throws IOException {
+    return deployment.withTokens(vault().withNewTokens(site, deployment.tokens()));
   }
 
   /** Writes the folder of a new node. */
@@ -133,6 +148,24 @@ public record DeploymentFolder(Path root) {
     }
     certifyHost(node, deployment);
     write(nodeFile(node), settings);
+  }
+
+  /**
+   * Moves the nodes of a machine to another, which may have the same name. They get new keys, and
+   * the shared file ends the certificates that the old machine has.
+   */
+  public Deployment replace(String oldHost, String newHost) throws IOException {
+    Deployment before = Deployment.read(deploymentFile());
+    Deployment after = before.replacing(oldHost, newHost);
+    Authority authority = vault().authority(before.authority());
+    for (String node : new Placement(before.addresses()).nodesOn(oldHost)) {
+      Instant replaced = before.certifiedFrom().getOrDefault(node, Instant.MIN);
+      TlsFiles tls = authority.issue(node, nodeFolder(node), replaced);
+      after = after.certifying(node, Authority.validFrom(tls.certificate()));
+      certifyHost(node, after);
+    }
+    save(after);
+    return after;
   }
 
   /** Gives a node that serves HTTPS a certificate for the machine that it is now on. */
@@ -166,8 +199,17 @@ public record DeploymentFolder(Path root) {
     MembershipSettings.write(deployment.topology().membership(), settings.putObject("membership"));
     ObjectNode tokens = settings.putObject("tokens");
     for (Tokens.Grant grant : deployment.tokens().others()) {
-      tokens.withArrayProperty(grant.right().word()).add(grant.written());
+      ObjectNode lists =
+          grant.site().equals(Tokens.EVERYWHERE)
+              ? tokens
+              : settings.withObjectProperty("siteTokens").withObjectProperty(grant.site());
+      lists.withArrayProperty(grant.right().word()).add(grant.written());
     }
+    deployment
+        .certifiedFrom()
+        .forEach(
+            (node, from) ->
+                settings.withObjectProperty("certifiedFrom").put(node, from.toString()));
     write(deploymentFile(), settings);
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ final class FileAddressBook implements AddressBook {
   private final Path file;
   private final Path nodeFile;
   private final Map<String, Endpoints> addresses = new HashMap<>();
+  private volatile Map<String, Instant> certifiedFrom = Map.of();
   private Topology topology;
   private FileTime readVersion;
   private String loggedTrouble = "";
@@ -48,7 +50,13 @@ final class FileAddressBook implements AddressBook {
     return Optional.of(topology);
   }
 
+  @Override
+  public Instant certifiedFrom(String node) {
+    return certifiedFrom.getOrDefault(node, Instant.MIN);
+  }
+
   private void readAddresses(Deployment deployment) throws IOException {
+    certifiedFrom = deployment.certifiedFrom();
     Map<String, Endpoints> later = new HashMap<>(deployment.addresses());
     Setting.read(nodeFile)
         .find("dial")

@@ -67,7 +67,7 @@ public record NodeConfig(
         root.get("data").path(),
         deployment.rules(),
         deployment.plan(),
-        deployment.tokens(),
+        deployment.tokensAt(name),
         root.find("https").map(HttpsFiles::read),
         new TlsFiles(
             root.get("certificate").readableFile(),

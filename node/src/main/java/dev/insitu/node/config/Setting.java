@@ -9,6 +9,8 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,6 +126,14 @@ final class Setting {
       return Address.parse(text());
     } catch (IllegalArgumentException malformed) {
       throw mistake("'" + text + "' is not an address", "write host:port, such as 10.0.0.7:7401");
+    }
+  }
+
+  Instant instant() {
+    try {
+      return Instant.parse(text());
+    } catch (DateTimeParseException malformed) {
+      throw mistake("'" + text + "' is not an instant", "write it as 2027-01-31T12:00:00Z");
     }
   }
 

@@ -8,21 +8,30 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
  * The tokens that HTTP clients may present. Each is written either as it is or as its digest, which
  * lets a machine check a token that it could not use.
+ *
+ * <p>Whoever has a node learns the tokens that it is sent. So each site has tokens of its own,
+ * which no other node takes.
  */
 public final class Tokens {
   private static final String DIGEST_MARK = "sha256:";
   private static final Pattern DIGEST = Pattern.compile(DIGEST_MARK + "[0-9a-f]{64}");
 
-  record Grant(Right right, String written, byte[] digest) {
-    Grant(Right right, String written) {
+  /** Stands for the site of a token that is good at every node. */
+  static final String EVERYWHERE = "";
+
+  record Grant(String site, Right right, String written, byte[] digest) {
+    Grant(String site, Right right, String written) {
       this(
+          site,
           right,
           written,
           DIGEST.matcher(written).matches()
@@ -39,16 +48,26 @@ public final class Tokens {
 
   /** One token, which may do everything. */
   public static Tokens of(String main) {
-    return new Tokens(List.of(new Grant(Right.ADMINISTER, main)));
+    return new Tokens(List.of(new Grant(EVERYWHERE, Right.ADMINISTER, main)));
   }
 
-  static Tokens read(Setting main, Optional<Setting> others) {
+  static Tokens read(Setting main, Optional<Setting> others, Map<String, Setting> bySite) {
     Tokens tokens = of(checked(main));
-    String[] words = Arrays.stream(Right.values()).map(Right::word).toArray(String[]::new);
+    if (others.isPresent()) {
+      tokens = tokens.withListed(EVERYWHERE, others.get());
+    }
+    for (Map.Entry<String, Setting> site : bySite.entrySet()) {
+      tokens = tokens.withListed(site.getKey(), site.getValue());
+    }
+    return tokens;
+  }
+
+  private Tokens withListed(String site, Setting lists) {
+    Tokens tokens = this;
+    lists.allow(Arrays.stream(Right.values()).map(Right::word).toArray(String[]::new));
     for (Right right : Right.values()) {
-      Optional<Setting> list = others.flatMap(all -> all.allow(words).find(right.word()));
-      for (Setting token : list.map(Setting::items).orElse(List.of())) {
-        tokens = tokens.with(right, checked(token));
+      for (Setting token : lists.find(right.word()).map(Setting::items).orElse(List.of())) {
+        tokens = tokens.with(site, right, checked(token));
       }
     }
     return tokens;
@@ -67,9 +86,21 @@ public final class Tokens {
   }
 
   public Tokens with(Right right, String written) {
+    return with(EVERYWHERE, right, written);
+  }
+
+  Tokens with(String site, Right right, String written) {
     List<Grant> more = new ArrayList<>(grants);
-    more.add(new Grant(right, written));
+    more.add(new Grant(site, right, written));
     return new Tokens(more);
+  }
+
+  /** These, less the tokens of all other sites. */
+  Tokens keeping(Predicate<String> sites) {
+    return new Tokens(
+        grants.stream()
+            .filter(it -> it.site().equals(EVERYWHERE) || sites.test(it.site()))
+            .toList());
   }
 
   /** The first token that may do everything, as it is written. */

@@ -10,17 +10,31 @@ public record Vault(Path folder) {
     return folder.resolve(right.word() + ".token");
   }
 
-  /** Makes a token for each right and keeps it. Nodes get only digests, unless it is a trial. */
-  Tokens newTokens(boolean trial) throws IOException {
-    String main = newToken(Right.ADMINISTER);
-    return Tokens.of(trial ? main : Tokens.digestOf(main))
-        .with(Right.INGEST, Tokens.digestOf(newToken(Right.INGEST)))
-        .with(Right.READ, Tokens.digestOf(newToken(Right.READ)));
+  /** The file of a token that is good only at one site. */
+  public Path tokenFile(String site, Right right) {
+    return folder.resolve("sites").resolve(site).resolve(right.word() + ".token");
   }
 
-  private String newToken(Right right) throws IOException {
+  /** Makes a token for each right and keeps it. Nodes get only digests, unless it is a trial. */
+  Tokens newTokens(boolean trial) throws IOException {
+    String main = newToken(tokenFile(Right.ADMINISTER));
+    return Tokens.of(trial ? main : Tokens.digestOf(main))
+        .with(Right.INGEST, Tokens.digestOf(newToken(tokenFile(Right.INGEST))))
+        .with(Right.READ, Tokens.digestOf(newToken(tokenFile(Right.READ))));
+  }
+
+  /** Makes and keeps a site's own token for each right, and adds them to the others. */
+  Tokens withNewTokens(String site, Tokens others) throws IOException {
+    Tokens tokens = others.keeping(other -> !other.equals(site));
+    for (Right right : Right.values()) {
+      tokens = tokens.with(site, right, Tokens.digestOf(newToken(tokenFile(site, right))));
+    }
+    return tokens;
+  }
+
+  private static String newToken(Path file) throws IOException {
     String token = Secrets.newToken();
-    Secrets.write(tokenFile(right), token + "\n");
+    Secrets.write(file, token + "\n");
     return token;
   }
 

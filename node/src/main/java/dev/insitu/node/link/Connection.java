@@ -40,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int LARGE_CODED_BYTES = LARGE_BYTES / 4;
 
   private final Channel channel;
+  private final LinkSecurity security;
   private final Executor codecThreads;
   private final CodecQueue codec;
   private final BiFunction<String, TrafficClass, @Nullable Peer> welcome;
@@ -75,6 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   Connection(
       Channel channel,
+      LinkSecurity security,
       BiFunction<String, TrafficClass, @Nullable Peer> welcome,
       RemovedSites removedSites,
       @Nullable Peer dialed,
@@ -88,6 +90,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.datagrams = datagrams;
     this.beatMs = beatMs;
     this.channel = channel;
+    this.security = security;
     this.welcome = welcome;
     this.removedSites = removedSites;
     this.dialed = dialed;
@@ -149,7 +152,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event)
       throws SSLPeerUnverifiedException {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      identify(LinkSecurity.peerName(channel.pipeline().get(SslHandler.class)));
+      identify(security.identify(channel));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.node.link;
 
+import dev.insitu.node.config.AddressBook;
 import dev.insitu.node.config.TlsFiles;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
@@ -21,13 +22,16 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Function;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /**
  * Mutual TLS 1.3. It uses BoringSSL where that loads, because the JDK pads every record with 16
@@ -42,8 +46,15 @@ public final class LinkSecurity {
 
   private final SslContext dialing;
   private final SslContext accepting;
+  private final ReplacedCertificates replaced;
 
   public LinkSecurity(TlsFiles files) throws IOException {
+    this(files, node -> Instant.MIN);
+  }
+
+  /** The function is as {@link AddressBook#certifiedFrom}. */
+  public LinkSecurity(TlsFiles files, Function<String, Instant> certifiedFrom) throws IOException {
+    replaced = new ReplacedCertificates(certifiedFrom);
     try {
       PrivateKey secret = readKey(files.key());
       X509Certificate[] chain = readCertificates(files.certificate());
@@ -81,9 +92,20 @@ public final class LinkSecurity {
     return handler;
   }
 
-  /** The common name in the verified certificate at the other end. */
-  public static String peerName(SslHandler handler) throws SSLPeerUnverifiedException {
-    return nameIn((X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
+  /**
+   * The common name in the verified certificate at the other end. The channel is closed as soon as
+   * that certificate has been replaced.
+   *
+   * @throws SecurityException if it already has been
+   */
+  public String identify(Channel channel) throws SSLPeerUnverifiedException {
+    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+    X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+    String name = nameIn(certificate);
+    if (!replaced.admit(name, certificate.getNotBefore().toInstant(), channel)) {
+      throw new SecurityException("it has a certificate of " + name + " that has been replaced");
+    }
+    return name;
   }
 
   static String nameIn(X509Certificate certificate) throws SSLPeerUnverifiedException {

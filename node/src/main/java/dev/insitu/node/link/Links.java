@@ -80,7 +80,7 @@ public final class Links implements Network, AutoCloseable {
     this.executor = executor;
     this.receiver = receiver;
     this.interceptor = interceptor;
-    security = new LinkSecurity(config.tls());
+    security = new LinkSecurity(config.tls(), config.peers()::certifiedFrom);
     thread = Sockets.newThread("links");
     loop = thread.next();
     topology = config.topology();
@@ -246,6 +246,7 @@ public final class Links implements Network, AutoCloseable {
         Connection connection =
             new Connection(
                 channel,
+                security,
                 Links.this::peer,
                 removedSites,
                 dialed,

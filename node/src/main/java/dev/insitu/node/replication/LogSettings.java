@@ -1,12 +1,15 @@
 package dev.insitu.node.replication;
 
 import dev.insitu.node.config.Address;
+import dev.insitu.node.config.AddressBook;
 import dev.insitu.node.config.TlsFiles;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +19,7 @@ import java.util.function.Supplier;
  * @param members every member, this one included, with the address at which this member dials it.
  *     The names must be the same on every member and never change; the addresses may differ, and
  *     are asked for again and again, since a member may move.
+ * @param certifiedFrom as {@link AddressBook#certifiedFrom}
  */
 public record LogSettings(
     String self,
@@ -23,7 +27,19 @@ public record LogSettings(
     InetSocketAddress listen,
     Map<String, Supplier<Address>> members,
     TlsFiles tls,
-    Profile profile) {
+    Profile profile,
+    Function<String, Instant> certifiedFrom) {
+
+  /** For a group in which no machine has been replaced. */
+  public LogSettings(
+      String self,
+      Path directory,
+      InetSocketAddress listen,
+      Map<String, Supplier<Address>> members,
+      TlsFiles tls,
+      Profile profile) {
+    this(self, directory, listen, members, tls, profile, member -> Instant.MIN);
+  }
 
   public LogSettings {
     members = Map.copyOf(members);

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,46 @@ class NodeConfigTest {
 
     Files.writeString(file, "{");
     assertThat(config.peers().of("s0a")).isEqualTo(Endpoints.startingAt("d", 7403));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a", "d"})
+  void aReplacementEndsTheCertificatesOfItsMachineAlone(String newHost) throws IOException {
+    NodeConfig peer = NodeConfig.read(folder.nodeFile("c0"));
+    TlsFiles tls = NodeConfig.read(folder.nodeFile("s0a")).tls();
+    for (String oldHost : List.of("a", newHost)) {
+      String oldKey = Files.readString(tls.key());
+      Instant old = Authority.validFrom(tls.certificate());
+      folder.replace(oldHost, newHost);
+      Files.setLastModifiedTime(folder.deploymentFile(), FileTime.from(old));
+      peer.peers().topology();
+
+      assertThat(Files.readString(tls.key())).isNotEqualTo(oldKey);
+      assertThat(peer.peers().certifiedFrom("s0a"))
+          .isAfter(old)
+          .isEqualTo(Authority.validFrom(tls.certificate()));
+      assertThat(peer.peers().certifiedFrom("s0b")).isEqualTo(Instant.MIN);
+    }
+  }
+
+  @Test
+  void aSitesOwnTokensAreGoodNowhereElse() throws IOException {
+    Deployment grown =
+        Deployment.read(folder.deploymentFile()).withSite("s9", List.of("n", "o", "p"));
+    folder.save(folder.withNewTokens("s9", grown));
+    for (Right right : Right.values()) {
+      String own = Files.readString(folder.vault().tokenFile("s0", right)).strip();
+      String general = Files.readString(folder.vault().tokenFile(right)).strip();
+
+      assertThat(rightsAt("s0b", own)).contains(right).isEqualTo(rightsAt("s0b", general));
+      assertThat(rightsAt("s1a", own)).isEmpty();
+      assertThat(rightsAt("c0", own)).isEmpty();
+      assertThat(Files.readString(folder.deploymentFile())).doesNotContain(own);
+    }
+  }
+
+  private Set<Right> rightsAt(String node, String token) throws IOException {
+    return NodeConfig.read(folder.nodeFile(node)).tokens().rightsOf(token);
   }
 
   /** A folder in its place can't be read even by the superuser. */

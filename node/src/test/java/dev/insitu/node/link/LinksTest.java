@@ -28,6 +28,7 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -42,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LinksTest {
   @TempDir Path folder;
@@ -74,7 +74,6 @@ class LinksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Certificates can't be revoked.", withExceptions = AssertionError.class)
   void theCertificateOfAReplacedMachineIsRefused(@TempDir Path lost) throws Exception {
     TlsFiles first = nodes.certificateOf("s0a");
     TlsFiles old =
@@ -91,6 +90,24 @@ class LinksTest {
       thief.links().send("c0", new Ping(turn));
       assertThat(coordinator.received().poll(100, TimeUnit.MILLISECONDS)).isNull();
     }
+  }
+
+  @Test
+  void theDeploymentEndsTheLinksOfAReplacedMachineBeforeItsSuccessorRuns() throws Exception {
+    End thief = nodes.open("s0a");
+    End coordinator = coordinatorOf(thief);
+    nodes.certifiedFrom.put("s0a", Instant.now());
+
+    int[] unheard = {0};
+    await(
+        () -> {
+          thief.links().send("c0", new Ping(0));
+          unheard[0] = coordinator.received().poll() == null ? unheard[0] + 1 : 0;
+          coordinator.received().clear();
+          return unheard[0] > 1_000;
+        });
+    thief.links().close();
+    assertThat(coordinator.received()).isEmpty();
   }
 
   @Test

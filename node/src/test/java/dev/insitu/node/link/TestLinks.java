@@ -3,6 +3,7 @@ package dev.insitu.node.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.config.Address;
+import dev.insitu.node.config.AddressBook;
 import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.Connections;
 import dev.insitu.node.config.Endpoints;
@@ -17,6 +18,7 @@ import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,7 @@ final class TestLinks implements AutoCloseable {
   }
 
   final Map<String, Endpoints> addresses = new ConcurrentHashMap<>();
+  final Map<String, Instant> certifiedFrom = new ConcurrentHashMap<>();
   Topology topology = TOPOLOGY;
   private final Path folder;
   private final Authority authority;
@@ -90,7 +93,7 @@ final class TestLinks implements AutoCloseable {
             tls,
             own,
             topology,
-            peer -> addresses.getOrDefault(peer, NOWHERE),
+            new Book(),
             Connections.NONE,
             RetentionSettings.DEFAULT);
     BlockingQueue<Received> received = new LinkedBlockingQueue<>();
@@ -115,5 +118,17 @@ final class TestLinks implements AutoCloseable {
   @Override
   public void close() {
     made.forEach(Links::close);
+  }
+
+  private final class Book implements AddressBook {
+    @Override
+    public Endpoints of(String node) {
+      return addresses.getOrDefault(node, NOWHERE);
+    }
+
+    @Override
+    public Instant certifiedFrom(String node) {
+      return certifiedFrom.getOrDefault(node, Instant.MIN);
+    }
   }
 }

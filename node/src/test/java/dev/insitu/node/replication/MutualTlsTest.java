@@ -23,11 +23,13 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,37 @@ class MutualTlsTest {
       assertThat(dialM0(group, m1)).isEqualTo(SPOKE);
       assertThat(statusOfM0(group).caughtUp()).isTrue();
     }
+  }
+
+  @Test
+  void aReplacedMachineLosesItsConnectionAndGetsNoOther() throws Exception {
+    try (Group group = new Group(root, 2)) {
+      LogSettings own = group.settings("m0");
+      AtomicReference<Instant> certifiedFrom = new AtomicReference<>(Instant.MIN);
+      var settings =
+          new LogSettings(
+              "m0",
+              own.directory(),
+              own.listen(),
+              own.members(),
+              own.tls(),
+              own.profile(),
+              member -> certifiedFrom.get());
+      try (Peers m0 = open(settings);
+          Peers m1 = open(group.settings("m1"))) {
+        Group.await("connections", () -> m0.isConnected("m1") && m1.isConnected("m0"));
+        certifiedFrom.set(Instant.now());
+
+        Group.await("their end", () -> !m0.isConnected("m1") && !m1.isConnected("m0"));
+        assertThat(dialM0(group, group.settings("m1").tls())).isEqualTo(REFUSED_BY_NAME);
+      }
+    }
+  }
+
+  private static Peers open(LogSettings settings) throws IOException {
+    Peers peers = new Peers(settings, Runnable::run, CompactFrameCodec::new, new LinkCounters());
+    peers.open((name, call, body) -> Peers.refuse("unused"));
+    return peers;
   }
 
   @Test

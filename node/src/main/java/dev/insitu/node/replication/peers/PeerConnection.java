@@ -10,7 +10,6 @@ import dev.insitu.node.replication.LogSettings;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,6 +33,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Call[] CALLS = Call.values();
 
   private final Channel channel;
+  private final LinkSecurity security;
   private final Framing framing;
   private final Peers.Service service;
   private final BiPredicate<String, PeerConnection> admits;
@@ -57,7 +57,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   /** {@code admits} is given the name in the other end's certificate, once that is verified. */
   PeerConnection(
       Channel channel,
-      SslHandler tls,
+      LinkSecurity security,
+      boolean dialled,
       Framing framing,
       Peers.Service service,
       BiPredicate<String, PeerConnection> admits,
@@ -66,10 +67,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     this.logId = logId;
     this.onMismatch = onMismatch;
     this.channel = channel;
+    this.security = security;
     this.service = service;
     this.admits = admits;
     this.framing = framing;
-    channel.pipeline().addLast(tls);
+    channel.pipeline().addLast(security.newHandler(channel, dialled));
     framing.install();
   }
 
@@ -165,7 +167,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      String name = LinkSecurity.peerName(channel.pipeline().get(SslHandler.class));
+      String name = security.identify(channel);
       if (admits.test(name, this)) {
         // No other call may come before this one.
         peer = name;
@@ -242,6 +244,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof SecurityException) {
+      onMismatch.accept("A member is refused: " + cause.getMessage());
+    }
     close();
   }
 

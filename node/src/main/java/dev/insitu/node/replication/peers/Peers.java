@@ -87,7 +87,7 @@ public final class Peers implements AutoCloseable {
     this.counters = counters;
     this.settings = settings;
     this.resolver = resolver;
-    this.security = new LinkSecurity(settings.tls());
+    this.security = new LinkSecurity(settings.tls(), settings.certifiedFrom());
     this.thread = Sockets.newThread(settings.self() + "-peers");
   }
 
@@ -200,7 +200,8 @@ public final class Peers implements AutoCloseable {
         PeerConnection connection =
             new PeerConnection(
                 channel,
-                security.newHandler(channel, dialled),
+                security,
+                dialled,
                 settings.profile().savesBytes
                     ? new CompactFraming(channel, codecs.get(), datagrams, counters)
                     : new PlainFraming(channel),
