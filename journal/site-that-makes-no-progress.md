@@ -22,8 +22,8 @@ The four tests of `StolenMemberTest` whose names end in `NoOtherSite`, and in `B
 `aSlowGatewayGetsNoSiteNamed` and `aGatewaysOnlySiteAnswersProbesButReportsNothing`.
 
 ## Cost
-Other sites' alerts are up to 5 s late each time a site begins to stall. A healthy site whose line is over 5 s behind is now named as `unheard`, where all alerts used to wait for it.
-They still wait for one that is its gateway's only site, for as long as it goes on closing beats.
+Other sites' alerts are up to 5 s late each time a site begins to stall. A healthy site whose line is full [gets up to 20 s](busy-line-is-called-unheard.md).
+Alerts wait without such a limit for one that is its gateway's only site, for as long as it goes on closing beats.
 
 ## What is still open
 A member that keeps to the protocol can still hold back a rule that covers its site, by saying that the rule lags there. The rule then shows as `lagging`.

@@ -14,7 +14,7 @@ public sealed interface Message {
 
   /**
    * A message of about this size follows. While it fills the site's line nothing else gets through,
-   * and that must not be taken for a cut.
+   * and that must not be taken for a cut. A gateway tells the owners likewise of one that has come.
    */
   record Announcement(int bytes) implements Message {}
 

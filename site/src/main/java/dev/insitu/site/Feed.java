@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.LineBytes;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
@@ -17,8 +18,8 @@ final class Feed {
   /** The first answer to a subscription is short, as the subscriber waits for a sign of life. */
   private static final int NOTES_PER_GREETING = 128;
 
-  /** A 1 Mbit/s line takes about 30 ms for this much. */
-  private static final int ANNOUNCED_BYTES = 4096;
+  /** Reports are merged only up to this size, so that a busy line keeps bringing signs of life. */
+  private static final int MERGED_BYTES = 64 << 10;
 
   /** Merged reports share one time, so that time is only so rough. */
   private static final int MOST_MERGED = 64;
@@ -62,7 +63,7 @@ final class Feed {
 
   private void send(Message message, List<Statement> statements) {
     int bytes = Notes.guessBytes(statements);
-    if (bytes >= ANNOUNCED_BYTES) {
+    if (bytes >= LineBytes.LARGE) {
       send.accept(new Message.Announcement(bytes));
     }
     send.accept(message);
@@ -103,7 +104,7 @@ final class Feed {
     for (;
         next < state.backlog().next()
             && next - first < state.limits().items(MOST_MERGED)
-            && bytes < Reporter.BYTES_PER_REPORT;
+            && bytes < MERGED_BYTES;
         next++) {
       Backlog.Filed report = state.backlog().get(next);
       if (next > first

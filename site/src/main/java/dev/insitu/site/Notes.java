@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.LineBytes;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.protocol.wire.Plain;
@@ -55,16 +56,7 @@ final class Notes {
 
   /** Seldom less than what these statements take on a link. */
   static int guessBytes(List<Statement> statements) {
-    int bytes = 8 * statements.size();
-    for (Statement statement : statements) {
-      if (statement instanceof Statement.Push push) {
-        ByteWriter values = new ByteWriter();
-        push.values().forEach(values::writeValue);
-        bytes += values.size();
-      }
-      bytes += statement instanceof Statement.OfKey ofKey ? ofKey.key().length() / 2 : 0;
-    }
-    return bytes;
+    return LineBytes.of(statements);
   }
 
   /** What a statement takes without compression. */

@@ -78,6 +78,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
   public void receive(SiteId site, Message share) {
     SiteStream stream = streams.of(site);
     stream.sharedMs = nowMs;
+    if (share instanceof Message.Announcement carried) {
+      stalled.onBusyLine(stream, SiteSubscription.lineMs(carried.bytes()), nowMs);
+      return;
+    }
     // A deposed leader may have named a lost catalog, which the site can no longer hand over.
     stream.early.removeIf(
         waiting ->

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.liveness.PauseMonitor;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.LineBytes;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Shards;
@@ -166,6 +167,9 @@ public final class SiteGateway {
       if (next != null) {
         subscription.sharedMs = clock.awakeMs();
         witness.note(site.name(), Math.min(next.closedBeat(), topology.beatOf(nowMs)));
+        if (next.closedBeat() < topology.beatOf(nowMs) - 2) {
+          tellOfBusyLine(site, member, next.statements());
+        }
         deal(site, member, Shards.ALL, next.statements(), next::share);
         checkCatalog(subscription, next.catalog(), nowMs);
       }
@@ -181,7 +185,28 @@ public final class SiteGateway {
         && subscription.onRestatements(member, via, claimed, clock.awakeMs())) {
       subscription.sharedMs = clock.awakeMs();
       Message.Restatements restated = claimed.closingBy(lastCredibleBeat(nowMs));
+      if (!restated.page().last()) {
+        tellOfBusyLine(site, member, restated.statements());
+      }
       deal(site, member, restated.page().shards(), restated.statements(), restated::share);
+    }
+  }
+
+  /**
+   * An owner sees only its share, so it is told how much the site's line has carried. The site's
+   * own announcements are not passed on, since they cost a dishonest member nothing.
+   */
+  private void tellOfBusyLine(SiteId site, String leader, List<Statement> statements) {
+    Message.Announcement carried = new Message.Announcement(LineBytes.of(statements));
+    if (carried.bytes() < LineBytes.LARGE) {
+      return;
+    }
+    for (String member : view.assignment().members()) {
+      if (member.equals(node)) {
+        owner.receive(site, carried);
+      } else {
+        network.send(member, new Message.Relay(leader, member, carried));
+      }
     }
   }
 

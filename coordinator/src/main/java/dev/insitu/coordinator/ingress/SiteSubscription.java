@@ -3,6 +3,7 @@ package dev.insitu.coordinator.ingress;
 import dev.insitu.coordinator.liveness.PauseMonitor;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.LineBytes;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Subscribe;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class SiteSubscription {
   private static final int REQUESTS_PER_MESSAGE = 8192;
   private static final int LINE_BYTES_PER_MILLISECOND = 125;
+
+  /** However much is on a line, an answer is awaited no longer than this for it. */
+  private static final long MOST_BUSY_MS = 4 * Timeouts.ALERT_DEADLINE_MS;
 
   final SiteId site;
   final int position;
@@ -79,7 +83,7 @@ final class SiteSubscription {
   private long catalogSentMs = Time.MIN_TIME;
   private long catalogConfirmedMs = Time.MIN_TIME;
 
-  /** Until when the line to the site may be taken up by lookups. */
+  /** Until when the line to the site may be taken up by what it has been sent. */
   private long sendingUntilMs = Time.MIN_TIME;
 
   SiteSubscription(
@@ -196,7 +200,7 @@ final class SiteSubscription {
 
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
-    busyUntilMs = nowMs + Math.min(lineMs(bytes), 4 * Timeouts.ALERT_DEADLINE_MS);
+    busyUntilMs = nowMs + Math.min(lineMs(bytes), MOST_BUSY_MS);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }
@@ -239,11 +243,12 @@ final class SiteSubscription {
 
   /** Sends a message to the leader, or to every member while the leader is not known. */
   void send(Message message, boolean needsAnswer, long nowMs) {
-    if (message instanceof Message.Scan scan) {
-      sendingUntilMs = Math.max(sendingUntilMs, nowMs) + lineMs(scan.listBytes());
-      if (scan.isUrgent()) {
-        urgentScans.add(scan.id());
-      }
+    sendingUntilMs =
+        Math.min(
+            Math.max(sendingUntilMs, nowMs) + lineMs(LineBytes.toSite(message)),
+            nowMs + MOST_BUSY_MS);
+    if (message instanceof Message.Scan scan && scan.isUrgent()) {
+      urgentScans.add(scan.id());
     }
     if (needsAnswer && askedMs == Time.MAX_TIME) {
       askedMs = Math.max(nowMs, Math.max(busyUntilMs, sendingUntilMs));

@@ -15,12 +15,31 @@ import java.util.Map;
  * as long as another that comes by the same gateway keeps up. If it is its gateway's only site, any
  * other will do, provided that its own messages do get through. That gateway may be the slow one,
  * so such a site is never stalled while it closes further beats.
+ *
+ * <p>A site that fills its line with reports is not stalled, so that time does not count either.
  */
 final class StalledSites {
   /** Longer than it takes to replace a leader, a gateway or a path, or to give up a silent site. */
   static final long STALL_MS = 5 * Timeouts.ALERT_DEADLINE_MS / 2;
 
-  private final Map<SiteStream, Long> stalledSinceMs = new HashMap<>();
+  /** The largest batch that a site admits takes half of this on its line. */
+  private static final long MOST_BEHIND_MS = 4 * STALL_MS;
+
+  /** Since when a site has not kept up, and how much of that its busy line accounts for. */
+  private static final class Stall {
+    final long sinceMs;
+    long busyMs;
+
+    Stall(long sinceMs) {
+      this.sinceMs = sinceMs;
+    }
+
+    boolean isTooLong(long nowMs) {
+      return nowMs - sinceMs >= Math.min(STALL_MS + busyMs, MOST_BEHIND_MS);
+    }
+  }
+
+  private final Map<SiteStream, Stall> stalls = new HashMap<>();
 
   private final Map<SiteStream, Long> closedBeats = new HashMap<>();
 
@@ -42,16 +61,24 @@ final class StalledSites {
       if (!stream.heard
           || keepsUp(stream, beat)
           || witnesses.stream().noneMatch(other -> keepsUp(other, beat))) {
-        stalledSinceMs.remove(stream);
-      } else if (nowMs - stalledSinceMs.computeIfAbsent(stream, unused -> nowMs) >= STALL_MS) {
+        stalls.remove(stream);
+      } else if (stalls.computeIfAbsent(stream, unused -> new Stall(nowMs)).isTooLong(nowMs)) {
         stalled.add(stream);
       }
     }
     return stalled;
   }
 
+  /** Notes a message that has just come, and for which the site's line may have needed so long. */
+  void onBusyLine(SiteStream stream, long lineMs, long nowMs) {
+    Stall stall = stalls.get(stream);
+    if (stall != null) {
+      stall.busyMs = Math.min(stall.busyMs + lineMs, nowMs - stall.sinceMs);
+    }
+  }
+
   void clear() {
-    stalledSinceMs.clear();
+    stalls.clear();
   }
 
   private boolean hasAdvanced(SiteStream stream) {

@@ -137,9 +137,6 @@ class LateAlertsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its reports and its answers to probes wait behind its bulk.",
-      withExceptions = AssertionError.class)
   void aSiteWhoseLineIsBusyIsNotNamedAsUnheard() {
     Random random = new Random(1);
     List<String> keys =

@@ -1,0 +1,115 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Statement;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Long random keys fill a healthy site's line for seconds, and probes wait behind them. */
+class BusyLineTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void oneLargeReportGetsNoSiteNamed() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.save("s0", keys(450, 750), 0.9, stage.active().nowMs());
+
+    assertNoneIsNamed(stage, 8_000);
+  }
+
+  @Test
+  void anOwnerThatIsNotTheGatewayDoesNotNameTheSite() {
+    Stage stage = new Stage(Stage.RULES, 2);
+    stage.save("s0", keys(4_000, 240), 0.9, stage.active().nowMs());
+
+    assertNoneIsNamed(stage, 12_000);
+  }
+
+  @Test
+  void pullsThatFillTheLineToASiteDoNotGetItNamed() {
+    Stage stage = new Stage(Stage.RULES);
+    List<String> keys = keys(450, 750);
+    stage.save("s0", keys, 0.75, stage.active().nowMs());
+    stage.save("s0", keys, 0.75, stage.active().nowMs());
+
+    assertNoneIsNamed(stage, 12_000);
+  }
+
+  @Test
+  void aSiteThatIsCutOffWhileItsLineIsBusyIsStillNamed() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.save("s0", keys(20_000, 64), 0.9, stage.active().nowMs());
+    stage.pass(3_000);
+    stage.cut("s0");
+    stage.pass(2_000);
+
+    assertThat(stage.active().coordinator().unreachable()).containsExactly("s0");
+  }
+
+  @Test
+  void aSiteThatFillsItsLineButNeverClosesABeatIsLeftOutInTheEnd() {
+    Stage stage = new Stage(Stage.RULES);
+    SiteMachine leader = (SiteMachine) stage.world.sites.get("s0").get(0).log.leader();
+    CoordinatorMachine gateway = stage.active();
+    Message.Reports[] last = new Message.Reports[1];
+    stage.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (from.equals(leader.name) && message instanceof Message.Reports reports) {
+            last[0] = reports;
+          }
+        });
+    stage.pass(1_000);
+    for (SiteMachine member : stage.world.sites.get("s0")) {
+      for (CoordinatorMachine other : stage.world.coordinators) {
+        stage.world.fabric.loseBetween(
+            member.name, other.name, message -> !(message instanceof Message.ProbeAck));
+      }
+    }
+    Message.Reports frozen = last[0];
+    int lane = gateway.coordinator().alertLog().catalog().lanes().get(0).id();
+    List<Statement> claims =
+        keys(60, 750).stream()
+            .<Statement>map(key -> new Statement.Claim(lane, key, Statement.ALL_RULES, 0, 1))
+            .toList();
+    for (long next = frozen.next(); next < frozen.next() + 64; next++) {
+      Message.Reports bulk =
+          new Message.Reports(
+              frozen.shards(),
+              false,
+              next,
+              next + 1,
+              frozen.closedBeat(),
+              0,
+              frozen.catalog(),
+              true,
+              claims);
+      gateway.receive(leader.name, bulk);
+      stage.pass(400);
+      if (next == frozen.next() + 30) {
+        assertThat(gateway.coordinator().unreachable()).isEmpty();
+      }
+    }
+
+    assertThat(gateway.coordinator().unreachable()).containsExactly("s0");
+  }
+
+  private static void assertNoneIsNamed(Stage stage, long spanMs) {
+    for (long ms = 0; ms < spanMs; ms += 50) {
+      stage.pass(50);
+      assertThat(stage.active().coordinator().unreachable()).as("after %d ms", ms).isEmpty();
+    }
+  }
+
+  private List<String> keys(int count, int randomBytes) {
+    return Stream.generate(() -> new byte[randomBytes])
+        .limit(count)
+        .peek(random::nextBytes)
+        .map(Base64.getEncoder()::encodeToString)
+        .toList();
+  }
+}
