@@ -259,6 +259,11 @@ public final class Coordinator {
     return dispatcher.stats();
   }
 
+  /** How much heap the keys would take that have been moved to the disk. */
+  public long spilledBytes() {
+    return memory.spillArea().totalBytes();
+  }
+
   public Progress progress(long nowMs) {
     return Progress.of(topology, streams, dispatcher, nowMs);
   }

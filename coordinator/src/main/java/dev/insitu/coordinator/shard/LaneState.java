@@ -92,12 +92,22 @@ final class LaneState {
     return store.peek(key);
   }
 
-  List<String> keysOf(int part, KeyStateStore.Selection selection) {
+  Iterable<String> keysOf(int part, KeyStateStore.Selection selection) {
     return store.keysOf(part, selection);
   }
 
   void addHeldBytes(long[] bySeat) {
     store.addHeldBytes(bySeat);
+  }
+
+  /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
+  long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
+    return store.spill(
+        wanted, state -> open.containsKey(state.key) || memory.isLarge(state.heldEvents()));
+  }
+
+  void discard() {
+    store.discard();
   }
 
   /** Takes those of a site's statements that are on one key. */

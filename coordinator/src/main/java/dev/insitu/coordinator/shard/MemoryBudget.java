@@ -1,13 +1,19 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.state.InMemoryKeyDisk;
+import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.SpillArea;
+import dev.insitu.protocol.Shards;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
  * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
- * all used. Large keys stop growing well before that, so that they are never the reason. Safe for
- * concurrent use.
+ * all used by recent keys, and the {@link KeySpiller} moves others to the disk. Large keys stop
+ * growing well before that, so that they are never the reason. Safe for concurrent use.
  */
 public final class MemoryBudget {
   /** Large keys grow only while less than this share of the budget is used. */
@@ -21,20 +27,35 @@ public final class MemoryBudget {
 
   private final long bytes;
   private final int eventsOfOneKey;
+  private final SpillArea spillArea;
 
   /** Between updates it is corrected, so that not all large keys are paused or resumed at once. */
   private final AtomicLong heldBytes = new AtomicLong();
 
-  /** One key may take a quarter of it. */
+  private final AtomicLongArray heldByShard = new AtomicLongArray(Shards.COUNT);
+
+  /** With a simulated disk. */
   public MemoryBudget(long bytes) {
+    this(bytes, new InMemoryKeyDisk());
+  }
+
+  /** With a simulated disk. */
+  public MemoryBudget(long bytes, int eventsOfOneKey) {
+    this(bytes, eventsOfOneKey, new InMemoryKeyDisk());
+  }
+
+  /** One key may take a quarter of it. */
+  public MemoryBudget(long bytes, KeyDisk disk) {
     this(
         bytes,
         (int)
             Math.max(
-                2 * LARGE_EVENTS, Math.min(MOST_EVENTS, bytes / 4 / KeyStateStore.OBJECT_BYTES)));
+                2 * LARGE_EVENTS, Math.min(MOST_EVENTS, bytes / 4 / KeyStateStore.OBJECT_BYTES)),
+        disk);
   }
 
-  public MemoryBudget(long bytes, int eventsOfOneKey) {
+  private MemoryBudget(long bytes, int eventsOfOneKey, KeyDisk disk) {
+    this.spillArea = new SpillArea(disk);
     this.bytes = bytes;
     this.eventsOfOneKey = eventsOfOneKey;
   }
@@ -46,6 +67,16 @@ public final class MemoryBudget {
   /** Notes what all shards hold now. */
   public void update(List<ShardStats> shards) {
     heldBytes.set(shards.stream().mapToLong(ShardStats::totalHeldBytes).sum());
+  }
+
+  public SpillArea spillArea() {
+    return spillArea;
+  }
+
+  /** Notes what one shard holds now, and returns what all do. No update is awaited for it. */
+  long noteHeld(int shard, long shardBytes) {
+    heldByShard.set(shard, shardBytes);
+    return IntStream.range(0, Shards.COUNT).mapToLong(heldByShard::get).sum();
   }
 
   boolean isLarge(int events) {

@@ -59,6 +59,7 @@ final class ShardProcessor {
   private final KnownEventScan knownScan;
   private final Revisions revisions;
   private final QueryExecutor queries;
+  private final KeySpiller spiller;
 
   private Set<String> unheard = Set.of();
   private long nowMs;
@@ -85,6 +86,7 @@ final class ShardProcessor {
     this.knownScan = new KnownEventScan(id, lanes, environment.alertLog().knownEvents(), coverage);
     this.queries =
         new QueryExecutor(lanes.values(), evaluators.values(), knownScan, environment, mailbox);
+    this.spiller = new KeySpiller(id, environment, lanes.values());
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
       LaneState lane = lanes.get(open.lane());
@@ -155,6 +157,7 @@ final class ShardProcessor {
     evaluators.values().forEach(LaneEvaluator::cancelBackground);
     revisions.restart();
     queries.cancelAll();
+    spiller.close();
   }
 
   /** Takes one turn, and returns whether there is more to do at once. */
@@ -212,6 +215,7 @@ final class ShardProcessor {
     expireSome();
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     evaluators.values().forEach(LaneEvaluator::tick);
+    spiller.tick();
     earnWork();
   }
 
@@ -288,6 +292,7 @@ final class ShardProcessor {
       evaluators.values().stream()
           .filter(lane -> !ids.contains(lane.state.id()))
           .forEach(LaneEvaluator::cancelBackground);
+      lanes.values().stream().filter(lane -> !ids.contains(lane.id())).forEach(LaneState::discard);
       evaluators.keySet().retainAll(ids);
       lanes.keySet().retainAll(ids);
       // A restored log renumbers the lanes, and uses offsets again.
@@ -301,7 +306,10 @@ final class ShardProcessor {
   private LaneEvaluator addLane(EvaluationContext context) {
     LaneState state =
         new LaneState(
-            context.forShard(id), new KeyStateStore(environment.sites()), recovered, coverage);
+            context.forShard(id),
+            new KeyStateStore(environment.sites(), environment.memory().spillArea()),
+            recovered,
+            coverage);
 
     LaneEvaluator evaluator =
         new LaneEvaluator(state, environment, mailbox, workByRule, evaluators.values());

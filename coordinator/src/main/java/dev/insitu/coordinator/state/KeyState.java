@@ -9,8 +9,10 @@ import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +36,9 @@ public final class KeyState {
   /** Evicting fewer harmless events than this saves less than fetching them might cost. */
   private static final int LEAST_HARMLESS = 2;
 
+  /** The objects that hold one rule's terms take as much memory as so many steps. */
+  private static final int STEPS_PER_RULE = 8;
+
   /** What one site has said of the key. */
   public static final class Party {
     public final SiteId site;
@@ -48,6 +53,15 @@ public final class KeyState {
 
     Party(SiteId site) {
       this.site = site;
+    }
+
+    /** As how many ordinary events it and its terms count in memory. */
+    long units() {
+      long steps = terms.shared().size();
+      for (Terms.OfRule own : terms.own()) {
+        steps += STEPS_PER_RULE + own.claimed().size() + own.limit().size();
+      }
+      return 1 + steps * Long.BYTES / KeyStateStore.OBJECT_BYTES;
     }
 
     public Terms terms() {
@@ -117,6 +131,41 @@ public final class KeyState {
       countedUnits = events.stream().mapToLong(PushedEvent::units).sum();
     }
     return (int) Math.min(countedUnits, Integer.MAX_VALUE / 2);
+  }
+
+  /** About how much heap it takes as an object. */
+  long heapBytes() {
+    long units = heldEvents() + (long) Character.BYTES * key.length() / KeyStateStore.OBJECT_BYTES;
+    for (Party party : parties) {
+      units += party.units();
+    }
+    return units * KeyStateStore.OBJECT_BYTES;
+  }
+
+  /**
+   * The site that has brought the most of it, so that none can run up another's count. The events
+   * of a large key are sampled. There must be a party.
+   */
+  SiteId chargedSite() {
+    if (parties.size() == 1) {
+      return parties.get(0).site;
+    }
+    Map<SiteId, Long> units = new LinkedHashMap<>();
+    parties.forEach(party -> units.put(party.site, party.units()));
+    int stride = 1 + events.size() / MOST_WEIGHED;
+    for (int i = 0; i < events.size(); i += stride) {
+      units.merge(events.get(i).site(), (long) stride * events.get(i).roughUnits(), Long::sum);
+    }
+    return Collections.max(units.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  /** The last beat in which one of its events was saved, or 0 if it has none. */
+  long lastBeat() {
+    long beat = 0;
+    for (PushedEvent event : events) {
+      beat = Math.max(beat, event.savedBeat());
+    }
+    return beat;
   }
 
   /** Compares only the late events, so that it takes little longer for a key that has many. */

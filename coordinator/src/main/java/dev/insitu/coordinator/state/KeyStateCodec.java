@@ -9,12 +9,13 @@ import dev.insitu.protocol.wire.ByteWriter;
 import dev.insitu.protocol.wire.Plain;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs a {@link KeyState} into bytes: the key, its flags, its parties and its events. A phone with
- * one claim takes about 20 bytes, and a pushed event about 25 more.
+ * Packs a {@link KeyState} into bytes: the key, its flags, its last beat, its parties and its
+ * events. A phone with one claim takes about 20 bytes, and a pushed event about 25 more.
  */
 final class KeyStateCodec {
   static final int NOTABLE = 1;
@@ -37,6 +38,10 @@ final class KeyStateCodec {
     return begin(key).toByteArray();
   }
 
+  static byte[] prefixOf(byte[] packed) {
+    return Arrays.copyOf(packed, prefixLength(packed));
+  }
+
   static int prefixLength(byte[] packed) {
     ByteReader in = new ByteReader(packed);
     return in.readVarInt() + in.position();
@@ -55,9 +60,15 @@ final class KeyStateCodec {
     return packed[prefixLength(packed)];
   }
 
-  /** The seat of the first site that spoke of the key. */
-  static int firstSeatOf(byte[] packed) {
+  /** See {@link KeyState#lastBeat}. */
+  static long lastBeatOf(byte[] packed) {
+    return new ByteReader(packed, prefixLength(packed) + 1).readSignedLong();
+  }
+
+  /** The seat of the {@link KeyState#chargedSite}. */
+  static int chargedSeatOf(byte[] packed) {
     ByteReader in = new ByteReader(packed, prefixLength(packed) + 1);
+    in.readSignedLong();
     in.readVarInt();
     return in.readVarInt();
   }
@@ -78,10 +89,15 @@ final class KeyStateCodec {
       return out.toByteArray();
     }
     out.writeByte(flagsOf(state));
-    out.writeList(state.parties, party -> writeParty(out, party));
+    long beat = state.lastBeat();
+    out.writeSignedLong(beat);
+    out.writeVarLong(state.parties.size());
+    if (state.parties.size() > 1) {
+      out.writeVarLong(state.chargedSite().seat());
+    }
+    state.parties.forEach(party -> writeParty(out, party));
     out.writeVarLong(state.events().size());
     long timeMs = 0;
-    long beat = 0;
     Projection columns = NO_COLUMNS;
     Value key = new Value.Text(state.key);
     for (PushedEvent pushed : state.events) {
@@ -107,14 +123,18 @@ final class KeyStateCodec {
     KeyState state = new KeyState(key);
     ByteReader in = new ByteReader(packed, prefixLength(packed));
     state.notable = (in.readByte() & NOTABLE) != 0;
-    for (int left = in.readCount(); left > 0; left--) {
+    long beat = in.readSignedLong();
+    int parties = in.readCount();
+    if (parties > 1) {
+      in.readVarInt();
+    }
+    for (int left = parties; left > 0; left--) {
       SiteId site = sites.atSeat(in.readVarInt());
       KeyState.Party party =
           site == null ? new KeyState.Party(new SiteId(0, "")) : state.partyOf(site);
       readParty(in, party);
     }
     long timeMs = 0;
-    long beat = 0;
     Projection columns = NO_COLUMNS;
     Value keyValue = new Value.Text(key);
     for (int left = in.readCount(); left > 0; left--) {

@@ -2,15 +2,20 @@ package dev.insitu.coordinator.state;
 
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Time;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one lane in one shard. {@link #open} makes a key an object, and {@link #close} packs
- * it again.
+ * it again. A packed key lies on the heap or, once it is {@linkplain #spill spilled}, on the disk.
  */
 public final class KeyStateStore {
   /**
@@ -23,6 +28,16 @@ public final class KeyStateStore {
 
   /** About what an event or a party takes as objects. */
   public static final int OBJECT_BYTES = 256;
+
+  /** A scan reads about so much of the disk at once. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /**
+   * Asks for so many bytes of the keys whose events were all saved before a beat.
+   *
+   * @param parts how many of the {@link PackedKeys#PARTS} to look through at most
+   */
+  public record Spill(long beforeBeat, int parts, long bytes) {}
 
   /** Selects the keys of a scan without unpacking them. */
   public enum Selection {
@@ -44,25 +59,40 @@ public final class KeyStateStore {
   private final SiteIds sites;
   private final PackedKeys packed = new PackedKeys();
   private final Map<String, KeyState> objects = new HashMap<>();
+  private final SpilledKeys spilled;
+  private int nextSpilledPart;
 
   public KeyStateStore(SiteIds sites) {
+    this(sites, new SpillArea(new InMemoryKeyDisk()));
+  }
+
+  public KeyStateStore(SiteIds sites, SpillArea spillArea) {
     this.sites = sites;
+    this.spilled = new SpilledKeys(spillArea);
   }
 
   public int size() {
-    return packed.size() + objects.size();
+    return packed.size() + objects.size() + spilled.size();
   }
 
   /** The key's state, to be changed and then closed. */
   public KeyState open(String key) {
-    return objects.computeIfAbsent(
-        key, unused -> read(key, packed.remove(KeyStateCodec.prefix(key))));
+    return objects.computeIfAbsent(key, this::take);
+  }
+
+  private KeyState take(String key) {
+    byte[] bytes = packed.remove(KeyStateCodec.prefix(key));
+    return read(key, bytes != null ? bytes : spilled.take(key));
   }
 
   /** The key's state, to be read and not changed. */
   public KeyState peek(String key) {
     KeyState state = objects.get(key);
-    return state != null ? state : read(key, packed.get(KeyStateCodec.prefix(key)));
+    if (state != null) {
+      return state;
+    }
+    byte[] bytes = packed.get(KeyStateCodec.prefix(key));
+    return read(key, bytes != null ? bytes : spilled.get(key));
   }
 
   /** Puts a key away. Its events before an instant may be evicted. */
@@ -70,9 +100,14 @@ public final class KeyStateStore {
     if (PushedEvent.indexOf(state.events(), evictBeforeMs) >= LEAST_EVICTED) {
       state.evictBefore(Time.floor(evictBeforeMs));
     }
-    if (isSmall(state)) {
-      objects.remove(state.key);
-      packed.put(KeyStateCodec.pack(state));
+    if (isSmall(state) || spilled.isTaken(state.key)) {
+      byte[] bytes = KeyStateCodec.pack(state);
+      if (spilled.putBackIfUnchanged(state.key, bytes)) {
+        objects.remove(state.key);
+      } else if (isSmall(state)) {
+        objects.remove(state.key);
+        packed.put(bytes);
+      }
     }
   }
 
@@ -83,21 +118,59 @@ public final class KeyStateStore {
     close(state, evictBeforeMs);
   }
 
-  /** The selected keys of one of {@link PackedKeys#PARTS} parts. A key never changes its part. */
-  public List<String> keysOf(int part, Selection selection) {
-    List<String> keys = new ArrayList<>();
-    for (byte[] one : packed.part(part)) {
-      if (selection.admits(KeyStateCodec.flagsOf(one))) {
-        keys.add(KeyStateCodec.keyOf(one));
+  /**
+   * The selected keys of one of {@link PackedKeys#PARTS} parts. A key never changes its part. The
+   * store may change meanwhile, and every key that stays in it is found.
+   */
+  public Iterable<String> keysOf(int part, Selection selection) {
+    return () -> new PartScan(part, selection);
+  }
+
+  /**
+   * Moves idle keys to the disk, and returns about how much heap that has freed. Each call goes on
+   * with the parts at which the last one ended.
+   *
+   * @param busy the keys that somebody holds as objects
+   */
+  public long spill(Spill wanted, Predicate<KeyState> busy) {
+    long freed = 0;
+    for (int part = 0; part < wanted.parts() && freed < wanted.bytes(); part++) {
+      freed += nextSpilledPart == 0 ? spillObjects(wanted, busy, wanted.bytes() - freed) : 0;
+      freed += spillPart(nextSpilledPart, wanted.beforeBeat(), wanted.bytes() - freed);
+      nextSpilledPart = (nextSpilledPart + (freed < wanted.bytes() ? 1 : 0)) % PackedKeys.PARTS;
+    }
+    return freed;
+  }
+
+  private long spillPart(int part, long beforeBeat, long bytes) {
+    long freed = 0;
+    for (byte[] one : List.copyOf(packed.part(part))) {
+      if (freed < bytes && KeyStateCodec.lastBeatOf(one) < beforeBeat && spilled.add(one)) {
+        packed.remove(one);
+        freed += PackedKeys.heapBytes(one);
       }
     }
-    for (KeyState state : objects.values()) {
-      if (PackedKeys.partOf(KeyStateCodec.prefix(state.key)) == part
-          && selection.admits(KeyStateCodec.flagsOf(state))) {
-        keys.add(state.key);
+    return freed;
+  }
+
+  private long spillObjects(Spill wanted, Predicate<KeyState> busy, long bytes) {
+    long freed = 0;
+    for (Iterator<KeyState> each = objects.values().iterator(); each.hasNext() && freed < bytes; ) {
+      KeyState state = each.next();
+      if (!busy.test(state)
+          && !state.parties.isEmpty()
+          && state.lastBeat() < wanted.beforeBeat()
+          && spilled.add(KeyStateCodec.pack(state))) {
+        each.remove();
+        freed += state.heapBytes();
       }
     }
-    return keys;
+    return freed;
+  }
+
+  /** Frees its part of the disk. The store is of no use afterwards. */
+  public void discard() {
+    spilled.discard();
   }
 
   /** Adds about how much heap each site's statements take to an array that is indexed by seat. */
@@ -112,8 +185,7 @@ public final class KeyStateStore {
             });
     for (KeyState state : objects.values()) {
       if (!state.parties.isEmpty()) {
-        bySeat[state.parties.get(0).site.seat()] +=
-            (long) OBJECT_BYTES * (state.heldEvents() + state.parties.size());
+        bySeat[state.chargedSite().seat()] += state.heapBytes();
       }
     }
   }
@@ -124,5 +196,75 @@ public final class KeyStateStore {
 
   private KeyState read(String key, byte @Nullable [] bytes) {
     return bytes == null ? new KeyState(key) : KeyStateCodec.unpack(key, bytes, sites);
+  }
+
+  /** Reads a part's spilled keys a page at a time, each with the heap's keys of the same range. */
+  private final class PartScan implements Iterator<String> {
+    private final int part;
+    private final Selection selection;
+    private final Queue<String> page = new ArrayDeque<>();
+    private long pageBytes;
+
+    /** The prefix of the last spilled key that was read, or null at the end of the part. */
+    private byte @Nullable [] reached = new byte[0];
+
+    PartScan(int part, Selection selection) {
+      this.part = part;
+      this.selection = selection;
+      readPage(new byte[0]);
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (page.isEmpty() && reached != null) {
+        readPage(reached);
+      }
+      return !page.isEmpty();
+    }
+
+    @Override
+    public String next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return page.remove();
+    }
+
+    private void readPage(byte[] after) {
+      reached = null;
+      pageBytes = 0;
+      spilled.scan(part, after, this::addSpilled);
+      for (byte[] one : packed.part(part)) {
+        if (selection.admits(KeyStateCodec.flagsOf(one)) && isOnPage(one, after)) {
+          page.add(KeyStateCodec.keyOf(one));
+        }
+      }
+      for (KeyState state : objects.values()) {
+        byte[] prefix = KeyStateCodec.prefix(state.key);
+        if (PackedKeys.partOf(prefix) == part
+            && selection.admits(KeyStateCodec.flagsOf(state))
+            && isOnPage(prefix, after)) {
+          page.add(state.key);
+        }
+      }
+    }
+
+    private boolean addSpilled(byte[] one) {
+      if (selection.admits(KeyStateCodec.flagsOf(one))) {
+        page.add(KeyStateCodec.keyOf(one));
+      }
+      pageBytes += PackedKeys.heapBytes(one);
+      reached = pageBytes < PAGE_BYTES ? null : KeyStateCodec.prefixOf(one);
+      return reached == null;
+    }
+
+    private boolean isOnPage(byte[] one, byte[] after) {
+      return compare(one, after) > 0 && (reached == null || compare(one, reached) <= 0);
+    }
+
+    private int compare(byte[] one, byte[] prefix) {
+      return Arrays.compareUnsigned(
+          one, 0, KeyStateCodec.prefixLength(one), prefix, 0, prefix.length);
+    }
   }
 }

@@ -47,7 +47,7 @@ public final class PackedKeys {
 
   private final Map<Integer, ObjectOpenCustomHashSet<byte[]>> parts = new HashMap<>();
 
-  /** Each key is charged to the site that first spoke of it. */
+  /** Each key counts for its {@link KeyState#chargedSite}. */
   private final Int2LongOpenHashMap bytesBySeat = new Int2LongOpenHashMap(0);
 
   private int size;
@@ -89,14 +89,17 @@ public final class PackedKeys {
     return parts.containsKey(part) ? parts.get(part) : List.of();
   }
 
+  static long heapBytes(byte[] packed) {
+    return OVERHEAD_BYTES + (long) packed.length;
+  }
+
   static int partOf(byte[] prefix) {
     return (int) ((hash(prefix) * 0xC2B2AE3D27D4EB4FL >>> 40) % PARTS);
   }
 
   private void count(byte[] packed, int sign) {
     size += sign;
-    bytesBySeat.addTo(
-        KeyStateCodec.firstSeatOf(packed), sign * (long) (OVERHEAD_BYTES + packed.length));
+    bytesBySeat.addTo(KeyStateCodec.chargedSeatOf(packed), sign * heapBytes(packed));
   }
 
   /** All coordinators compute it alike. It only chooses the part. */

@@ -41,6 +41,10 @@ final class PackedValues extends AbstractList<Value> {
     return out.toByteArray();
   }
 
+  int packedBytes() {
+    return bytes.length;
+  }
+
   @Override
   public Value get(int column) {
     return values().get(column);

@@ -24,7 +24,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One site is flooded with heavy calls from numbers that never call again. */
 class FloodTest {
@@ -73,20 +72,22 @@ class FloodTest {
     assertThat(throttled("flooded")).isEqualTo(3);
     assertThat(mostHeldBytes()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 11 / 10);
 
-    pass(Time.LATEST_MS);
-    assertThat(throttled("flooded")).isEqualTo(3);
-    assertThat(save("flooded", "flood", IntStream.of(strangers))).isFalse();
-    pass(20 * 60_000);
+    // Ten minutes after it began, the flood's keys go to the disk. They still make matches.
+    pass(3 * 60_000);
     assertThat(throttled("flooded")).isZero();
-    pass(20 * 60_000);
+    assertThat(mostHeldBytes()).isLessThan(BUDGET_BYTES);
+    long thenMs = saved.get(0).time() + 5 * 60_000;
+    assertThat(save("quiet", "switch", IntStream.range(1_000, 1_300), thenMs)).isTrue();
+    pass(Time.LATEST_MS + 37 * 60_000);
     assertThat(mostHeldBytes()).isLessThan(BUDGET_BYTES / 100);
+    assertThat(world.coordinators).allMatch(machine -> machine.coordinator().spilledBytes() == 0);
     refusals = 0;
     flood(60);
     assertThat(refusals).isZero();
 
     saved.sort(Comparator.comparingLong(Event::time));
     assertThat(alerts.values())
-        .hasSizeGreaterThan(100)
+        .hasSizeGreaterThan(400)
         .containsExactlyInAnyOrderElementsOf(
             new Reference(SCRIPT.rules().get(0))
                 .alerts(saved).stream().map(match -> describe(match.toAlert())).toList());
@@ -141,9 +142,6 @@ class FloodTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It is refused until its events expire.",
-      withExceptions = AssertionError.class)
   void aSourceIsAdmittedAgainOnceItsFloodHasEnded() {
     flood(300);
     pass(5 * 60_000);
@@ -152,9 +150,6 @@ class FloodTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A successor admits the flood anew, and later fetches what its predecessor held.",
-      withExceptions = AssertionError.class)
   void memoryStaysBoundedAcrossATakeover() {
     flood(300);
     int before = strangers;
@@ -207,11 +202,15 @@ class FloodTest {
 
   /** Returns whether the batch was admitted. Each goes to another member. */
   private boolean save(String site, String source, IntStream callers) {
+    return save(site, source, callers, world.sites.get(site).get(saved.size() % 3).nowMs());
+  }
+
+  private boolean save(String site, String source, IntStream callers, long timeMs) {
     SiteMachine member = world.sites.get(site).get(saved.size() % 3);
     List<Event> calls =
         callers
             .mapToObj(caller -> List.<Value>of(new Value.Text("+" + caller), new Value.Chance(0.9)))
-            .map(values -> new Event(member.nowMs(), site, values))
+            .map(values -> new Event(timeMs, site, values))
             .toList();
     Batch batch = new Batch(world.script.streams().get(0), null, 0, calls);
     byte[] encoded = BatchCodec.encode(batch);

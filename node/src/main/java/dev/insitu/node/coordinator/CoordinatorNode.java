@@ -79,6 +79,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final RuleChanges ruleChanges;
   private final OverviewCollector overviews;
   private final WorkerPool workers;
+  private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
   private final LagMonitor lags;
@@ -98,6 +99,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CoordinatorNode(Chassis chassis) throws IOException {
     this.chassis = chassis;
     logService = new AlertLogService(chassis);
+    keyDisk =
+        new RocksDbKeyDisk(
+            chassis.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
     workers =
         new WorkerPool(
             Runtime.getRuntime().availableProcessors(),
@@ -153,7 +157,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         chassis.script(),
         config.plan(),
-        new MemoryBudget(BUDGET_BYTES),
+        new MemoryBudget(BUDGET_BYTES, keyDisk),
         chassis.links(),
         logService.state(),
         logService.proposer(),
@@ -205,6 +209,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public void close() {
     livenessThread.close();
     workers.close();
+    keyDisk.close();
     logService.close();
   }
 

@@ -30,6 +30,10 @@ final class ShardMetrics {
         "Their estimated memory",
         () -> total(coordinator, ShardStats::totalHeldBytes));
     metrics.coreGauge(
+        "insitu_coordinator_spilled_bytes",
+        "What the keys that it has moved to its disk would add to that",
+        coordinator::spilledBytes);
+    metrics.coreGauge(
         "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> budgetBytes);
     metrics.coreGauge(
         "insitu_coordinator_open_keys",

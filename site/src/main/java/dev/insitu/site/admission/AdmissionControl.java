@@ -87,8 +87,11 @@ public final class AdmissionControl {
     if (!filter.admits(charge.source(), load.filterUnits())) {
       return Verdict.FILTER_IS_BUSY;
     }
-    if (load.pushes() > 0
-        && (heavy.refuses(charge.source()) || !pushes.admits(charge.source(), load.pushes()))) {
+    if (load.pushes() > 0 && heavy.refuses(charge.source())) {
+      heavy.add(charge.source(), load.pushes());
+      return Verdict.COORDINATORS_ARE_BUSY;
+    }
+    if (load.pushes() > 0 && !pushes.admits(charge.source(), load.pushes())) {
       return Verdict.COORDINATORS_ARE_BUSY;
     }
     add(charge);

@@ -1,15 +1,15 @@
 package dev.insitu.site.admission;
 
-import dev.insitu.protocol.Time;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Remembers which sources have filled the coordinators' memory, and refuses them while it is short.
- * A pushed event stays there for over an hour, so a flood that is only slowed down still takes the
- * room that is left for the light sources.
+ * Remembers which sources are flooding the coordinators' memory, and refuses them while it is
+ * short. A pushed event stays there for ten minutes, so a flood that is only slowed down still
+ * takes the room that is left for the light sources.
  *
- * <p>Each source has a leaky bucket of its pushes. It is heavy while that holds more than a burst.
+ * <p>Each source has a leaky bucket of the pushes that it offers, admitted or not. It is heavy
+ * while that holds more than a burst.
  */
 final class HeavySources {
   /** A source that pushes at most so many events a second is never heavy. */
@@ -17,8 +17,8 @@ final class HeavySources {
 
   private static final double BURST = 1_000;
 
-  /** A bucket empties by the time that its pushes have expired. */
-  private static final double CAPACITY = LIGHT_RATE * Time.KEPT_MS / 1000;
+  /** A source that has ended its flood is light again within a minute. */
+  private static final double CAPACITY = BURST + 60 * LIGHT_RATE;
 
   /** A shortage that is not confirmed ends after this. That outlasts a takeover. */
   private static final long LEASE_MS = 10_000;
@@ -40,12 +40,9 @@ final class HeavySources {
     }
   }
 
-  /**
-   * A refused source's bucket does not leak, since waiting frees none of the memory that it took.
-   */
   void drain(long elapsedMs) {
     double leaked = LIGHT_RATE * elapsedMs / 1000;
-    buckets.replaceAll((source, level) -> refuses(source) ? level : level - leaked);
+    buckets.replaceAll((source, level) -> level - leaked);
     buckets.values().removeIf(level -> level <= 0);
     leaseLeftMs = Math.max(0, leaseLeftMs - elapsedMs);
   }

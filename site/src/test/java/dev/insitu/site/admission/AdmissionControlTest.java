@@ -110,6 +110,15 @@ class AdmissionControlTest {
   }
 
   @Test
+  void aSourceThatHasEndedItsFloodIsAdmittedWhileMemoryIsStillShort() {
+    run(5, tick -> offer("flood", FLOOD));
+    run(600, this::offerWhileMemoryIsShort);
+    run(61, tick -> member.receive(Message.Backpressure.MEMORY_SHORT));
+
+    assertThat(offer("flood", ONE_CALL)).isTrue();
+  }
+
+  @Test
   void aFloodThatBeginsWhileMemoryIsShortIsStopped() {
     run(120, this::offerWhileMemoryIsShort);
     pushed.clear();
