@@ -1,7 +1,7 @@
 # Open: the list of pending windows leaves some out
 
 ## How it showed
-`/v1/pending` answers 200 without a held match, even if no node fails. Just after a takeover it can list none of 300, and it lists only about 3,000 of 5,000 from then on.
+Just after a takeover `/v1/pending` can list none of 300, and it lists only about 3,000 of 5,000 from then on.
 After a takeover in a storm it can answer only 503 until the site returns. The matches are still alerted when it does.
 
 ## Cause

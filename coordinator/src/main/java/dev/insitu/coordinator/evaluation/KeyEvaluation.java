@@ -105,6 +105,9 @@ public final class KeyEvaluation {
     try {
       decideAmongHeard();
       pending = pending();
+      if (pending != null && !member.isPreparing() && !planner.hasUrgentPull()) {
+        pullHeld(pending);
+      }
     } catch (WorkBudget.Exceeded overrun) {
       // The next turn reads all these events again. If that was most of the work, a larger budget
       // does more.
@@ -178,17 +181,63 @@ public final class KeyEvaluation {
     return found == null ? null : new Span(found.firstMs(), input.ends().lastMs());
   }
 
+  /**
+   * Only a known event ends a window that can be listed. So the heard sites are asked for all that
+   * they have of the windows which are held, although no verdict can follow yet.
+   */
+  private void pullHeld(Span pending) {
+    long newestMs = context.nowMs() + Time.EARLIEST_MS + rule.withinMs();
+    Span ends = pending.within(Time.MIN_TIME, newestMs);
+    Span held = null;
+    if (!atUnheard.isEmpty()) {
+      long lastMs = atUnheard.get(atUnheard.size() - 1).timeMs() + rule.withinMs() - 1;
+      held = openSpan(all, ends.within(atUnheard.get(0).timeMs(), lastMs));
+    }
+    if (rule.waitsForAllSites()) {
+      held = Span.hull(held, openSpan(heard, ends));
+    }
+    if (held != null && !isHotAndListed(held) && planner.addHeld(held)) {
+      waiting = held.hull(waiting);
+    }
+  }
+
+  /** From the first to the last of these ends that may be a hit without an alert. */
+  private @Nullable Span openSpan(Windows windows, Span ends) {
+    Span first = nextOpen(windows, ends, false);
+    return first == null
+        ? null
+        : first.hull(windows.lastOpen(new Span(first.firstMs(), ends.lastMs())));
+  }
+
+  private boolean isHotAndListed(Span ends) {
+    Span next = all.known().size() > COSTLY ? nextEnded(ends) : null;
+    return next != null && all.window(next.firstMs()).size() > COSTLY;
+  }
+
+  /** The first open stretch that begins with a known event, and so with the end of a window. */
+  private @Nullable Span nextEnded(Span ends) {
+    for (Span next; (next = nextOpen(all, ends, false)) != null; ) {
+      List<PushedEvent> later = PushedEvent.between(all.known(), next.firstMs(), ends.lastMs());
+      if (later.isEmpty()) {
+        return null;
+      } else if (later.get(0).timeMs() == next.firstMs()) {
+        return next;
+      }
+      ends = new Span(later.get(0).timeMs(), ends.lastMs());
+    }
+    return null;
+  }
+
   /** Of a hot key only the first window is listed. */
   private List<PendingWindow> listPending(int limit) {
     List<PendingWindow> found = new ArrayList<>();
     Span ends = input.ends();
     for (Span next;
-        found.size() < limit && (next = nextOpen(all, ends, false)) != null;
+        found.size() < limit && (next = nextEnded(ends)) != null;
         ends = new Span(next.lastMs() + 1, ends.lastMs())) {
       long endMs = next.firstMs();
       List<PushedEvent> window = all.window(endMs);
-      List<String> awaited =
-          PushedEvent.endsWindow(window, endMs) ? awaited(window, endMs) : List.of();
+      List<String> awaited = awaited(window, endMs);
       if (!awaited.isEmpty()) {
         found.add(
             new PendingWindow(

@@ -64,6 +64,25 @@ final class PullPlanner {
     return plan;
   }
 
+  boolean hasUrgentPull() {
+    return plan != null && plan.urgent();
+  }
+
+  /**
+   * Plans a pull of every event that the heard sites have for these held ends, and returns whether
+   * they may have any. It goes before a pull that can wait, which is then planned again.
+   */
+  boolean addHeld(Span ends) {
+    boolean urgent = isUrgent(ends.firstMs(), context);
+    // While no window ends there yet, it is enough to hear of any event that would end one.
+    Span events = ends.firstMs() <= context.nowMs() ? ends.events(rule.withinMs()) : ends;
+    if (!heard.mayHoldUnseen(events.firstMs(), events.lastMs())) {
+      return false;
+    }
+    plan = urgent || plan == null ? new PullPlan(events, Level.NONE, urgent) : plan;
+    return true;
+  }
+
   /**
    * Adds the cheapest pull that decides the doubt from this end on, and returns the last that it
    * decides.

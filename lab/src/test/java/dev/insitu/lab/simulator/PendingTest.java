@@ -58,6 +58,28 @@ class PendingTest {
   }
 
   @Test
+  void eachHeldHitOfAWaitingRuleIsListed() {
+    Stage waiting =
+        new Stage(
+            Stage.RULES
+                .replace(">= 2 ", ">= 20 ")
+                .replace("0.6;", "0.6 QUIET 1 MINUTE WAIT FOR ALL SITES;"));
+    waiting.cut("s0");
+    waiting.pass(3_000);
+    long lateMs = waiting.active().nowMs() - 40 * 60_000;
+    waiting.call("s1", 25, 1, lateMs);
+    waiting.pass(3_000);
+    long endMs = waiting.active().nowMs();
+    waiting.call("s1", 1_100, 0.01, endMs);
+    waiting.call("s2", 1_100, 0.01, endMs);
+    waiting.pass(3_000);
+
+    assertThat(waiting.pending(waiting.active(), 10))
+        .extracting(PendingWindow::endMs)
+        .containsExactly(lateMs, endMs);
+  }
+
+  @Test
   void aHitThatNeedsNoMissingSiteIsNeverListed() {
     stage.cut("s0");
     stage.pass(3_000);
