@@ -39,6 +39,7 @@ final class LogTrafficModel {
       if (!Arrays.equals(decoded.code(new byte[0]), entry.bytes)) {
         throw new IllegalStateException("an entry has changed on its way");
       }
+      decoder.finish();
       send(coded.length, entry.records, (int) Math.round(coded.length * entry.recordShare));
     }
 

@@ -32,6 +32,8 @@ public final class HealthCollector {
   /** The cluster as one coordinator sees it. */
   public record Report(String seenBy, List<Group> groups) {}
 
+  private record Question(String asker, String node) {}
+
   private final String self;
   private final Supplier<Topology> topology;
   private final Network network;
@@ -41,6 +43,10 @@ public final class HealthCollector {
   private final List<CompletableFuture<Report>> waiting = new ArrayList<>();
 
   private final Map<String, NodeStatus> answers = new HashMap<>();
+
+  /** The ids of the questions that it has passed on. Other answers could fill any node's line. */
+  private final Map<Question, Long> passedOn = new HashMap<>();
+
   private List<String> asked = List.of();
   private long roundId;
   private long attemptEndsMs;
@@ -91,8 +97,10 @@ public final class HealthCollector {
   public boolean receive(String from, Message message) {
     if (message instanceof Message.HealthQuery query) {
       if (query.node().equals(self)) {
-        network.send(from, new Message.HealthAnswer(query.id(), query.asker(), shortened()));
+        network.send(
+            from, new Message.HealthAnswer(query.id(), query.asker(), shortened(ownStatus.get())));
       } else if (isCoordinator(from)) {
+        passedOn.put(new Question(query.asker(), query.node()), query.id());
         passOn(query.node(), query);
       }
       return true;
@@ -102,10 +110,13 @@ public final class HealthCollector {
     }
     String node = answer.status().node();
     if (from.equals(node) || isCoordinator(from)) {
-      if (!answer.asker().equals(self)) {
-        passOn(answer.asker(), answer);
-      } else if (answer.id() == roundId && asked.contains(node)) {
-        answers.put(node, answer.status());
+      NodeStatus status = shortened(answer.status());
+      if (answer.asker().equals(self)) {
+        if (answer.id() == roundId && asked.contains(node)) {
+          answers.put(node, status);
+        }
+      } else if (passedOn.remove(new Question(answer.asker(), node), answer.id())) {
+        passOn(answer.asker(), new Message.HealthAnswer(answer.id(), answer.asker(), status));
       }
     }
     return true;
@@ -141,14 +152,13 @@ public final class HealthCollector {
             .toList());
   }
 
-  private NodeStatus shortened() {
-    NodeStatus status = ownStatus.get();
-    String detail = status.detail();
+  private static NodeStatus shortened(NodeStatus status) {
     return new NodeStatus(
-        self,
-        status.state(),
-        detail.substring(0, Math.min(LONGEST_DETAIL, detail.length())),
-        status.note());
+        status.node(), status.state(), shortened(status.detail()), shortened(status.note()));
+  }
+
+  private static String shortened(String text) {
+    return text.substring(0, Math.min(LONGEST_DETAIL, text.length()));
   }
 
   private void passOn(String node, Message message) {

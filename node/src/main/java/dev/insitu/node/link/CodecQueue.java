@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,11 @@ final class CodecQueue {
   private static final int MOST_JOBS_ASIDE = 64;
 
   private record Job<T extends @Nullable Object>(
-      boolean large, Supplier<T> work, Consumer<T> then) {}
+      BooleanSupplier isLarge, Supplier<T> work, Consumer<T> then) {
+    boolean large() {
+      return isLarge.getAsBoolean();
+    }
+  }
 
   private final Executor loop;
   private final Executor pool;
@@ -41,10 +46,15 @@ final class CodecQueue {
   }
 
   <T extends @Nullable Object> void encode(boolean large, Supplier<T> work, Consumer<T> then) {
-    add(outgoing, new Job<>(large, work, then));
+    add(outgoing, new Job<>(() -> large, work, then));
   }
 
   <T> void decode(boolean large, Supplier<T> work, Consumer<T> then) {
+    decode(() -> large, work, then);
+  }
+
+  /** For a message that may have come to count as large by its turn. Any thread may ask. */
+  <T> void decode(BooleanSupplier large, Supplier<T> work, Consumer<T> then) {
     Consumer<T> unlessDropped =
         result -> {
           if (!incomingDropped) {

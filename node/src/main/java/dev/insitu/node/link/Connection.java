@@ -84,7 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Datagrams datagrams,
       Executor codecThreads,
       int beatMs) {
-    this.codec = new CodecQueue(channel.eventLoop(), codecThreads, this::fail);
+    this.codec = new CodecQueue(channel.eventLoop(), this::runAside, this::fail);
     this.incoming = codec;
     this.codecThreads = codecThreads;
     this.datagrams = datagrams;
@@ -128,13 +128,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void read(String from, byte[] payload) {
     inbox.adjust(payload.length);
+    Peer peer = identified();
     incoming.decode(
-        payload.length > LARGE_CODED_BYTES,
-        () -> decode(payload),
+        () -> payload.length > LARGE_CODED_BYTES || !peer.share.hasTimeOnLoop(System.nanoTime()),
+        () -> decodeAndCharge(payload),
         message -> {
-          inbox.deliver(from, message);
+          inbox.deliver(from, message, payload.length);
           inbox.adjust(-payload.length);
         });
+    if (peer.distant) {
+      inbox.pause(peer.share.chargeMessage(System.nanoTime()));
+    }
+  }
+
+  private void runAside(Runnable task) {
+    Peer peer = identified();
+    (peer.distant ? peer.share.oneThreadOf(codecThreads) : codecThreads).execute(task);
   }
 
   /** Stops sending, but reads on until the other end has done the same, so nothing is lost. */
@@ -201,7 +210,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       turnAway("its certificate names " + name);
       return;
     }
+    if (named.share.waitingTasks() > Peer.MOST_CONNECTIONS) {
+      refuse("what " + name + " sent on earlier connections has yet to be decoded");
+      return;
+    }
     peer = named;
+    peer.onIdentified(this);
     channel.pipeline().get(ByteMeter.class).chargeTo(peer.counters);
     if (peer.distant) {
       Sockets.narrow(channel);
@@ -272,6 +286,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return payload;
   }
 
+  private Message decodeAndCharge(byte[] payload) {
+    long startNanos = System.nanoTime();
+    try {
+      return decode(payload);
+    } finally {
+      if (identified().distant && channel.eventLoop().inEventLoop()) {
+        identified().share.chargeLoop(startNanos, System.nanoTime());
+      }
+    }
+  }
+
   private Message decode(byte[] payload) {
     if (decoder == null) {
       decoder = new LinkDecoder(beatMs, identified().distant ? linkContext : new LinkContext());
@@ -294,7 +319,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Closes below TLS, which would first try to say goodbye. */
-  private void drop() {
+  void drop() {
     if (channel.isOpen()) {
       channel.pipeline().firstContext().close();
     }
@@ -302,7 +327,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void onClosed() {
     if (peer != null) {
-      peer.onGone(this);
+      peer.onClosed(this);
     }
     endDial();
   }

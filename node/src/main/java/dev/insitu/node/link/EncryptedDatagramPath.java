@@ -5,8 +5,8 @@ import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +30,21 @@ final class EncryptedDatagramPath {
    * Begins to hand on authentic datagrams, if this link is one to have any.
    *
    * @param expected gives the number of the first message that has not arrived
+   * @param receiver returns whether it had a use for one
+   * @param onUnread is told that none will be read for a while
    * @return what the other end must be told
    */
-  Optional<Signal> listen(LongSupplier expected, Consumer<DatagramCipher.Opened> receiver) {
+  Optional<Signal> listen(
+      LongSupplier expected, Predicate<DatagramCipher.Opened> receiver, Runnable onUnread) {
     if (!peer.distant() || !datagrams.isOpen()) {
       return Optional.empty();
     }
     ownSeal =
         datagrams.admit(
-            connection, datagram -> open(datagram, expected.getAsLong()).ifPresent(receiver));
+            connection,
+            new Datagrams.Receiver(
+                datagram -> open(datagram, expected.getAsLong()).filter(receiver).isPresent(),
+                onUnread));
     return Optional.of(new Signal.Offer(ownSeal));
   }
 

@@ -1,9 +1,11 @@
 package dev.insitu.node.link;
 
+import dev.insitu.node.Timers;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import io.netty.channel.Channel;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -22,6 +24,9 @@ public final class Inbox {
 
   private final AtomicInteger waitingBytes = new AtomicInteger();
 
+  /** Only the event loop uses it. */
+  private boolean paused;
+
   Inbox(
       Supplier<Topology> topology,
       Executor executor,
@@ -35,14 +40,14 @@ public final class Inbox {
     this.channel = channel;
   }
 
-  void deliver(String from, Message message) {
+  void deliver(String from, Message message, int codedBytes) {
     if (message instanceof Message.Relay relay && !maySpeakFor(from, relay.from())) {
       throw new SecurityException("it claims to speak for " + relay.from());
     }
     if (interceptor.test(from, message)) {
       return;
     }
-    int bytes = Outbox.guessBytes(message);
+    int bytes = Math.max(Outbox.guessBytes(message), codedBytes);
     if (waitingBytes.addAndGet(bytes) >= LIMIT_BYTES) {
       throttle();
     }
@@ -62,6 +67,20 @@ public final class Inbox {
     waitingBytes.addAndGet(bytes);
     if (channel.isActive()) {
       throttle();
+    }
+  }
+
+  /** Stops reading for a while. Only the event loop may call it. */
+  void pause(long nanos) {
+    if (nanos > 0 && !paused) {
+      paused = true;
+      adjust(LIMIT_BYTES);
+      Runnable resume =
+          () -> {
+            paused = false;
+            adjust(-LIMIT_BYTES);
+          };
+      Timers.schedule(channel.eventLoop(), resume, nanos, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -36,7 +36,8 @@ public final class OrderedTransport implements RetransmitSender.Ways {
 
   public void greet() {
     buffer().writeBytes(Frames.VERSIONS.encode());
-    path.listen(reorderBuffer::next, this::receiveDatagram).ifPresent(this::signal);
+    path.listen(reorderBuffer::next, this::receiveDatagram, () -> ask(new Signal.Withdrawal()))
+        .ifPresent(this::signal);
     flush();
   }
 
@@ -78,6 +79,9 @@ public final class OrderedTransport implements RetransmitSender.Ways {
         && sender.repeatFrom(missing.number(), Peer.nowMs())) {
       peer.counters().add(Count.DATAGRAM_LOSSES, 1);
       flush();
+    } else if (frame instanceof Signal.Withdrawal) {
+      sender.keepToStream(Peer.nowMs());
+      flush();
     } else if (frame instanceof Signal.Offer offer) {
       path.accept(offer);
     }
@@ -98,15 +102,20 @@ public final class OrderedTransport implements RetransmitSender.Ways {
     path.send(number, payload);
   }
 
-  private void receiveDatagram(DatagramCipher.Opened datagram) {
+  private boolean receiveDatagram(DatagramCipher.Opened datagram) {
     if (!greeted) {
-      return; // It has overtaken the greeting, so its format is unknown. It will be sent again.
+      return false; // It has overtaken the greeting, so its format is unknown. It will be sent
+      // again.
     }
+    if (reorderBuffer.isOverrun() && !channel.config().isAutoRead()) {
+      return false; // The inbox is full, and the sender ignores that.
+    }
+    boolean wanted = reorderBuffer.lacks(datagram.number());
     try {
       reorderBuffer.fromDatagram(datagram.number(), datagram.payload());
     } catch (RuntimeException unfit) {
       channel.pipeline().fireExceptionCaught(unfit);
-      return;
+      return false;
     }
     // While the inbox is full nothing is confirmed, which stops the datagrams too.
     if (channel.config().isAutoRead()) {
@@ -114,6 +123,7 @@ public final class OrderedTransport implements RetransmitSender.Ways {
       flush();
     }
     lossDetector.onDatagram();
+    return wanted;
   }
 
   private void ask(Signal question) {

@@ -27,16 +27,21 @@ final class Peer {
   /** Lets messages that are sent together share a TLS record and a TCP segment. */
   static final long LINGER_MICROS = 1_000;
 
+  /** Both ends may dial at once, while an old connection is still being retired. */
+  static final int MOST_CONNECTIONS = 4;
+
   final String name;
   final TrafficClass trafficClass;
   final boolean distant;
   final LinkCounters counters;
   final Outbox outbox;
+  final PeerShare share = new PeerShare();
   private final boolean arbiter;
   private final EventLoop loop;
   private final Consumer<Peer> dialer;
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final Deque<Connection> live = new ArrayDeque<>();
+  private final Deque<Connection> open = new ArrayDeque<>();
   private @Nullable Future<?> nextDial;
 
   /** Whether the link is kept up even while there is nothing to send. */
@@ -138,6 +143,19 @@ final class Peer {
           TimeUnit.MILLISECONDS);
     }
     flush();
+  }
+
+  /** Each connection holds buffers, so the oldest gives way to one too many. */
+  void onIdentified(Connection connection) {
+    open.addLast(connection);
+    if (open.size() > MOST_CONNECTIONS) {
+      open.removeFirst().drop();
+    }
+  }
+
+  void onClosed(Connection connection) {
+    open.remove(connection);
+    onGone(connection);
   }
 
   void onGone(Connection connection) {

@@ -35,6 +35,15 @@ public final class ReorderBuffer {
     return next;
   }
 
+  boolean lacks(long number) {
+    return number >= next && !held.containsKey(number);
+  }
+
+  /** Whether the sender has gone on far beyond what it may send without a confirmation. */
+  boolean isOverrun() {
+    return unconfirmed > 2 * RetransmitSender.MOST_UNCONFIRMED;
+  }
+
   public void jump(long number) {
     nextInStream = number;
   }

@@ -14,7 +14,7 @@ public final class RetransmitSender {
   /** With its headers this fits any path's packets. */
   private static final int LONGEST_DATAGRAM_PAYLOAD = 1_184;
 
-  private static final int MOST_UNCONFIRMED = 2 * ReorderBuffer.CONFIRM_EVERY;
+  static final int MOST_UNCONFIRMED = 2 * ReorderBuffer.CONFIRM_EVERY;
 
   /** The two ways to the other end. */
   public interface Ways {
@@ -72,10 +72,15 @@ public final class RetransmitSender {
       return false;
     }
     forgetBefore(missing);
+    keepToStream(nowMs);
+    return true;
+  }
+
+  /** Sends all that may not have arrived again, and no datagram for a while. */
+  void keepToStream(long nowMs) {
     repeatAll();
     leasedUntilMs = Time.MIN_TIME;
     pausedUntilMs = nowMs + LinkTimeouts.PROBE_MS;
-    return true;
   }
 
   /** Sends in the stream all that may not have arrived. */

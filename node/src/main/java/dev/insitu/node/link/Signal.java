@@ -25,6 +25,9 @@ public sealed interface Signal {
   /** This one is awaited: later messages have come, or datagrams have stopped. */
   record Missing(long number) implements Signal {}
 
+  /** The sender has stopped reading datagrams for a while, so all must go in the stream. */
+  record Withdrawal() implements Signal {}
+
   /** The sender refuses the receiver, and these sites have been removed from the cluster. */
   record Refusal(List<String> removedSites) implements Signal {}
 
@@ -46,6 +49,8 @@ public sealed interface Signal {
     } else if (signal instanceof Refusal refusal) {
       out.writeByte('R');
       out.writeList(refusal.removedSites(), out::writeString);
+    } else if (signal instanceof Withdrawal) {
+      out.writeByte('W');
     } else {
       out.writeByte('F');
     }
@@ -60,6 +65,7 @@ public sealed interface Signal {
       case 'C' -> new Confirmation(in.readVarLong());
       case 'M' -> new Missing(in.readVarLong());
       case 'R' -> new Refusal(in.readList(in::readString));
+      case 'W' -> new Withdrawal();
       case 'F' -> new Farewell();
       default -> throw new CorruptedFrameException("unknown kind of signal");
     };

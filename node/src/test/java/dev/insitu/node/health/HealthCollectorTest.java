@@ -7,6 +7,7 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.NodeStatus;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ class HealthCollectorTest {
           Topology.DEFAULT_BEAT_MS);
 
   private final Map<String, HealthCollector> running = new HashMap<>();
+  private final List<Message> sent = new ArrayList<>();
 
   HealthCollectorTest() {
     List.of("s0a", "s0b", "s1a", "c0", "c1", "c2").forEach(this::start);
@@ -43,6 +45,20 @@ class HealthCollectorTest {
     assertThat(silentIn(report)).containsExactly("c1", "s0b");
   }
 
+  @Test
+  void aMemberGetsOnlyOneShortAnswerPassedOnForEachQuestion() {
+    running.remove("s0a");
+    running.get("c0").receive("c2", new Message.HealthQuery(7, "c2", "s0a"));
+    sent.clear();
+    NodeStatus endless =
+        new NodeStatus("s0a", NodeStatus.State.READY, "x".repeat(9_000), "y".repeat(9_000));
+    for (String asker : List.of("s0b", "c1", "c2", "c2")) {
+      running.get("c0").receive("s0a", new Message.HealthAnswer(7, asker, endless));
+    }
+    assertThat(sent).hasSize(1);
+    assertThat(sent.get(0).toString().length()).isLessThan(2_000);
+  }
+
   private static List<String> silentIn(CompletableFuture<HealthCollector.Report> report) {
     assertThat(report).isCompleted();
     return report.join().groups().stream()
@@ -58,6 +74,7 @@ class HealthCollectorTest {
           @Override
           public void send(String to, Message message) {
             assertThat(TOPOLOGY.peersOf(name)).contains(to);
+            sent.add(message);
             if (running.containsKey(to)) {
               running.get(to).receive(name, message);
             }

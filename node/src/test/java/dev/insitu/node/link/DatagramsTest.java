@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator dials. The site knows it only by an address that passes on datagrams. */
 class DatagramsTest {
@@ -109,6 +111,30 @@ class DatagramsTest {
     exchangeBeat();
     exchangeBeat();
     assertThat(count(Count.CONNECTIONS)).isEqualTo(1);
+  }
+
+  /** No datagram is decrypted after the first few hundred, and no message waits for a lost one. */
+  @ParameterizedTest
+  @ValueSource(shorts = {1, 999})
+  void aFloodOfForgeriesMovesTheLinkToItsConnection(short cipherId) throws Exception {
+    beatUntilOffTcp();
+    byte[] forged = ByteBuffer.allocate(40).putShort(cipherId).array();
+    long told = coordinator.links().distant().get(Count.FRAMES);
+    try (DatagramSocket stranger = new DatagramSocket()) {
+      for (int sent = 0; coordinator.links().distant().get(Count.FRAMES) == told; sent++) {
+        assertThat(sent).isLessThan(2_000_000);
+        stranger.send(new DatagramPacket(forged, forged.length, real.resolve()));
+      }
+    }
+    coordinator.links().send("s0a", new Message.Ping(1));
+    site.next();
+
+    long datagrams = count(Count.SENT_DATAGRAMS);
+    for (int beat = 0; beat < 5; beat++) {
+      exchangeBeat();
+    }
+    assertThat(count(Count.SENT_DATAGRAMS)).isEqualTo(datagrams);
+    assertThat(count(Count.DATAGRAM_LOSSES)).isZero();
   }
 
   private void beatUntilOffTcp() throws InterruptedException {

@@ -20,6 +20,18 @@ public abstract sealed class Coder permits RangeEncoder, RangeDecoder {
   /** The most that one message may hold, at 32 bytes for a list's item and 2 for a spelled char. */
   public static final int MAX_DECODED_BYTES = 64 << 20;
 
+  /**
+   * A message may hold this much for each of its bytes, and is padded if it would be denser. So a
+   * peer can cause memory and work only in proportion to what it sends.
+   */
+  private static final int DECODED_BYTES_PER_BYTE = 256;
+
+  /** What earlier messages have not used of that is saved for later ones, up to this. */
+  private static final int MOST_SAVED_BYTES = 1 << 20;
+
+  /** Twice what an event's text may have. */
+  private static final int FREELY_SHARED_CHARS = 2048;
+
   public static final int MAX_TEXT_CHARS = 1 << 20;
 
   static final int RANGE_BYTES = 6;
@@ -56,6 +68,10 @@ public abstract sealed class Coder permits RangeEncoder, RangeDecoder {
 
   long range;
   private long budgetBytes;
+  private long allocatedBytes;
+
+  /** How much may have been charged by the end of a message that has no bytes. */
+  private long paidBytes;
 
   /** Codes a bit by the odds at this index, and updates them. */
   final int bit(int[] odds, int index, int temper, int bit) {
@@ -115,12 +131,36 @@ public abstract sealed class Coder permits RangeEncoder, RangeDecoder {
   public final int allocate(long count, int bytesEach) {
     require(count >= 0 && count <= budgetBytes / bytesEach, "the message is too large");
     budgetBytes -= count * bytesEach;
+    allocatedBytes += count * bytesEach;
     return (int) count;
   }
 
-  final void beginMessage() {
+  /** Charges for a text that is used again. It takes no more memory, but is read for each use. */
+  public final void share(String text) {
+    allocate(Math.max(0, text.length() - FREELY_SHARED_CHARS), 1);
+  }
+
+  /** All that has been charged so far, which is the same at both ends. */
+  public final long allocatedBytes() {
+    return allocatedBytes;
+  }
+
+  final void beginMessage(int mostLength) {
     range = FULL_RANGE;
-    budgetBytes = MAX_DECODED_BYTES;
+    budgetBytes = Math.min(unusedBytes(mostLength), MAX_DECODED_BYTES);
+  }
+
+  final void endMessage(int length) {
+    paidBytes = allocatedBytes + Math.min(unusedBytes(length), MOST_SAVED_BYTES);
+  }
+
+  private long unusedBytes(int length) {
+    return paidBytes + (long) length * DECODED_BYTES_PER_BYTE - allocatedBytes;
+  }
+
+  /** The length to which the message must be padded. */
+  final int leastLength() {
+    return (int) -Math.floorDiv(unusedBytes(0), DECODED_BYTES_PER_BYTE);
   }
 
   /** How much of the message is coded so far. */

@@ -14,7 +14,7 @@ public final class RangeDecoder extends Coder {
 
   public void begin(byte[] message) {
     require(message.length > 0, "the message is empty");
-    beginMessage();
+    beginMessage(message.length);
     bytes = message;
     position = 0;
     offset = 0;
@@ -24,7 +24,9 @@ public final class RangeDecoder extends Coder {
   }
 
   public void finish() {
-    require(bytes.length <= bytesShifted() + 1, "bytes follow the message");
+    require(
+        bytes.length <= Math.max(bytesShifted() + 1, leastLength()), "bytes follow the message");
+    endMessage(bytes.length);
     bytes = EMPTY;
   }
 

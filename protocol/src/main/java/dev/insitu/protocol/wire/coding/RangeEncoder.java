@@ -13,7 +13,7 @@ public final class RangeEncoder extends Coder {
   private long low;
 
   public void begin() {
-    beginMessage();
+    beginMessage(Integer.MAX_VALUE);
     size = 0;
     low = 0;
   }
@@ -28,7 +28,8 @@ public final class RangeEncoder extends Coder {
       low = low + MIN_RANGE - 1 & -MIN_RANGE;
       shift();
     }
-    byte[] message = Arrays.copyOf(bytes, size);
+    byte[] message = Arrays.copyOf(bytes, Math.max(size, leastLength()));
+    endMessage(message.length);
     bytes = EMPTY;
     return message;
   }

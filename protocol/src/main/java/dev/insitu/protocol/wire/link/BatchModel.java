@@ -144,6 +144,7 @@ abstract class BatchModel<T> {
       if (sameKey.code(kindBefore * SIZE_CONTEXTS + sizeContext, same)) {
         previous =
             codeFields(lane, key, previous, kinds.code(FOLLOWING + kindBefore, given.item()));
+        coder.share(key);
         return previous;
       }
     }

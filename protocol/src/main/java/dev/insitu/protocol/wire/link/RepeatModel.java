@@ -33,6 +33,11 @@ final class RepeatModel {
 
   private static final int VALUE_BYTES = 32;
 
+  /**
+   * Events are remembered until their beat ends, or until the messages since have held this much.
+   */
+  private static final long MOST_REMEMBERED_BYTES = 16 << 20;
+
   // Where a value comes from. The higher numbers name the keys that the event has been sent under.
   private static final int ABSENT = 0;
   private static final int SAME_COLUMN = 1;
@@ -62,6 +67,9 @@ final class RepeatModel {
   private int position;
   private long lastSeq;
 
+  /** What the coder had charged when no event was remembered. */
+  private long allocatedBefore;
+
   RepeatModel(Coder coder, RecordMeter meter) {
     this.coder = coder;
     this.meter = meter;
@@ -85,9 +93,11 @@ final class RepeatModel {
 
   /** Codes a message's repeats, after {@code inFull} has coded its other statements. */
   List<Statement> code(List<Statement> given, UnaryOperator<List<Statement>> inFull) {
-    if (sent.size() > LinkDecoder.MAX_BATCH) {
+    if (sent.size() > LinkDecoder.MAX_BATCH
+        || coder.allocatedBytes() - allocatedBefore > MOST_REMEMBERED_BYTES) {
       endBeat();
     }
+    allocatedBefore = sent.isEmpty() ? coder.allocatedBytes() : allocatedBefore;
     require(given.size() <= LinkDecoder.MAX_BATCH, "too many statements in one message");
     RecentPushes.Parts parts =
         given.isEmpty() ? new RecentPushes.Parts(given, List.of()) : recent.split(given);
@@ -156,12 +166,14 @@ final class RepeatModel {
     Push first = event.first();
     int lane = (int) lanes.code(gap == 0 ? 1 : 0, given.push().lane());
     String key = key(lane, event, given.push().key());
+    coder.share(key);
     long seq = seq(first.seq(), given.push().seq());
     int width = coder.allocate(first.values().size(), VALUE_BYTES);
     List<Value> values = new ArrayList<>(width);
     for (int column = 0; column < width; column++) {
       List<Value> its = given.push().values();
       values.add(value(event, column, seq, column < its.size() ? its.get(column) : Value.ABSENT));
+      share(values.get(column));
     }
     if (event.known().size() < width + MAX_COLUMNS) {
       event.known().add(new Value.Text(key));
@@ -176,6 +188,15 @@ final class RepeatModel {
             Collections.unmodifiableList(values));
     meter.itemize(new Repeat(first, given.push()), lane, coder.positionBits() - startBits);
     return push;
+  }
+
+  private void share(Value value) {
+    if (value instanceof Value.Text text) {
+      coder.share(text.text());
+    } else if (value instanceof Value.Choice choice) {
+      coder.allocate(choice.outcomes().size(), Long.BYTES);
+      choice.outcomes().forEach(outcome -> share(outcome.value()));
+    }
   }
 
   private String key(int lane, Sent event, String given) {
