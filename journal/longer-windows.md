@@ -27,21 +27,24 @@ A review found two holes in this.
 - The events that a site keeps while it is cut off, or for a rule that was refused, could fill its memory, and it would then have refused senders. A site that has no room for new rules now logs
   that it keeps events only for the rules that it has.
 
-## What is open
+## A rule that reaches a site too late
 
 A rule can still reach a site after some of its events have expired there: when a cut-off site brings it back after a restore of the alert log, or when a site was short of memory during a cut.
-The log gets a `gap`, but the windows in it are judged on what is left, and an alert said 0.81 where the truth was 0.9.
-`LongerWindowTest.aRuleThatACutOffSiteBringsBackAfterARestoreGivesNoWrongProbability` is expected to fail.
+The log got a `gap`, but the windows in it were judged on what was left. An alert said 0.81 where the truth was 0.9, and a revision claimed to count a site whose events were gone.
 
-No fix was tried. The events are gone, and nothing says which keys they had. Raising no alert in the gap would drop the true alerts of all keys, to spare a few a probability that is too low.
-To keep the events, every site would have to keep 127 minutes at all times.
+Such a window now gets an alert or a revision only if the events that are left make its hit certain, since that probability is exact whatever is gone (`EvaluationContext.isWhole`). The `gap` stands for the other hits.
+Its key is `pending`, and never `clear`. While the site that lacks events is unheard, alerts that name it are exact, and are raised as ever.
+
+That claim of a site now silences a rule, so it is believed only of events that are over an hour old. A stolen member can't use it against the fresh windows of a rule of up to an hour.
 
 ## Test
 
-`LongerWindowTest`. Each of its tests failed before its fix. The checker has no excuse for these windows, and seed 7100344 is in `OrdealTest`.
+`LongerWindowTest`, and `StolenMemberTest.aClaimThatFreshEventsHaveExpiredSilencesNoRule`. Each test of the former failed before its fix. The checker has no excuse for these windows, and seed 7100344 is in `OrdealTest`.
 
 ## Cost
 
 - A rule of over an hour may have to be put twice, up to 23 hours apart. Meanwhile all sites keep that much, whichever sites the rule covers.
 - A site that is cut off for long keeps up to 127 minutes of events, where it kept 77 under rules of ten minutes, unless it is short of memory.
 - One small message to each site, and one entry in its log, every two minutes. The catalog and the site's checkpoint each have one more field.
+- The events are gone, and nothing says which keys they had. So in such a `gap` no key gets an alert for a hit that is not certain, even one that lost nothing. For a rule of up to an hour, those windows ended at least
+  seven minutes before the site learned of it. For a longer rule the `gap` reaches into the future, by up to its window less 67 minutes. A stolen member can cause such a `gap` for a longer rule.

@@ -13,6 +13,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -112,6 +113,19 @@ public record EvaluationContext(
     return allowances.opened(rule) < covered.size()
         ? lane.allowances()
         : allowances.partOfHit(rule);
+  }
+
+  /**
+   * Whether every heard site still had all events of the window with this end when it learned of
+   * the rule. If not, only a certain hit has a known probability, and a gap stands for the others.
+   */
+  public boolean isWhole(LaneRule rule, long endMs) {
+    for (Map.Entry<SiteId, Long> kept : allowances.keptFromMs(rule).entrySet()) {
+      if (hears(kept.getKey()) && endMs - rule.withinMs() + 1 < kept.getValue()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The context of an earlier beat, at which these unheard sites were still heard. */

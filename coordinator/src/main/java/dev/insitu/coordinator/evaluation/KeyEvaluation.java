@@ -142,6 +142,10 @@ public final class KeyEvaluation {
       }
       fromMs = endMs + 1;
       boolean complete = heard.isComplete(endMs);
+      boolean whole = context.isWhole(member, endMs);
+      if (complete && !whole && !isCertain(endMs)) {
+        continue;
+      }
       boolean held = rule.waitsForAllSites() && !context.unheard().isEmpty();
       // A held hit is still pulled, as only a known window can be listed as pending.
       if ((held || member.isPreparing()) && (complete || isCertain(endMs))) {
@@ -150,7 +154,7 @@ public final class KeyEvaluation {
       }
       boolean known = !held && !member.isPreparing() && all.isKnownHit(endMs);
       boolean lacksEvidence = known && planner.mayPullEvidence() && heard.lacksExhibits(endMs);
-      if (known && !lacksEvidence && raise(endMs, complete)) {
+      if (known && !lacksEvidence && raise(endMs, complete && whole)) {
         continue;
       }
       waiting = new Span(endMs, ends.lastMs()).hull(waiting);

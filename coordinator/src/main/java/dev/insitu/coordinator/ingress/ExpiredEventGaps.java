@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has the log tell of the windows that lack events, because a site had let those expire before it
  * learned of their rule. Such a rule is refused ({@link MissingEvents}), so this is only for one
- * that came into force without being prepared, as when the alert log was restored.
+ * that came into force without being prepared, as when the alert log was restored. The gap stands
+ * for their hits, of which only the certain ones are alerted.
  */
 final class ExpiredEventGaps {
   private final AlertLogStateMachine alertLog;

@@ -205,8 +205,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
     long lastBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
     for (Statement statement : statements) {
       if (statement instanceof Statement.Allowance allowance
-          && allowance.keptFromMs() > topology.timeOf(lastBeat)) {
-        // Nothing of the future can have expired, and its gap would never end.
+          && allowance.keptFromMs() > nowMs - Time.LATEST_MS) {
+        // Nothing so young can have expired, and the claim would silence the rule at all sites.
         return false;
       }
       Lane lane = dispatcher.lane(statement.lane());

@@ -150,7 +150,9 @@ final class QueryExecutor {
     return new KeyStatus(
         match
             ? KeyStatus.Verdict.MATCH
-            : allHeard ? KeyStatus.Verdict.CLEAR : KeyStatus.Verdict.PENDING,
+            : allHeard && window.isWhole(finding)
+                ? KeyStatus.Verdict.CLEAR
+                : KeyStatus.Verdict.PENDING,
         question.askedMs,
         finding.probability(),
         finding.context().unheardNames());

@@ -161,7 +161,13 @@ final class WindowFetch {
   }
 
   boolean reachesThreshold(Finding finding) {
-    return finding.probability() >= member.rule().threshold() - Rule.TOLERANCE;
+    return finding.probability() >= member.rule().threshold() - Rule.TOLERANCE
+        && (isWhole(finding) || finding.probability() >= KeyEvaluation.CERTAIN);
+  }
+
+  /** Whether none of the window's events had expired when their site learned of the rule. */
+  boolean isWhole(Finding finding) {
+    return finding.context().isWhole(member, span.lastMs());
   }
 
   /** Whether the finding waits for a costly evaluation, or for a flood of events. */

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.within;
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.RuleStatus.State;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Script;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule is put whose window is longer than that of any rule before it. */
 class LongerWindowTest {
@@ -131,9 +131,6 @@ class LongerWindowTest {
 
   /** Only s0 has heard of the rule when the log loses it, so s1 keeps no events for it. */
   @Test
-  @ExpectedToFail(
-      value = "A rule that a restore brings back is judged on the events that are left.",
-      withExceptions = AssertionError.class)
   void aRuleThatACutOffSiteBringsBackAfterARestoreGivesNoWrongProbability() {
     stage.call("s1", 1, 0.5);
     stage.pass(55 * MINUTE_MS);
@@ -152,6 +149,57 @@ class LongerWindowTest {
 
     assertThat(stage.alerts())
         .allSatisfy(alert -> assertThat(alert.probability()).isCloseTo(0.9, within(1e-9)));
+  }
+
+  /** The alert of "away" is raised during the cut, and a revision could not count s0 in full. */
+  @Test
+  void aWindowThatLacksEventsGetsARecordOnlyIfItsHitIsCertain() {
+    stage.save("s0", List.of("+1", "away"), 0.5, nowMs());
+    stage.pass(55 * MINUTE_MS);
+    stage.cut("s0");
+    stage.world.sites.get("s0").forEach(member -> member.site().admission().setRoomForRules(false));
+    put(60);
+    long endMs = nowMs();
+    stage.save("s0", List.of("+1", "+1", "away"), 0.9, endMs);
+    stage.save("s0", List.of("certain", "certain"), 1, endMs);
+    stage.save("s1", List.of("away", "away"), 0.9, endMs);
+    stage.pass(30 * MINUTE_MS);
+    stage.save("s0", List.of("whole", "whole"), 0.9, nowMs());
+    stage.heal("s0");
+    stage.pass(MINUTE_MS);
+
+    assertThat(stage.alerts())
+        .extracting(alert -> alert.key() + alert.unheard())
+        .containsExactlyInAnyOrder("away[s0]", "certain[]", "whole[]");
+    assertThat(stage.gaps())
+        .anyMatch(gap -> gap.concerns("long") && gap.fromMs() <= endMs && endMs < gap.untilMs());
+  }
+
+  /** After a restore, s0 brings back a rule whose events the others had kept only for another. */
+  @Test
+  void aKeyIsNotCalledClearOnAWindowThatLacksEvents() {
+    stage.call("s1", 1, 0.9);
+    submit(new Command.PutRule(RULE.formatted(180).replace("long", "other"), nowMs()));
+    int copy = stage.world.alertLog.length();
+    stage.cut("s1");
+    stage.cut("s2");
+    put(179);
+    stage.cut("s0");
+    stage.restoreLog(copy);
+    stage.heal("s1");
+    stage.heal("s2");
+    stage.pass(10_000);
+    submit(new Command.DeleteRule("other", nowMs()));
+    stage.pass(85 * MINUTE_MS);
+    stage.heal("s0");
+    stage.call("s1", 1, 0.9);
+    stage.pass(MINUTE_MS);
+    var answer = stage.active().coordinator().keyStatus("long", "+1", nowMs());
+    stage.pass(2_000);
+
+    assertThat(answer).isCompleted();
+    assertThat(answer.join().verdict()).isEqualTo(KeyStatus.Verdict.PENDING);
+    assertThat(answer.join().unheard()).isEmpty();
   }
 
   private void assertOneExactAlert(double probability) {

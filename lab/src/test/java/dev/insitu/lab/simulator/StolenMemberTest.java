@@ -170,6 +170,18 @@ class StolenMemberTest {
     assertOwnSiteWorks();
   }
 
+  @Test
+  void aClaimThatFreshEventsHaveExpiredSilencesNoRule() {
+    stage.pass(2_000);
+    Statement claim =
+        new Statement.Allowance(lane(), 0, Steps.NONE, RuleWatermark.CURRENT, nowMs());
+    forge(reports(true, FAR_REPORT, beat() + 2, claim));
+    stage.pass(8_000);
+
+    assertThat(stage.gaps()).isEmpty();
+    assertOwnSiteWorks();
+  }
+
   /** The budget is two fifths of the heap. */
   @Test
   @ExpectedToFail(
