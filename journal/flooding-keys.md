@@ -23,7 +23,8 @@ coordinator already pulls whatever a ceiling leaves in doubt.
 | | oldest first | not built: a crowd's next alert would wait for ten minutes of calls, of which the last few thousand prove it |
 | | **outward from the first end in doubt** | the span that is promised grows with each slice |
 | What if the window does not fit? | stop pulling, and keep what has come | not built: a quarter of the budget would be held for an hour, for nothing |
-| | **drop it, and try again once there is room for twice as much** | a key that is too large alone is never tried again, and ends in a gap |
+| | drop it, and try again once there is room for twice as much | built first. A key that was too large alone ended in a gap. It is still done if the disk is full |
+| | **[put it on the disk](keys-larger-than-the-heap.md), and fold it a page at a time** | the verdict is exact, and the heap holds a few pages |
 
 ## Measured
 
@@ -57,6 +58,6 @@ A flood of 120,000 matches of different keys is no worse for it. On that machine
 ## What it does not do
 
 - A ceiling is one number for all of a rule's filters. So a site can't say that its flood has no event for one step of a pattern, which would rule
-  the key out at once. Under `probe_then_pump` such a phone is pulled until it is too large, and ends in a gap. A ceiling for each filter would cure that.
+  the key out at once. Under `probe_then_pump` all the calls of such a phone are pulled before it is cleared. A ceiling for each filter would cure that.
 - Forty keys of 50 events a second each are not floods. Their source is charged for them.
 - A shard still copies the references to a large key's events for each evaluation, and moves them when late ones are merged in. The budget bounds that at a million.

@@ -24,10 +24,6 @@ The gap also names each site that has a known event in the expiring windows.
 
 A paused key holds a 32nd of what it held before, and its later windows may have the rest of the flood pulled for them.
 
-## What is still open
+## Since then
 
-**A window that holds more events than one key may hold gets no verdict,** unless a part of it is a certain hit or the other sites rule it out. Nor does any earlier window of that key that is still undecided.
-They are listed as pending, and end in a `gap`. `FloodingKeyTest.aKeyThatDoesNotFitStillGetsItsVerdict` and two cases of `OrdealTest` show it, and are expected to fail.
-An alert on such a key that leaves a site unheard may get that gap in place of its revision (ordeal seed 7089), and the gap is written even if none of the windows was a hit (seed 292).
-
-We have not tried to mend that. It takes evaluators that fold a window a slice at a time, and pulls that bring the slices in time order, where they now go outward from the first end in doubt.
+A key that is too large now [goes to the disk](keys-larger-than-the-heap.md) and gets its verdict. It is paused only if the disk has no room, which is what `PausedKeyTest` now plays.

@@ -36,17 +36,23 @@ public final class Evidence {
     exhibits.forEach(exhibit -> work.charge(rule.units(exhibit.event())));
     PatternEvidence pattern = rule.patternEvidence();
     if (pattern == null) {
-      return fitting(
-          exhibits.stream()
-              .map(exhibit -> Map.entry(exhibit, -rule.weight(exhibit.event())))
-              .sorted(Map.Entry.comparingByValue())
-              .limit(MOST_EVENTS)
-              .map(Map.Entry::getKey));
+      return fitting(weightiest(rule, exhibits));
     }
     int most = Math.max(MOST_EVENTS, pattern.steps());
     return fitting(
         pattern.matchAmongFirst(most, exhibits, Command.Exhibit::event, work).stream().limit(most),
         pattern.steps());
+  }
+
+  /** It holds only those that it returns, since the exhibits may be paged. */
+  private static Stream<Command.Exhibit> weightiest(LaneRule rule, List<Command.Exhibit> exhibits) {
+    List<Map.Entry<Command.Exhibit, Double>> best = new ArrayList<>();
+    for (Command.Exhibit exhibit : exhibits) {
+      best.add(Map.entry(exhibit, -rule.weight(exhibit.event())));
+      best.sort(Map.Entry.comparingByValue());
+      best.subList(Math.min(best.size(), MOST_EVENTS), best.size()).clear();
+    }
+    return best.stream().map(Map.Entry::getKey);
   }
 
   /** The first, and the others that fit, in time order. */

@@ -9,6 +9,7 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.LinkedHashSet;
@@ -171,9 +172,7 @@ public record EvaluationContext(
 
   /** The events of a window that a verdict counts. */
   public List<PushedEvent> counted(List<PushedEvent> window) {
-    return window.stream()
-        .filter(event -> event.savedBeat() <= asOfBeat && hears(event.site()))
-        .toList();
+    return PagedList.filter(window, event -> event.savedBeat() <= asOfBeat && hears(event.site()));
   }
 
   public Command.Alert alert(
@@ -187,10 +186,9 @@ public record EvaluationContext(
     List<Command.Exhibit> evidence =
         Evidence.select(
             member,
-            counted.stream()
-                .filter(PushedEvent::isExhibit)
-                .map(event -> new Command.Exhibit(event.seq(), event.event()))
-                .toList(),
+            PagedList.map(
+                PagedList.filter(counted, PushedEvent::isExhibit),
+                event -> new Command.Exhibit(event.seq(), event.event())),
             work);
     Rule rule = member.rule();
     return new Command.Alert(

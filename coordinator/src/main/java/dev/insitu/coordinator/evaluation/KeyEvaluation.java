@@ -8,6 +8,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
@@ -82,7 +83,7 @@ public final class KeyEvaluation {
     this.atUnheard =
         context.unheard().isEmpty()
             ? List.of()
-            : all.known().stream().filter(event -> !context.hears(event.site())).toList();
+            : PagedList.filter(all.known(), event -> !context.hears(event.site()));
   }
 
   /**

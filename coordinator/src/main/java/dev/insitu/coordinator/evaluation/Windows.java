@@ -8,6 +8,7 @@ import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.EventSeries;
 import dev.insitu.rules.probability.PatternEvidence;
@@ -66,13 +67,14 @@ final class Windows {
     Span span = ends.events(member.rule().withinMs());
     List<PushedEvent> inSpan = PushedEvent.between(key.events(), span.firstMs(), span.lastMs());
     work.charge(UNITS_PER_EVENT * (inSpan.size() + key.ceilings().size()));
-    List<PushedEvent> known = new ArrayList<>(inSpan);
-    known.removeIf(pushed -> !pushed.countsFor(member, work));
+    List<PushedEvent> known =
+        PagedList.filter(
+            PagedList.charging(inSpan, work), pushed -> pushed.countsFor(member, work));
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>(key.ceilings());
     ceilings
         .values()
         .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) == Level.NONE);
-    for (PushedEvent pushed : known) {
+    for (PushedEvent pushed : context.unheard().isEmpty() ? List.<PushedEvent>of() : known) {
       if (!context.hears(pushed.site())) {
         // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
         Steps more =
@@ -109,6 +111,10 @@ final class Windows {
    * Some of the known events. If they are a whole stretch, evaluators can reuse earlier work on it.
    */
   private List<Event> eventsOf(List<PushedEvent> some) {
+    if (known instanceof PagedList<PushedEvent> paged) {
+      Integer start = paged.startOf(some);
+      return start == null ? PushedEvent.events(some) : events.subList(start, start + some.size());
+    }
     work.charge(UNITS_PER_EVENT * some.size());
     int end =
         some.isEmpty() ? 0 : PushedEvent.indexOf(known, some.get(some.size() - 1).timeMs() + 1);
@@ -149,7 +155,7 @@ final class Windows {
       return PushedEvent.lackExhibits(window, member, work);
     }
     List<PushedEvent> basis = tails(window).stream().filter(this::isHit).findFirst().orElse(window);
-    List<PushedEvent> exhibits = basis.stream().filter(PushedEvent::isExhibit).toList();
+    List<PushedEvent> exhibits = PagedList.filter(basis, PushedEvent::isExhibit);
     return exhibits.size() < basis.size() && !isHit(exhibits);
   }
 
@@ -159,7 +165,7 @@ final class Windows {
    */
   List<PushedEvent> unshownSteps(List<PushedEvent> hit) {
     PatternEvidence pattern = member.patternEvidence();
-    if (pattern == null || probability(hit.stream().filter(PushedEvent::isExhibit).toList()) > 0) {
+    if (pattern == null || probability(PagedList.filter(hit, PushedEvent::isExhibit)) > 0) {
       return List.of();
     }
     List<PushedEvent> ranked =

@@ -17,7 +17,7 @@ final class DecidedFloods {
 
   /** Call it before each evaluation. It notes the key if it is large and a verdict waits for it. */
   void watch(OpenKey key, MemoryBudget budget, long nowMs) {
-    if (key.backlog.hasDelays() && budget.isLarge(key.state.heldEvents())) {
+    if (key.backlog.hasDelays() && budget.isLarge(key.state)) {
       keys.put(key.state, new Seen(key.state.events().size(), nowMs));
     }
   }
@@ -25,7 +25,7 @@ final class DecidedFloods {
   /** Call it about once a second. Nothing is freed while a site can't be asked again. */
   void poll(LaneState lane, MemoryBudget budget) {
     long nowMs = lane.context().nowMs();
-    keys.keySet().removeIf(state -> !budget.isLarge(state.heldEvents()));
+    keys.keySet().removeIf(state -> !budget.isLarge(state));
     for (Map.Entry<KeyState, Seen> entry : keys.entrySet()) {
       KeyState state = entry.getKey();
       OpenKey open = lane.openKey(state.key);

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,13 @@ import org.jspecify.annotations.Nullable;
  * coordinator does to bound their cost.
  *
  * <p>Where a site's ceiling is unlimited, even the events that it has pushed are fetched only if an
- * evaluation calls for them. A key that outgrows the {@link MemoryBudget} has its events dropped,
- * and is <em>paused</em>: it gathers nothing from such a site until there is room for twice as
- * many. The windows that reach back to those events stay open meanwhile, and get a gap record if
- * they expire. Later ones are evaluated as ever.
+ * evaluation calls for them. A key that outgrows the {@link MemoryBudget} is <em>paged</em>: its
+ * events go to the disk, and evaluations read them from there.
+ *
+ * <p>Only if the disk is full too has the key its events dropped, and is <em>paused</em>: it
+ * gathers nothing from such a site until there is room for twice as many. The windows that reach
+ * back to those events stay open meanwhile, and get a gap record if they expire. Later ones are
+ * evaluated as ever.
  */
 final class KeyBacklog {
   /** A gap is owed this long before the windows expire, so that a takeover then can't lose it. */
@@ -135,32 +139,50 @@ final class KeyBacklog {
     return nowMs - owedGapMs < GAP_AHEAD_MS && hasDelays();
   }
 
-  /** Forgets the delays of all other rules. */
-  void retain(List<LaneRule> doubted) {
-    delays.keySet().removeIf(id -> doubted.stream().noneMatch(rule -> rule.id() == id));
+  /** Forgets the delays of all other rules, which it knows by their ids. */
+  void retain(Predicate<Integer> isUndecided) {
+    delays.keySet().removeIf(isUndecided.negate());
   }
 
-  /** Pauses or resumes the key. The windows that end before the instant are decided. */
-  void keepWithin(MemoryBudget budget, long openFromMs, EvaluationContext context) {
+  /**
+   * Pages, pauses or resumes the key, and returns whether it has more to write at its next turn.
+   *
+   * @param openFromMs the windows that end before it are decided
+   * @param keptFromMs revisions and late events may need the events from this instant on
+   */
+  boolean keepWithin(
+      MemoryBudget budget, long openFromMs, long keptFromMs, EvaluationContext context) {
     checkedMs = context.nowMs();
-    if (!budget.mayHold(state.heldEvents()) && context.unheard().isEmpty()) {
-      // A pulled event has the window before its own looked at again.
-      state.evictBefore(
-          Time.floor(
-              Math.min(openFromMs, context.nowMs())
-                  - 2 * (context.lane().withinMs() + Time.GRAIN_MS)));
+    // A pulled event has the window before its own looked at again.
+    long neededFromMs =
+        Math.min(openFromMs, context.nowMs()) - 2 * (context.lane().withinMs() + Time.GRAIN_MS);
+    if (isTooLarge(budget)) {
+      state.evictBefore(Time.floor(Math.min(neededFromMs, keptFromMs)));
     }
-    int events = state.heldEvents();
-    if (!budget.mayHold(events)) {
-      pausedEvents = Math.max(pausedEvents, events);
-      dropped = new HashSet<>(dropped);
-      List<PushedEvent> held = state.events();
-      long lastMs = held.get(held.size() - 1 - held.size() / KEPT_ONE_IN).timeMs();
-      dropped.addAll(state.evictMostUntil(lastMs));
-      budget.release(events - state.heldEvents());
+    boolean hasRoom = !isTooLarge(budget) || budget.page(state);
+    if (!hasRoom && context.unheard().isEmpty()) {
+      state.evictBefore(Time.floor(neededFromMs));
+    }
+    if (!hasRoom && !budget.mayHold(state.heldEvents())) {
+      pause(budget);
     } else if (isPaused() && budget.reserveRetry(pausedEvents)) {
       dropped = Set.of();
     }
+    return hasRoom && state.needsPaging();
+  }
+
+  private boolean isTooLarge(MemoryBudget budget) {
+    return state.isPaged() || !budget.mayHold(state.heldEvents());
+  }
+
+  private void pause(MemoryBudget budget) {
+    int events = state.heldEvents();
+    pausedEvents = Math.max(pausedEvents, events);
+    dropped = new HashSet<>(dropped);
+    List<PushedEvent> held = state.events();
+    long lastMs = held.get(held.size() - 1 - held.size() / KEPT_ONE_IN).timeMs();
+    dropped.addAll(state.evictMostUntil(lastMs));
+    budget.release(events - state.heldEvents());
   }
 
   /**
@@ -201,7 +223,7 @@ final class KeyBacklog {
       delays.remove(rule);
       return;
     }
-    boolean large = environment.memory().isLarge(state.heldEvents());
+    boolean large = environment.memory().isLarge(state);
     long fromMs = ends.events(input.key().rule().withinMs()).firstMs();
     // The pull of a paused key may be for later ends than the first that waits.
     Span wanted = isPaused() ? new Span(fromMs, plan.events().lastMs()) : plan.events();
@@ -220,7 +242,7 @@ final class KeyBacklog {
       expiringSinceMs = nowMs - expiringMs > GAP_AHEAD_MS ? nowMs : expiringSinceMs;
       expiringMs = nowMs;
       if (nowMs - expiringSinceMs > PATIENCE_MS) {
-        List<SiteId> sites = involved(holders, input, fromMs, context);
+        List<SiteId> sites = involved(holders, fromMs, context);
         oweGapIfExpiring(sites, ends.firstMs(), context, environment);
         owedGapMs = nowMs;
       }
@@ -228,11 +250,9 @@ final class KeyBacklog {
   }
 
   /** A window that waits behind a flood may be a match of other sites alone. */
-  private static List<SiteId> involved(
-      List<SiteId> holders, KeyEvaluation.Input input, long fromMs, EvaluationContext context) {
+  private List<SiteId> involved(List<SiteId> holders, long fromMs, EvaluationContext context) {
     Set<SiteId> sites = new LinkedHashSet<>(holders);
-    PushedEvent.between(input.key().events(), fromMs, context.horizonMs() + GAP_AHEAD_MS)
-        .forEach(event -> sites.add(event.site()));
+    sites.addAll(state.sitesIn(new Span(fromMs, context.horizonMs() + GAP_AHEAD_MS)));
     return List.copyOf(sites);
   }
 

@@ -10,6 +10,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
 import java.util.Collection;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ final class LaneEvaluator {
   private static final long UNITS_PER_KEY = 4_000;
 
   private static final long UNITS_PER_RULE = 200;
+
+  /** What a turn costs in which a large key only writes some of its events to the disk. */
+  private static final long UNITS_PER_WRITING = BackgroundWork.INLINE_UNITS;
 
   final LaneState state;
 
@@ -160,7 +165,11 @@ final class LaneEvaluator {
   private long evaluate(OpenKey key, boolean idle) {
     EvaluationContext context = state.context();
     takeRecheckIfDue(key);
-    key.backlog.keepWithin(environment.memory(), key.openFromMs(), context);
+    if (key.backlog.keepWithin(
+        environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
+      state.wake(key);
+      return UNITS_PER_WRITING;
+    }
     floods.watch(key, environment.memory(), context.nowMs());
     Span fresh = key.fresh;
     key.background.values().forEach(costly -> costly.defer(fresh));
@@ -173,8 +182,13 @@ final class LaneEvaluator {
     }
     long units = UNITS_PER_KEY + UNITS_PER_RULE * state.lane().members().size();
     List<LaneRule> doubted = ends == null ? List.of() : state.rulesInDoubt(key.state, ends);
-    key.pulls.keySet().removeIf(id -> doubted.stream().noneMatch(rule -> rule.id() == id));
-    key.backlog.retain(doubted);
+    Predicate<Integer> isUndecided =
+        id ->
+            doubted.stream().anyMatch(rule -> rule.id() == id)
+                || key.state.isPaged() && key.background.containsKey(id);
+    key.pulls.keySet().removeIf(isUndecided.negate());
+    key.backlog.retain(isUndecided);
+    requests.pullOn(key);
     key.rules.setInDoubt(doubted);
     doubted.forEach(rule -> joinBacklog(key, rule));
     if (ends != null && !doubted.isEmpty()) {
@@ -411,6 +425,9 @@ final class LaneEvaluator {
    */
   private static long nextBeatOf(KeyEvaluation.Input input) {
     long asOfBeat = input.key().context().asOfBeat();
+    if (input.key().events() instanceof PagedList) {
+      return asOfBeat + 1;
+    }
     return input.key().events().stream()
         .mapToLong(PushedEvent::savedBeat)
         .filter(beat -> beat > asOfBeat)

@@ -102,8 +102,7 @@ final class LaneState {
 
   /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
   long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
-    return store.spill(
-        wanted, state -> open.containsKey(state.key) || memory.isLarge(state.heldEvents()));
+    return store.spill(wanted, state -> open.containsKey(state.key) || memory.isLarge(state));
   }
 
   void discard() {
@@ -312,7 +311,7 @@ final class LaneState {
    * windows go back a third. Older events are kept as far as late ones have lately needed them, and
    * while any site can't be asked again.
    */
-  private long evictBeforeMs() {
+  long evictBeforeMs() {
     return context.unheard().isEmpty()
         ? context.nowMs() - 3 * lane().withinMs() - 2 * (latenessMs() + Time.EARLIEST_MS)
         : Time.MIN_TIME;

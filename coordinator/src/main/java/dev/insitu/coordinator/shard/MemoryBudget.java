@@ -2,7 +2,9 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
 import dev.insitu.coordinator.state.KeyDisk;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SpillArea;
 import dev.insitu.protocol.Shards;
 import java.util.List;
@@ -28,6 +30,10 @@ public final class MemoryBudget {
   private final long bytes;
   private final int eventsOfOneKey;
   private final SpillArea spillArea;
+  private final PageStore store;
+
+  /** Whether the store had no room when it was last tried. */
+  private volatile boolean isStoreFull;
 
   /** Between updates it is corrected, so that not all large keys are paused or resumed at once. */
   private final AtomicLong heldBytes = new AtomicLong();
@@ -36,27 +42,29 @@ public final class MemoryBudget {
 
   /** With a simulated disk. */
   public MemoryBudget(long bytes) {
-    this(bytes, new InMemoryKeyDisk());
+    this(bytes, new InMemoryKeyDisk(), PageStore.SIMULATED);
   }
 
   /** With a simulated disk. */
   public MemoryBudget(long bytes, int eventsOfOneKey) {
-    this(bytes, eventsOfOneKey, new InMemoryKeyDisk());
+    this(bytes, eventsOfOneKey, new InMemoryKeyDisk(), PageStore.SIMULATED);
   }
 
-  /** One key may take a quarter of it. */
-  public MemoryBudget(long bytes, KeyDisk disk) {
+  /** One key may take a quarter of it. The events of a larger one go to the store. */
+  public MemoryBudget(long bytes, KeyDisk disk, PageStore store) {
     this(
         bytes,
         (int)
             Math.max(
                 2 * LARGE_EVENTS, Math.min(MOST_EVENTS, bytes / 4 / KeyStateStore.OBJECT_BYTES)),
-        disk);
+        disk,
+        store);
   }
 
-  private MemoryBudget(long bytes, int eventsOfOneKey, KeyDisk disk) {
+  public MemoryBudget(long bytes, int eventsOfOneKey, KeyDisk disk, PageStore store) {
     this.spillArea = new SpillArea(disk);
     this.bytes = bytes;
+    this.store = store;
     this.eventsOfOneKey = eventsOfOneKey;
   }
 
@@ -79,7 +87,11 @@ public final class MemoryBudget {
     return IntStream.range(0, Shards.COUNT).mapToLong(heldByShard::get).sum();
   }
 
-  boolean isLarge(int events) {
+  boolean isLarge(KeyState key) {
+    return key.isPaged() || isLarge(key.heldEvents());
+  }
+
+  private boolean isLarge(int events) {
     return events >= Math.min(LARGE_EVENTS, eventsOfOneKey / 2);
   }
 
@@ -87,6 +99,21 @@ public final class MemoryBudget {
   boolean mayHold(int events) {
     return !isLarge(events)
         || events < eventsOfOneKey && heldBytes.get() < SHARE_FOR_GROWTH * bytes;
+  }
+
+  /** Whether a key may gather a quarter more, in the heap or else in the store. */
+  boolean mayGrow(KeyState key) {
+    return !isStoreFull || mayHold(key.heldEvents() + key.heldEvents() / 4);
+  }
+
+  /** Moves some of a key's events to the store, and returns whether that had room. */
+  boolean page(KeyState key) {
+    int before = key.heldEvents();
+    // Each worker may be evaluating such a key.
+    boolean written = key.page(store, Math.max(1, eventsOfOneKey / 8));
+    isStoreFull = !written;
+    release(before - key.heldEvents());
+    return written;
   }
 
   /** Whether a key that was paused with so many events may ever have another try. */

@@ -76,6 +76,23 @@ final class PullRound {
     return last == null ? 0 : last.round + (last.requests.isAnswered() ? 1 : 0);
   }
 
+  /** The next round, if this one wanted all events at once and is over before they have come. */
+  PullRound continued(
+      KeyState state, LaneRule rule, EvaluationContext context, Consumer<ShardOutput> output) {
+    boolean goesOn =
+        plan.urgent()
+            && plan.level() == Level.NONE
+            && !plan.sparesUnlimited()
+            && !requests.isUnderWay(context)
+            && KeySnapshot.ceilings(state, rule, plan.events(), context).keySet().stream()
+                .anyMatch(site -> context.hears(site) && !isFetching(state, site));
+    return goesOn ? new PullRound(state, rule, plan, this, context, output) : this;
+  }
+
+  private boolean isFetching(KeyState state, SiteId site) {
+    return state.isMissing(site, plan.events().firstMs());
+  }
+
   /** Whether waiting for this round's answers is as good as making another pull now. */
   boolean serves(PullPlan other, EvaluationContext context) {
     long firstMs = other.events().firstMs();

@@ -113,10 +113,7 @@ final class RecoveredEvents {
   void record(EvaluationContext context, KeyState state, Span span) {
     Map<SiteId, Long> lastGrainMs = new HashMap<>();
     int count = 0;
-    for (PushedEvent pushed : PushedEvent.between(state.events(), span.firstMs(), span.lastMs())) {
-      if (context.hears(pushed.site())) {
-        continue;
-      }
+    for (PushedEvent pushed : state.eventsOf(context.unheard(), span)) {
       Long grainMs = Time.floor(pushed.timeMs());
       if (++count <= MOST_RECORDED || !grainMs.equals(lastGrainMs.put(pushed.site(), grainMs))) {
         Command.Known known =

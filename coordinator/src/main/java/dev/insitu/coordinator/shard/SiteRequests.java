@@ -66,6 +66,21 @@ final class SiteRequests {
     }
   }
 
+  /**
+   * Asks for the next slices of the floods that a paged key's rules are gathering. Evaluating such
+   * a key takes far longer than a slice does, so the pulls don't wait for that.
+   */
+  void pullOn(OpenKey key) {
+    if (!key.state.isPaged() || key.backlog.isPaused()) {
+      return;
+    }
+    for (OpenKey.Background costly : key.background.values()) {
+      key.pulls.computeIfPresent(
+          costly.member.id(),
+          (id, last) -> last.continued(key.state, costly.member, state.context(), output));
+    }
+  }
+
   /** The key is evaluated on every beat meanwhile, so a lost request is soon repeated. */
   private void askForExhibits(OpenKey key, LaneRule rule, List<PushedEvent> events) {
     long nowMs = state.context().nowMs();

@@ -5,6 +5,7 @@ import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -13,9 +14,12 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Steps;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +33,7 @@ final class WindowFetch {
   /**
    * The events that count under some context, and their probability.
    *
+   * @param counted of a window that is too large to hold, only the last event of each site
    * @param revision the record that would publish it
    */
   record Finding(
@@ -176,25 +181,25 @@ final class WindowFetch {
   }
 
   private List<SiteId> holdersOfFlood() {
-    boolean large = environment.memory().isLarge(lane.peek(key).heldEvents());
+    boolean large = environment.memory().isLarge(lane.peek(key));
     return KeyBacklog.sitesAbove(
         large ? Level.NONE : Level.UNLIMITED - 1, ceilings(), span, lane.context());
   }
 
   /**
-   * A client can't make a key large. A revision can, but stops short of what would have the key's
-   * events dropped.
+   * A client can't make a key large. A revision can, but on a full disk it stops short of what
+   * would have the key's events dropped.
    */
   private boolean mayGather(boolean urgent) {
     OpenKey open = lane.openKey(key);
-    int events = lane.peek(key).heldEvents();
+    KeyState state = lane.peek(key);
     return (open == null || !open.backlog.isPaused() || holdersOfFlood().isEmpty())
         && (urgent
-            ? !environment.memory().isLarge(events)
+            ? !environment.memory().isLarge(state)
                 || KeyBacklog.sitesAbove(Level.UNLIMITED - 1, ceilings(), span, lane.context())
                         .isEmpty()
-                    && environment.memory().mayHold(events + events / 4)
-            : environment.memory().mayHold(events + events / 4));
+                    && environment.memory().mayGrow(state)
+            : environment.memory().mayGrow(state));
   }
 
   void cancel() {
@@ -231,6 +236,9 @@ final class WindowFetch {
    */
   @Nullable Finding advance(
       EvaluationContext context, boolean urgent, Predicate<PushedEvent> sought) {
+    if (background != null && pull != null && lane.peek(key).isPaged() && mayGather(urgent)) {
+      pullOn(pull);
+    }
     if (background != null || !prefetch(urgent)) {
       return null;
     }
@@ -270,17 +278,24 @@ final class WindowFetch {
     return null;
   }
 
+  /** Evaluating a paged key takes far longer than a slice does, so the pulls don't wait for it. */
+  private void pullOn(PullRound last) {
+    ceilings().keySet().forEach(last.requests::answeredBy);
+    pull = last.continued(lane.peek(key), member, lane.context(), environment.output());
+  }
+
   private @Nullable Finding evaluate(
       List<PushedEvent> pushed, EvaluationContext context, boolean complete) {
     Function<WorkBudget, Finding> work =
         budget -> {
           List<PushedEvent> window =
-              pushed.stream().filter(event -> event.countsFor(member, budget)).toList();
+              PagedList.filter(
+                  PagedList.charging(pushed, budget), event -> event.countsFor(member, budget));
           List<PushedEvent> counted = context.counted(window);
           double probability = member.evaluator().probability(PushedEvent.events(counted), budget);
           return new Finding(
               context,
-              counted,
+              counted instanceof PagedList ? lastOfEachSite(counted) : counted,
               context.alert(true, member, key, span.lastMs(), probability, counted, budget),
               window.stream().anyMatch(event -> !context.hears(event.site())),
               window.stream().anyMatch(event -> event.savedBeat() > context.asOfBeat()));
@@ -301,6 +316,12 @@ final class WindowFetch {
           shard);
       return null;
     }
+  }
+
+  private static List<PushedEvent> lastOfEachSite(List<PushedEvent> events) {
+    Map<SiteId, PushedEvent> last = new LinkedHashMap<>();
+    events.forEach(event -> last.put(event.site(), event));
+    return last.values().stream().sorted(Comparator.comparingLong(PushedEvent::timeMs)).toList();
   }
 
   private Map<SiteId, Steps> ceilings() {

@@ -7,15 +7,17 @@ import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class KeyState {
 
   /** The objects that hold one rule's terms take as much memory as so many steps. */
   private static final int STEPS_PER_RULE = 8;
+
+  /** Writing so many ordinary events takes a few milliseconds. */
+  private static final int WRITTEN_AT_ONCE = 4_096;
 
   /** What one site has said of the key. */
   public static final class Party {
@@ -85,7 +90,15 @@ public final class KeyState {
   public final String key;
 
   final List<Party> parties = new ArrayList<>(2);
+
+  /** Of a paged key, only those that have yet to be added to the pages. */
   final ArrayList<PushedEvent> events = new ArrayList<>(0);
+
+  /** Null unless the key has had too many events for the heap. */
+  private @Nullable PagedEvents pages;
+
+  /** As how many ordinary events those count that have come since pages were last written. */
+  private long newUnits;
 
   /**
    * Whether a higher allowance at some site, or a new rule, could bring the key within reach of a
@@ -116,16 +129,87 @@ public final class KeyState {
     return parties.stream().anyMatch(party -> party.site.equals(site) && party.isMissing(fromMs));
   }
 
-  /** The pushed events, in time order. */
+  /**
+   * The pushed events, in time order. Those of a paged key are a {@link PagedList}, which only the
+   * background has the time to go through.
+   */
   public List<PushedEvent> events() {
+    settle();
+    return pages == null ? events : pages.list();
+  }
+
+  /** Whether its events lie in a {@link PageStore}, or are on their way there. */
+  public boolean isPaged() {
+    return pages != null;
+  }
+
+  /**
+   * Writes those of its events that have just come to the store, and some more. Returns false if
+   * the store has no room.
+   *
+   * @param mostHeld how many ordinary events one evaluation may then hold
+   */
+  public boolean page(PageStore store, int mostHeld) {
+    settle();
+    if (pages == null) {
+      pages = new PagedEvents(key, events, mostHeld);
+      newUnits = 0;
+      events.clear();
+      events.trimToSize();
+    }
+    long units = WRITTEN_AT_ONCE + newUnits;
+    newUnits = 0;
+    return pages.write(store, units);
+  }
+
+  /** Whether {@link #page} has more to write. */
+  public boolean needsPaging() {
+    settle();
+    return pages != null && pages.needsWriting();
+  }
+
+  /** The sites that have events in a span. */
+  public Set<SiteId> sitesIn(Span span) {
+    settle();
+    if (pages != null) {
+      return pages.countBySite(span).keySet();
+    }
+    return PushedEvent.between(events, span.firstMs(), span.lastMs()).stream()
+        .map(PushedEvent::site)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** The events of these sites in a span. Of a paged key they are a few for every few seconds. */
+  public List<PushedEvent> eventsOf(Set<SiteId> sites, Span span) {
+    settle();
+    PagedEvents paged = pages;
+    if (paged != null) {
+      return sites.stream()
+          .flatMap(site -> paged.sample(site, span, Time.GRAIN_MS).stream())
+          .toList();
+    }
+    return PushedEvent.between(events, span.firstMs(), span.lastMs()).stream()
+        .filter(event -> sites.contains(event.site()))
+        .toList();
+  }
+
+  /** Puts the events that have come in their places. */
+  private void settle() {
     if (unmerged > 0) {
       merge();
     }
-    return events;
+    if (pages != null && !events.isEmpty()) {
+      pages.addAll(events);
+      events.clear();
+    }
   }
 
-  /** How many ordinary events would take as much memory as the pushed ones. */
+  /** How many ordinary events would take as much of the heap as the pushed ones. */
   public int heldEvents() {
+    if (pages != null) {
+      settle();
+      return (int) Math.min(pages.heldUnits(), Integer.MAX_VALUE / 2);
+    }
     if (countedEvents != events.size()) {
       countedEvents = events.size();
       countedUnits = events.stream().mapToLong(PushedEvent::units).sum();
@@ -135,7 +219,10 @@ public final class KeyState {
 
   /** About how much heap it takes as an object. */
   long heapBytes() {
-    long units = heldEvents() + (long) Character.BYTES * key.length() / KeyStateStore.OBJECT_BYTES;
+    long units =
+        heldEvents()
+            + (pages == null ? 0 : pages.pageCount())
+            + (long) Character.BYTES * key.length() / KeyStateStore.OBJECT_BYTES;
     for (Party party : parties) {
       units += party.units();
     }
@@ -152,6 +239,11 @@ public final class KeyState {
     }
     Map<SiteId, Long> units = new LinkedHashMap<>();
     parties.forEach(party -> units.put(party.site, party.units()));
+    if (pages != null) {
+      pages
+          .countBySite(Span.from(Time.MIN_TIME))
+          .forEach((site, count) -> units.merge(site, (long) count, Long::sum));
+    }
     int stride = 1 + events.size() / MOST_WEIGHED;
     for (int i = 0; i < events.size(); i += stride) {
       units.merge(events.get(i).site(), (long) stride * events.get(i).roughUnits(), Long::sum);
@@ -204,6 +296,7 @@ public final class KeyState {
         countedEvents++;
         countedUnits += pushed.units();
       }
+      newUnits += pages == null ? 0 : pushed.units();
     } else if (statement instanceof Statement.Resend resend) {
       forget(party, resend);
     } else {
@@ -220,7 +313,10 @@ public final class KeyState {
    */
   private void forget(Party party, Statement.Resend resend) {
     long fromMs = resend.cutShort() ? Time.MIN_TIME : resend.fromMs();
-    if (fromMs < resend.untilMs()) {
+    if (fromMs < resend.untilMs() && pages != null) {
+      settle();
+      pages.remove(party.site, new Span(fromMs, resend.untilMs() - 1));
+    } else if (fromMs < resend.untilMs()) {
       PushedEvent.between(events(), fromMs, resend.untilMs() - 1)
           .removeIf(event -> event.site().equals(party.site));
     }
@@ -236,15 +332,22 @@ public final class KeyState {
    * the same in all that they carry can't be told apart, and needn't be.
    */
   private boolean replace(PushedEvent later, Projection columns) {
+    Predicate<PushedEvent> isEarlier =
+        earlier ->
+            earlier.site().equals(later.site())
+                && earlier.savedBeat() == later.savedBeat()
+                && earlier.columns().equals(columns)
+                && columns.matches(earlier.event(), later.event())
+                && (earlier.seq() < 0 || earlier.seq() == later.seq());
+    if (pages != null) {
+      settle();
+      return pages.replace(later, isEarlier);
+    }
     for (int i = PushedEvent.indexOf(events(), later.timeMs());
         i < events.size() && events.get(i).timeMs() == later.timeMs();
         i++) {
       PushedEvent earlier = events.get(i);
-      if (earlier.site().equals(later.site())
-          && earlier.savedBeat() == later.savedBeat()
-          && earlier.columns().equals(columns)
-          && columns.matches(earlier.event(), later.event())
-          && (earlier.seq() < 0 || earlier.seq() == later.seq())) {
+      if (isEarlier.test(earlier)) {
         events.set(i, later);
         countedUnits += later.units() - earlier.units();
         return true;
@@ -301,12 +404,33 @@ public final class KeyState {
 
   /** Drops the events before an instant. Their sites still have them, and can be asked again. */
   public void evictBefore(long timeMs) {
-    List<PushedEvent> old = events().subList(0, PushedEvent.indexOf(events, timeMs));
-    for (PushedEvent event : old) {
-      Party party = partyOf(event.site());
+    for (SiteId site : dropBefore(timeMs)) {
+      Party party = partyOf(site);
       party.knownFromMs = Math.max(party.knownFromMs, timeMs);
     }
-    old.clear();
+  }
+
+  /** Returns the sites of the events that it has dropped. */
+  private Set<SiteId> dropBefore(long timeMs) {
+    Span old = new Span(Time.MIN_TIME, timeMs - 1);
+    Set<SiteId> sites = sitesIn(old);
+    if (pages == null) {
+      events.subList(0, PushedEvent.indexOf(events, timeMs)).clear();
+    } else {
+      for (SiteId site : sites) {
+        pages.remove(site, old);
+      }
+      unpageIfFew(pages);
+    }
+    return sites;
+  }
+
+  private void unpageIfFew(PagedEvents paged) {
+    if (paged.isFew()) {
+      events.addAll(paged.list());
+      countedEvents = Integer.MIN_VALUE;
+      pages = null;
+    }
   }
 
   /**
@@ -319,6 +443,9 @@ public final class KeyState {
 
   /** The same, but the events after this instant stay. */
   public Set<SiteId> evictMostUntil(long lastMs) {
+    if (pages != null) {
+      return evictMostOf(pages, new Span(Time.MIN_TIME, lastMs));
+    }
     List<PushedEvent> old = PushedEvent.between(events(), Time.MIN_TIME, lastMs);
     Map<SiteId, List<PushedEvent>> bySite =
         old.stream().collect(Collectors.groupingBy(PushedEvent::site));
@@ -337,6 +464,25 @@ public final class KeyState {
     }
     events.trimToSize();
     return bySite.keySet();
+  }
+
+  private Set<SiteId> evictMostOf(PagedEvents paged, Span old) {
+    settle();
+    List<PushedEvent> all = PushedEvent.between(paged.list(), old.firstMs(), old.lastMs());
+    long lengthMs = all.isEmpty() ? 0 : all.get(all.size() - 1).timeMs() - all.get(0).timeMs();
+    Map<SiteId, Integer> counts = paged.countBySite(old);
+    int least = all.size() / (2 * Math.max(1, counts.size()));
+    counts.values().removeIf(count -> count <= least);
+    for (SiteId site : counts.keySet()) {
+      List<PushedEvent> sample = paged.sample(site, old, 1 + 2 * lengthMs / KEPT_ON_EVICTION);
+      int kept = Math.min(sample.size(), 1 + counts.getOrDefault(site, 0) / KEPT_ON_EVICTION);
+      Party party = partyOf(site);
+      party.knownFromMs = Math.max(party.knownFromMs, sample.get(sample.size() - 1).timeMs() + 1);
+      paged.remove(site, old);
+      paged.addAll(sample.subList(sample.size() - kept, sample.size()));
+    }
+    unpageIfFew(paged);
+    return counts.keySet();
   }
 
   /**
@@ -367,9 +513,8 @@ public final class KeyState {
 
   /** Drops what no window that is still evaluated can hold. */
   void expireBefore(Lane lane, long timeMs) {
-    events().subList(0, PushedEvent.indexOf(events, timeMs)).clear();
-    Set<SiteId> pushers = new HashSet<>();
-    events.forEach(event -> pushers.add(event.site()));
+    dropBefore(timeMs);
+    Set<SiteId> pushers = sitesIn(Span.from(timeMs));
     for (Party party : parties) {
       party.terms = party.terms.forgetBefore(timeMs, lane);
       party.knownFromMs = party.isMissing(timeMs) ? party.knownFromMs : Time.MIN_TIME;

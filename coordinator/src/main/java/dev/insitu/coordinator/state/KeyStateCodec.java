@@ -11,6 +11,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,12 +75,12 @@ final class KeyStateCodec {
   }
 
   static int flagsOf(KeyState state) {
-    boolean permanent = state.events.isEmpty() && !state.notable;
+    boolean permanent = state.events().isEmpty() && !state.notable;
     for (KeyState.Party party : state.parties) {
       permanent = permanent && plainClaim(party) != null;
     }
     return (state.notable ? NOTABLE : 0)
-        | (state.events.isEmpty() ? 0 : HAS_EVENTS)
+        | (state.events().isEmpty() ? 0 : HAS_EVENTS)
         | (permanent ? PERMANENT : 0);
   }
 
@@ -96,11 +97,18 @@ final class KeyStateCodec {
       out.writeVarLong(state.chargedSite().seat());
     }
     state.parties.forEach(party -> writeParty(out, party));
-    out.writeVarLong(state.events().size());
+    writeEvents(out, state.key, beat, state.events());
+    return out.toByteArray();
+  }
+
+  /** The first event's beat is written as its distance from the given one. */
+  static void writeEvents(ByteWriter out, String name, long nearBeat, List<PushedEvent> events) {
+    out.writeVarLong(events.size());
+    long beat = nearBeat;
     long timeMs = 0;
     Projection columns = NO_COLUMNS;
-    Value key = new Value.Text(state.key);
-    for (PushedEvent pushed : state.events) {
+    Value key = new Value.Text(name);
+    for (PushedEvent pushed : events) {
       out.writeVarLong(pushed.site().seat());
       out.writeSignedLong(pushed.timeMs() - timeMs);
       out.writeSignedLong(pushed.savedBeat() - beat);
@@ -115,7 +123,6 @@ final class KeyStateCodec {
       timeMs = pushed.timeMs();
       beat = pushed.savedBeat();
     }
-    return out.toByteArray();
   }
 
   /** What a site that this coordinator does not know has said is left out. */
@@ -134,22 +141,33 @@ final class KeyStateCodec {
           site == null ? new KeyState.Party(new SiteId(0, "")) : state.partyOf(site);
       readParty(in, party);
     }
+    readEvents(in, key, beat, sites::atSeat, state.events);
+    return state;
+  }
+
+  /** Adds the events of the sites that the function knows by their seats to a list. */
+  static void readEvents(
+      ByteReader in,
+      String key,
+      long nearBeat,
+      IntFunction<@Nullable SiteId> sites,
+      List<PushedEvent> events) {
+    long beat = nearBeat;
     long timeMs = 0;
     Projection columns = NO_COLUMNS;
     Value keyValue = new Value.Text(key);
     for (int left = in.readCount(); left > 0; left--) {
-      SiteId site = sites.atSeat(in.readVarInt());
+      SiteId site = sites.apply(in.readVarInt());
       timeMs += in.readSignedLong();
       beat += in.readSignedLong();
       long seq = in.readSignedLong();
       columns = in.readBoolean() ? Plain.readProjection(in) : columns;
       List<Value> values = new PackedValues(keyValue, in.readBytes());
       if (site != null) {
-        state.events.add(
+        events.add(
             new PushedEvent(new Event(timeMs, site.name(), values), site, beat, seq, columns));
       }
     }
-    return state;
   }
 
   private static ByteWriter begin(String key) {

@@ -101,7 +101,8 @@ public final class KeyStateStore {
       state.evictBefore(Time.floor(evictBeforeMs));
     }
     if (isSmall(state) || spilled.isTaken(state.key)) {
-      byte[] bytes = KeyStateCodec.pack(state);
+      // A paged key is too large to pack, and is not as it was when it was spilled.
+      byte[] bytes = state.isPaged() ? new byte[0] : KeyStateCodec.pack(state);
       if (spilled.putBackIfUnchanged(state.key, bytes)) {
         objects.remove(state.key);
       } else if (isSmall(state)) {
@@ -159,6 +160,7 @@ public final class KeyStateStore {
       KeyState state = each.next();
       if (!busy.test(state)
           && !state.parties.isEmpty()
+          && !state.isPaged()
           && state.lastBeat() < wanted.beforeBeat()
           && spilled.add(KeyStateCodec.pack(state))) {
         each.remove();
@@ -191,7 +193,7 @@ public final class KeyStateStore {
   }
 
   private static boolean isSmall(KeyState state) {
-    return state.events.size() + state.parties.size() <= MOST_PACKED;
+    return !state.isPaged() && state.events.size() + state.parties.size() <= MOST_PACKED;
   }
 
   private KeyState read(String key, byte @Nullable [] bytes) {

@@ -3,9 +3,9 @@ package dev.insitu.coordinator.state;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -58,13 +58,14 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
   }
 
   public static List<Event> events(List<PushedEvent> pushed) {
-    List<Event> events = new ArrayList<>(pushed.size());
-    pushed.forEach(one -> events.add(one.event));
-    return events;
+    return PagedList.map(pushed, PushedEvent::event);
   }
 
   /** The position of the first event at or after this instant, in a list in time order. */
   public static int indexOf(List<PushedEvent> events, long timeMs) {
+    if (events instanceof PagedList<PushedEvent> paged) {
+      return paged.positionAt(timeMs, PushedEvent::timeMs);
+    }
     int low = 0;
     int high = events.size();
     while (low < high) {

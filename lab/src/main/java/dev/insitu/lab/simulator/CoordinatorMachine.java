@@ -11,6 +11,7 @@ import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.coordinator.state.InMemoryKeyDisk;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
@@ -167,8 +168,9 @@ final class CoordinatorMachine extends Machine implements Workers {
         world.script,
         world.plan,
         world.eventsOfOneKey > 0
-            ? new MemoryBudget(world.budgetBytes, world.eventsOfOneKey)
-            : new MemoryBudget(world.budgetBytes),
+            ? new MemoryBudget(
+                world.budgetBytes, world.eventsOfOneKey, new InMemoryKeyDisk(), world.pageStore)
+            : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore),
         this,
         new AlertLogStateMachine(world.topology, new InMemoryStore()),
         proposer,

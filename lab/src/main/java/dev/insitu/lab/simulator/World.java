@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
@@ -62,6 +63,9 @@ final class World {
 
   /** How many events of one key a coordinator holds, or 0 to go by the budget. */
   int eventsOfOneKey;
+
+  /** Where the coordinators put the events of keys that are too large for their budget. */
+  PageStore pageStore = PageStore.SIMULATED;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes

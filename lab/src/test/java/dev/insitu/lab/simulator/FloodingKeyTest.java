@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
@@ -17,7 +18,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A few keys flood a site through its only source. Only their own verdicts may wait. */
 class FloodingKeyTest {
@@ -29,9 +31,29 @@ class FloodingKeyTest {
       WHERE premium HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.8 QUIET %s;
       """;
 
+  private long floodEndMs;
+
   @Test
-  void aPhoneThatFloodsEndsInAGapIfItsWindowsDoNotFit() {
-    GatewayStage stage = new GatewayStage(3, world -> world.budgetBytes = BUDGET_BYTES);
+  void aPhoneThatFloodsIsClearedAlthoughItsWindowsDoNotFit() {
+    GatewayStage stage = new GatewayStage(3, world -> world.eventsOfOneKey = 4_000);
+    stage.relay(10, () -> stage.flood(800, i -> "+113", i -> "+2"));
+    stage.relay(10, List::of);
+    stage.assertCanariesOnTime();
+    assertThat(stage.mostHeldBytes).isLessThan(BUDGET_BYTES / 10);
+    assertThat(stage.evaluating("")).isEmpty();
+    assertThat(stage.records(Command.Alert.class)).noneMatch(alert -> alert.key().equals("+113"));
+    assertThat(stage.records(Command.Gap.class)).isEmpty();
+  }
+
+  @Test
+  void aPhoneThatFloodsEndsInAGapIfItsWindowsDoNotEvenFitTheDisk() {
+    GatewayStage stage =
+        new GatewayStage(
+            3,
+            world -> {
+              world.budgetBytes = BUDGET_BYTES;
+              world.pageStore = PageStore.FULL;
+            });
     long startMs = stage.active().nowMs();
     stage.relay(40, () -> stage.flood(800, i -> "+113", i -> "+2"));
     stage.relay(5, List::of);
@@ -60,9 +82,6 @@ class FloodingKeyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A window with more events than one key may hold at a coordinator gets no verdict.",
-      withExceptions = AssertionError.class)
   void aKeyThatDoesNotFitStillGetsItsVerdict() {
     Stage stage =
         new Stage(
@@ -82,20 +101,41 @@ class FloodingKeyTest {
   }
 
   @Test
-  void aFloodThatExpiresWhileItsSiteComesAndGoesLeavesAGap() {
+  void aFloodWhoseSiteComesAndGoesGetsItsAlert() {
+    Stage stage = floodThenFlap(PageStore.SIMULATED);
+
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void aFloodThatExpiresOnAFullDiskWhileItsSiteComesAndGoesLeavesAGap() {
+    Stage stage = floodThenFlap(PageStore.FULL);
+
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap ->
+                gap.site().equals("s0")
+                    && gap.fromMs() <= floodEndMs
+                    && floodEndMs <= gap.untilMs());
+  }
+
+  private Stage floodThenFlap(PageStore store) {
     Stage stage =
         new Stage(
             COUNT_RULE.formatted(1_500, "1 HOUR"),
             1,
             world -> {
               world.eventsOfOneKey = 300;
+              world.pageStore = store;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     for (int tick = 0; tick < 50; tick++) {
       stage.call("s0", 40, 0.9);
       stage.pass(100);
     }
-    long endMs = stage.active().nowMs() - 100;
+    floodEndMs = stage.active().nowMs() - 100;
     stage.pass(Time.LATEST_MS - 60_000);
     for (int flap = 0; flap < 150; flap++) {
       stage.cut("s0");
@@ -105,10 +145,7 @@ class FloodingKeyTest {
     }
     stage.pass(60_000);
 
-    assertThat(stage.alerts()).isEmpty();
-    assertThat(stage.gaps())
-        .anyMatch(
-            gap -> gap.site().equals("s0") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+    return stage;
   }
 
   @Test
@@ -155,8 +192,9 @@ class FloodingKeyTest {
     assertThat(stage.chargedPushes).isLessThan(stage.saved.size() / 2);
   }
 
-  @Test
-  void floodsThatDoNotFitTogetherAreDecidedInTurn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void floodsThatDoNotFitTogetherAreDecidedInTurn(boolean diskIsFull) {
     Stage stage =
         new Stage(
             COUNT_RULE.formatted(1_500, "1 HOUR"),
@@ -164,6 +202,7 @@ class FloodingKeyTest {
             world -> {
               world.budgetBytes = 2_400_000;
               world.eventsOfOneKey = 2_200;
+              world.pageStore = diskIsFull ? PageStore.FULL : PageStore.SIMULATED;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     List<String> phones = IntStream.range(0, 8).mapToObj(i -> "+" + i).toList();

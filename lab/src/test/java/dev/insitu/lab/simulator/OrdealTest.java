@@ -11,7 +11,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 0.2% have a late
@@ -19,36 +18,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class OrdealTest {
-  /** It floods a key beyond what a coordinator holds, and has tests of its own. */
-  private static final long OVERFLOW_SEED = 3;
-
-  private static final String TOO_LARGE = "A key that is too large gets a gap, and no verdict.";
-
+  /** Seed 3 floods a key beyond what a coordinator holds. */
   static LongStream seeds() {
-    return LongStream.range(0, 30).filter(seed -> seed != OVERFLOW_SEED);
-  }
-
-  @Test
-  @ExpectedToFail(value = TOO_LARGE, withExceptions = AssertionError.class)
-  void everyPromiseHoldsForAKeyThatIsTooLarge() {
-    assertThat(ofTheLargeKey(new Ordeal(OVERFLOW_SEED, false, null))).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = TOO_LARGE, withExceptions = AssertionError.class)
-  void everyPromiseHoldsForAKeyThatIsTooLargeWhileFaultsBeginApart() {
-    assertThat(ofTheLargeKey(new Ordeal(OVERFLOW_SEED, true, null))).isEmpty();
-  }
-
-  /** Any other violation fails the test. A rule on the account has the key without its letter. */
-  private static List<Violation> ofTheLargeKey(Ordeal ordeal) {
-    List<Violation> all = ordeal.run().verdict().violations();
-    if (!all.stream()
-        .allMatch(
-            it -> it.kind() == Violation.Kind.MISSED && it.detail().matches(".*/k?200000/.*"))) {
-      throw new IllegalStateException("other promises are broken too: " + all);
-    }
-    return all;
+    return LongStream.range(0, 30);
   }
 
   @ParameterizedTest

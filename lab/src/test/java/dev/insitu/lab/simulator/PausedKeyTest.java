@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.site.FloodLimits;
@@ -10,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A phone has flooded s0 with more calls than a coordinator holds of one key. */
+/**
+ * A phone has flooded s0 with more calls than a coordinator holds of one key, and its disk is full.
+ */
 class PausedKeyTest {
   private static final long MINUTE_MS = 60_000;
 
@@ -24,6 +27,7 @@ class PausedKeyTest {
           1,
           world -> {
             world.eventsOfOneKey = 300;
+            world.pageStore = PageStore.FULL;
             world.floodLimits = new FloodLimits(64, 1_024);
           });
 

@@ -78,6 +78,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final OverviewCollector overviews;
+  private final ScratchFile scratch;
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
@@ -102,6 +103,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     keyDisk =
         new RocksDbKeyDisk(
             chassis.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
+    scratch = new ScratchFile(chassis.config().data().resolve("scratch/large-keys"));
     workers =
         new WorkerPool(
             Runtime.getRuntime().availableProcessors(),
@@ -157,7 +159,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         chassis.script(),
         config.plan(),
-        new MemoryBudget(BUDGET_BYTES, keyDisk),
+        new MemoryBudget(BUDGET_BYTES, keyDisk, scratch),
         chassis.links(),
         logService.state(),
         logService.proposer(),
@@ -211,6 +213,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     workers.close();
     keyDisk.close();
     logService.close();
+    scratch.close();
   }
 
   @Override

@@ -3,12 +3,14 @@ package dev.insitu.rules.probability;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Tells which windows of a series reach a demand that reads nothing uncertain. One pass finds, for
@@ -59,5 +61,31 @@ final class CertainTotal {
   /** The window must not be empty. */
   boolean isReached(EventSeries window) {
     return window.from() < shortFrom[window.until() - 1];
+  }
+
+  /** The same for one window, of which little is held. */
+  static boolean isReached(
+      Odds odds, Rule.Demand demand, PagedList<Event> events, WorkBudget work) {
+    Function<Event, Value> valueOf =
+        event ->
+            odds.chance(event, work) == 0
+                ? Value.ABSENT
+                : Expressions.evaluate(demand.value(), event);
+    long[] lack = {demand.atLeast()};
+    if (demand.aggregate() == Rule.Aggregate.COUNT_DISTINCT) {
+      PagedGroups.summarize(
+          events,
+          valueOf::apply,
+          valueOf,
+          (first, repeat) -> first,
+          value -> lack[0] -= amount(demand, value),
+          work);
+    } else {
+      for (int event = 0; event < events.size() && lack[0] > 0; event++) {
+        work.charge(EVENT_UNITS);
+        lack[0] -= amount(demand, valueOf.apply(events.get(event)));
+      }
+    }
+    return lack[0] <= 0;
   }
 }

@@ -20,8 +20,7 @@ final class CheckpointCache {
    * @param name equal for equal results over the same contributions
    * @param mostCells the most memory that one result can take
    */
-  record Kind<A extends Accumulator<A>>(
-      Object name, long mostCells, Function<Contributions, A> empty) {}
+  record Kind<A extends Accumulator<A>>(Object name, long mostCells, Function<Amounts, A> empty) {}
 
   private record Key(Contributions events, Object name, int sizeClass) {}
 

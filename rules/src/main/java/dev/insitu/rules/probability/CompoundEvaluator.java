@@ -80,15 +80,16 @@ public final class CompoundEvaluator implements Evaluator {
     }
     String name = alone.text().intern();
     Odds passes = new Odds(rule, whole.filter(), List.of(bound.demand().value()));
-    return (window, work) ->
-        window
-                .reading(
-                    name,
-                    CertainTotal.class,
-                    all -> new CertainTotal(passes, bound.demand(), all, work))
-                .isReached(window)
-            ? 1
-            : 0;
+    return (window, work) -> {
+      if (window.isPaged()) {
+        return window.folded(
+            name, paged -> CertainTotal.isReached(passes, bound.demand(), paged, work) ? 1.0 : 0.0);
+      }
+      CertainTotal total =
+          window.reading(
+              name, CertainTotal.class, all -> new CertainTotal(passes, bound.demand(), all, work));
+      return total.isReached(window) ? 1 : 0;
+    };
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.Map;
  * position. One with several outcomes is read again when it is needed, so that memory grows only
  * with the number of events.
  */
-final class Contributions {
+final class Contributions implements Amounts {
   static final int NO_GROUP = -1;
 
   private static final int SEVERAL_OUTCOMES = -1;
@@ -70,11 +70,13 @@ final class Contributions {
     }
   }
 
-  Totals totals() {
+  @Override
+  public Totals totals() {
     return totals;
   }
 
-  Event event(int event) {
+  @Override
+  public Event event(int event) {
     return events.get(event);
   }
 
@@ -83,8 +85,8 @@ final class Contributions {
     return chances[event];
   }
 
-  /** What the event may add, leaving out the count of groups. Valid until the next call. */
-  Outcomes outcomes(int event, WorkBudget work) {
+  @Override
+  public Outcomes outcomes(int event, WorkBudget work) {
     if (amounts[event * width] == SEVERAL_OUTCOMES) {
       totals.list(events.get(event), outcomes, work);
     } else {
@@ -111,7 +113,8 @@ final class Contributions {
   }
 
   /** The group's event after this one, or the highest int. */
-  int next(int event) {
+  @Override
+  public int next(int event) {
     return next[event];
   }
 }

@@ -67,7 +67,7 @@ public final class Count implements Measure {
     return new Count(
         name,
         odds,
-        new Totals((rule.fingerprint() + name).intern(), odds, times, Event::time),
+        new Totals((rule.fingerprint() + name).intern(), odds, times, PagedGroups.BY_TIME),
         null);
   }
 

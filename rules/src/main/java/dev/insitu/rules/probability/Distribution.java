@@ -16,6 +16,9 @@ final class Distribution implements Accumulator<Distribution> {
   /** So many events with the same amount are quicker to count first, and then add as one. */
   private static final int MANY_ALIKE = 16;
 
+  /** So many queued steps take a few megabytes. */
+  private static final int MOST_QUEUED = 1 << 17;
+
   private static final int ROW_UNITS = 30;
   private static final int SORTING_UNITS = 40;
 
@@ -32,7 +35,7 @@ final class Distribution implements Accumulator<Distribution> {
     }
   }
 
-  private final Contributions events;
+  private final Amounts events;
   private final int[] needs;
   private final Grid grid;
   private final @Nullable Band[] rows;
@@ -41,7 +44,7 @@ final class Distribution implements Accumulator<Distribution> {
   /** Steps that move mass only along the band, by one shift. They wait for {@link #flush}. */
   private final Outcomes queued = new Outcomes(1);
 
-  private Distribution(Contributions events, Grid grid) {
+  private Distribution(Amounts events, Grid grid) {
     this.events = events;
     this.needs = events.totals().needs();
     this.grid = grid;
@@ -96,7 +99,7 @@ final class Distribution implements Accumulator<Distribution> {
   public void addGroup(Group group, WorkBudget work) {
     int groupCount = events.totals().groupCount();
     if (needs.length == 1) {
-      queued.add(group.chance(), 0, 1);
+      queue(group.chance(), 1, work);
     } else if (group.first() == group.last()) {
       Outcomes outcomes = events.outcomes(group.first(), work);
       for (int outcome = 0; outcome < outcomes.size(); outcome++) {
@@ -124,7 +127,14 @@ final class Distribution implements Accumulator<Distribution> {
     if (!alongTheBand) {
       convolve(outcomes, work);
     } else if (shift(outcomes, 0) > 0 && outcomes.chance(0) > 0) {
-      queued.add(outcomes.chance(0), 0, shift(outcomes, 0));
+      queue(outcomes.chance(0), shift(outcomes, 0), work);
+    }
+  }
+
+  private void queue(double chance, int shift, WorkBudget work) {
+    queued.add(chance, 0, shift);
+    if (queued.size() == MOST_QUEUED) {
+      flush(work);
     }
   }
 

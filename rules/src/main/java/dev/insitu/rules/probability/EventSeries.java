@@ -1,13 +1,16 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PagedList;
 import java.util.AbstractList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * One key's events in time order, of which one window after another will be evaluated. Its sublists
@@ -16,6 +19,9 @@ import java.util.function.Function;
  * of its own. A series and its sublists belong to one thread at a time.
  */
 public final class EventSeries extends AbstractList<Event> implements RandomAccess {
+  private static final int MOST_REMEMBERED = 256;
+  private static final int MOST_REMEMBERED_CELLS = 2_048;
+
   private final List<Event> whole;
   private final Map<String, Object> readings;
   private final CheckpointCache checkpoints;
@@ -45,6 +51,43 @@ public final class EventSeries extends AbstractList<Event> implements RandomAcce
   /** What has been read from the whole series under this name. It is read on the first call. */
   <T> T reading(String name, Class<T> type, Function<List<Event>, T> read) {
     return type.cast(readings.computeIfAbsent(name, unread -> read.apply(whole)));
+  }
+
+  /** If so, nothing may be read from the whole series. Each window is {@link #folded} instead. */
+  boolean isPaged() {
+    return whole instanceof PagedList;
+  }
+
+  /**
+   * What a fold makes of this window of a paged series. The latest small results are remembered,
+   * since a search asks about one window several times. The caller must not change them.
+   *
+   * @param name equal for equal folds
+   * @param cellsOf the memory that a result takes, in cells of 8 bytes
+   */
+  @SuppressWarnings("unchecked") // A name belongs to one type of result.
+  <T> T folded(Object name, Function<PagedList<Event>, T> fold, ToLongFunction<T> cellsOf) {
+    Map<Object, Object> results = reading("folds", Map.class, unused -> new LinkedHashMap<>());
+    Object key = List.of(name, from, until);
+    T result = (T) results.remove(key);
+    result = result != null ? result : fold.apply(paged());
+    if (cellsOf.applyAsLong(result) <= MOST_REMEMBERED_CELLS) {
+      results.put(key, result);
+    }
+    if (results.size() > MOST_REMEMBERED) {
+      results.remove(results.keySet().iterator().next());
+    }
+    return result;
+  }
+
+  /** The same for a probability. */
+  double folded(Object name, Function<PagedList<Event>, Double> fold) {
+    return folded(name, fold, probability -> 1);
+  }
+
+  /** The events of this window of a paged series. */
+  PagedList<Event> paged() {
+    return ((PagedList<Event>) whole).subList(from, until);
   }
 
   CheckpointCache checkpoints() {

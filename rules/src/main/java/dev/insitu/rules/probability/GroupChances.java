@@ -12,10 +12,10 @@ final class GroupChances implements Accumulator<GroupChances> {
   static final CheckpointCache.Kind<GroupChances> KIND =
       new CheckpointCache.Kind<>(GroupChances.class, 0, GroupChances::new);
 
-  private final Contributions events;
+  private final Amounts events;
   private final Map<Object, Double> chances = new LinkedHashMap<>();
 
-  private GroupChances(Contributions events) {
+  private GroupChances(Amounts events) {
     this.events = events;
   }
 

@@ -8,12 +8,14 @@ import dev.insitu.rules.Rule.Bound;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.WorkBudget;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The joint distribution of several totals, each with a filter of its own and capped at its need.
@@ -69,18 +71,19 @@ final class JointTable {
   }
 
   /** The probability of each set of bounds that are reached, with one bit for each bound. */
-  double[] distribution(List<Event> window, WorkBudget work) {
-    double[] table = new double[states];
-    double[] next = new double[states];
-    table[0] = 1;
-    for (List<Event> group : groups(window, work)) {
-      for (int i = 0; i < group.size(); i++) {
-        step(table, next, ways(group.get(i), work), i == 0, work);
-        double[] spare = table;
-        table = next;
-        next = spare;
-      }
-    }
+  double[] distribution(EventSeries window, WorkBudget work) {
+    double[][] tables = new double[2][states];
+    tables[0][0] = 1;
+    forEachGroup(
+        window,
+        group -> {
+          for (int i = 0; i < group.size(); i++) {
+            step(tables[0], tables[1], ways(group.get(i), work), i == 0, work);
+            Collections.swap(Arrays.asList(tables), 0, 1);
+          }
+        },
+        work);
+    double[] table = tables[0];
     work.charge((long) DIGIT_UNITS * radixes.length * states);
     double[] byReached = new double[1 << radixes.length];
     for (int state = 0; state < states; state++) {
@@ -93,19 +96,30 @@ final class JointTable {
     return byReached;
   }
 
-  private Collection<List<Event>> groups(List<Event> window, WorkBudget work) {
-    for (int i = 0; i < distinct.length; i++) {
-      if (distinct[i]) {
-        Map<Object, List<Event>> groups = new LinkedHashMap<>();
-        for (Event event : window) {
-          work.charge(odds.cost(event));
-          Object value = Expressions.evaluate(bounds.get(i).demand().value(), event);
-          groups.computeIfAbsent(value, unseen -> new ArrayList<>()).add(event);
-        }
-        return groups.values();
-      }
+  private void forEachGroup(EventSeries window, Consumer<List<Event>> taker, WorkBudget work) {
+    Demand counted =
+        bounds.stream()
+            .map(Bound::demand)
+            .filter(demand -> demand.aggregate() == Aggregate.COUNT_DISTINCT)
+            .findFirst()
+            .orElse(null);
+    if (counted == null) {
+      taker.accept(window);
+      return;
     }
-    return List.of(window);
+    Function<Event, Object> groupOf =
+        event -> {
+          work.charge(odds.cost(event));
+          return Expressions.evaluate(counted.value(), event);
+        };
+    if (window.isPaged()) {
+      PagedGroups.forEach(window.paged(), groupOf, taker, work);
+    } else {
+      window.stream()
+          .collect(Collectors.groupingBy(groupOf, LinkedHashMap::new, Collectors.toList()))
+          .values()
+          .forEach(taker);
+    }
   }
 
   /** The probability of each list of amounts that the event may add. */

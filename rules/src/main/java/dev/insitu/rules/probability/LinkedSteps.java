@@ -108,13 +108,17 @@ final class LinkedSteps implements SequenceEvaluator.Reading {
     waiting.get(link.step()).linkUnits = (long) Formula.TEST_UNITS * test.tests();
     for (Waiting between : waiting.subList(link.earlier() + 1, link.step() + 1)) {
       between.rememberedStep = link.earlier();
-      for (Predicate.Operand leaf :
-          Expressions.operands(link.test()).flatMap(Expressions::leaves).toList()) {
-        if (leaf instanceof Predicate.EarlierRef reference) {
-          between.columns.add(reference.column());
-        }
-      }
+      between.columns.addAll(rememberedColumns(link));
     }
+  }
+
+  /** The columns that a link reads of the earlier event. */
+  static List<Integer> rememberedColumns(Link link) {
+    return Expressions.operands(link.test())
+        .flatMap(Expressions::leaves)
+        .filter(Predicate.EarlierRef.class::isInstance)
+        .map(leaf -> ((Predicate.EarlierRef) leaf).column())
+        .toList();
   }
 
   /** Lets an event that satisfies a step's own predicate continue the matches that it fits. */

@@ -9,7 +9,7 @@ final class MomentSums implements Accumulator<MomentSums> {
   static final CheckpointCache.Kind<MomentSums> KIND =
       new CheckpointCache.Kind<>(MomentSums.class, CELLS, MomentSums::new);
 
-  private final Contributions events;
+  private final Amounts events;
   private double mean;
   private double variance;
   private double skew;
@@ -17,7 +17,7 @@ final class MomentSums implements Accumulator<MomentSums> {
   private long most;
   private int terms;
 
-  private MomentSums(Contributions events) {
+  private MomentSums(Amounts events) {
     this.events = events;
   }
 

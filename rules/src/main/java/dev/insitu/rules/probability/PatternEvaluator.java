@@ -54,6 +54,12 @@ public final class PatternEvaluator implements Evaluator {
   @Override
   public double probability(List<Event> events, WorkBudget work) {
     EventSeries window = EventSeries.of(events);
+    if (window.isPaged()) {
+      StepChances.Chance chance =
+          (step, position, event) -> odds[predicateOfStep[step]].chance(event, work);
+      return window.folded(
+          name, paged -> StepChances.fold(predicateOfStep.length, paged, chance, work));
+    }
     return window
         .reading(
             name, StepChances.class, whole -> new StepChances(odds, predicateOfStep, whole, work))

@@ -2,6 +2,7 @@ package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
@@ -29,6 +30,9 @@ public final class PatternEvidence {
 
   /** After this much work, the search for the likeliest match settles for any. */
   private static final long QUICK_SEARCH_UNITS = 5 * WorkBudget.UNITS_PER_MILLISECOND;
+
+  /** Of a paged window, the match is chosen among no more events than this. */
+  private static final int MOST_NARROWED = 1_024;
 
   private final Evaluator evaluator;
 
@@ -133,6 +137,9 @@ public final class PatternEvidence {
    */
   public <T> List<T> matchAmongFirst(
       int count, List<T> items, Function<T, Event> eventOf, WorkBudget work) {
+    if (items instanceof PagedList<T> paged) {
+      return matchAmongFirst(count, narrow(paged, eventOf, work), eventOf, work);
+    }
     WorkBudget quick = WorkBudget.of(QUICK_SEARCH_UNITS);
     List<T> ranked = matchFirst(items, eventOf, quick);
     work.charge(quick.spent());
@@ -182,6 +189,30 @@ public final class PatternEvidence {
     }
     kept.addAll(eliminated);
     return kept;
+  }
+
+  /** Eliminates blocks of paged items in the same way, until the rest are few enough to hold. */
+  private <T> List<T> narrow(PagedList<T> items, Function<T, Event> eventOf, WorkBudget work) {
+    PagedList<T> kept = items;
+    int blocks = steps.size() + 1;
+    double probability = evaluator.probability(kept.map(eventOf), work);
+    while (kept.size() > Math.max(blocks, Math.min(MOST_NARROWED, items.mostHeld()))) {
+      PagedList<T> likeliest = kept;
+      double best = -1;
+      long size = kept.size();
+      for (int block = 0; block < blocks && best < probability; block++) {
+        PagedList<T> rest =
+            kept.without((int) (size * block / blocks), (int) (size * (block + 1) / blocks));
+        double without = evaluator.probability(rest.map(eventOf), work);
+        if (without > best) {
+          likeliest = rest;
+          best = without;
+        }
+      }
+      kept = likeliest;
+      probability = best;
+    }
+    return List.copyOf(kept);
   }
 
   private static List<Integer> block(List<Integer> all, int block, int blocks) {

@@ -46,19 +46,27 @@ final class PermutedSteps implements SequenceEvaluator.Reading {
   }
 
   private double[][] read(List<Step> stage, Odds odds, WorkBudget work) {
-    List<Condition> tests = stage.stream().map(step -> odds.condition(step.predicate())).toList();
+    List<Condition> tests = tests(stage, odds);
     double[][] read = new double[events.size()][];
     for (int event = 0; event < read.length; event++) {
-      work.charge((long) TRANSITION_UNITS * tests.size() + odds.cost(events.get(event)));
-      double[] chances = new double[1 << tests.size()];
-      double any =
-          odds.forEachWay(
-              events.get(event),
-              (chance, world) -> chances[tests.size() == 1 ? 1 : suited(tests, world)] += chance);
-      chances[0] += 1 - any;
-      read[event] = chances;
+      read[event] = suits(tests, odds, events.get(event), work);
     }
     return read;
+  }
+
+  private static List<Condition> tests(List<Step> stage, Odds odds) {
+    return stage.stream().map(step -> odds.condition(step.predicate())).toList();
+  }
+
+  private static double[] suits(List<Condition> tests, Odds odds, Event event, WorkBudget work) {
+    work.charge((long) TRANSITION_UNITS * tests.size() + odds.cost(event));
+    double[] chances = new double[1 << tests.size()];
+    double any =
+        odds.forEachWay(
+            event,
+            (chance, world) -> chances[tests.size() == 1 ? 1 : suited(tests, world)] += chance);
+    chances[0] += 1 - any;
+    return chances;
   }
 
   private static int suited(List<Condition> tests, World world) {
@@ -71,11 +79,7 @@ final class PermutedSteps implements SequenceEvaluator.Reading {
 
   @Override
   public double probability(int from, int until, WorkBudget work) {
-    List<Map<Integer, Double>> states = new ArrayList<>();
-    for (int stage = 0; stage <= suits.size(); stage++) {
-      states.add(new TreeMap<>());
-    }
-    states.get(0).put(NOTHING_TAKEN, 1.0);
+    List<Map<Integer, Double>> states = firstStates(suits.size());
     for (int first = from, next; first < until; first = next) {
       next = SequenceEvaluator.endOfInstant(events, first, until);
       work.charge(suits.size());
@@ -90,20 +94,59 @@ final class PermutedSteps implements SequenceEvaluator.Reading {
     return Math.min(1, states.get(suits.size()).getOrDefault(NOTHING_TAKEN, 0.0));
   }
 
+  /** The probability that these events take every step. It holds none of them. */
+  static double fold(
+      List<List<Step>> stages, List<Odds> odds, List<Event> events, WorkBudget work) {
+    List<Map<Integer, Double>> states = firstStates(stages.size());
+    List<List<Condition>> tests = new ArrayList<>();
+    for (int stage = 0; stage < stages.size(); stage++) {
+      tests.add(tests(stages.get(stage), odds.get(stage)));
+    }
+    for (int first = 0, next; first < events.size(); first = next) {
+      next = SequenceEvaluator.endOfInstant(events, first, events.size());
+      for (int stage = stages.size() - 1; stage >= 0; stage--) {
+        if (!states.get(stage).isEmpty()) {
+          double[] offered = suits(tests.get(stage), odds.get(stage), events.get(first), work);
+          for (int event = first + 1; event < next; event++) {
+            work.charge((long) offered.length * offered.length);
+            offered =
+                joined(offered, suits(tests.get(stage), odds.get(stage), events.get(event), work));
+          }
+          states.set(stage, advance(states.get(stage), offered, states.get(stage + 1), work));
+        }
+      }
+    }
+    return Math.min(1, states.get(stages.size()).getOrDefault(NOTHING_TAKEN, 0.0));
+  }
+
+  /** For each stage and for the end, the weight of each state before any event. */
+  private static List<Map<Integer, Double>> firstStates(int stages) {
+    List<Map<Integer, Double>> states = new ArrayList<>();
+    for (int stage = 0; stage <= stages; stage++) {
+      states.add(new TreeMap<>());
+    }
+    states.get(0).put(NOTHING_TAKEN, 1.0);
+    return states;
+  }
+
   /** The probability that the events of one instant together suit exactly each subset. */
   private static double[] offered(double[][] suits, int from, int until, WorkBudget work) {
     double[] offered = suits[from];
     work.charge((long) offered.length * offered.length * (until - from));
     for (int event = from + 1; event < until; event++) {
-      double[] joined = new double[offered.length];
-      for (int before = 0; before < offered.length; before++) {
-        for (int more = 0; more < offered.length; more++) {
-          joined[before | more] += offered[before] * suits[event][more];
-        }
-      }
-      offered = joined;
+      offered = joined(offered, suits[event]);
     }
     return offered;
+  }
+
+  private static double[] joined(double[] offered, double[] suits) {
+    double[] joined = new double[offered.length];
+    for (int before = 0; before < offered.length; before++) {
+      for (int more = 0; more < offered.length; more++) {
+        joined[before | more] += offered[before] * suits[more];
+      }
+    }
+    return joined;
   }
 
   /** Returns the states that stay in the stage, and adds those that finish it to the next one. */

@@ -53,6 +53,14 @@ public final class SequenceEvaluator implements Evaluator {
   @Override
   public double probability(List<Event> events, WorkBudget work) {
     EventSeries window = EventSeries.of(events);
+    if (window.isPaged()) {
+      return window.folded(
+          name,
+          paged ->
+              body.links().isEmpty()
+                  ? PermutedSteps.fold(body.stages(), odds, paged, work)
+                  : new PagedLinks(rule.stream(), body.links(), odds, paged, work).probability());
+    }
     return window
         .reading(
             name,

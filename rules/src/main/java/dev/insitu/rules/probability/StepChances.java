@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class StepChances {
   private static final int STEP_UNITS = 3;
 
+  /** The chance that the event at a position can take a step. */
+  interface Chance {
+    double of(int step, int position, Event event);
+  }
+
   private final int[] predicateOfStep;
   private final int states;
   private final long[] times;
@@ -118,6 +123,39 @@ final class StepChances {
         taken[step + 1] += moving;
         taken[step] -= moving;
       }
+    }
+  }
+
+  /** The probability that these events take so many steps. It holds none of them. */
+  static double fold(int steps, List<Event> events, Chance chance, WorkBudget work) {
+    double[] taken = new double[steps + 1];
+    double[] offered = new double[steps];
+    taken[0] = 1;
+    long instantMs = Long.MIN_VALUE;
+    for (int position = 0; position < events.size(); position++) {
+      work.charge((long) STEP_UNITS * steps);
+      Event event = events.get(position);
+      if (event.time() != instantMs) {
+        take(offered, taken);
+        instantMs = event.time();
+      }
+      for (int step = 0; step < steps; step++) {
+        if (taken[step] > 0) {
+          offered[step] = Coins.either(offered[step], chance.of(step, position, event));
+        }
+      }
+    }
+    take(offered, taken);
+    return Math.min(1, taken[steps]);
+  }
+
+  /** Takes the steps that one instant has offered, and clears the offers. */
+  private static void take(double[] offered, double[] taken) {
+    for (int step = offered.length - 1; step >= 0; step--) {
+      double moving = taken[step] * offered[step];
+      taken[step + 1] += moving;
+      taken[step] -= moving;
+      offered[step] = 0;
     }
   }
 }

@@ -62,6 +62,12 @@ final class Totals {
   /** Accumulates a window. The result is valid until the next call for this kind. */
   <A extends Accumulator<A>> A over(
       EventSeries window, CheckpointCache.Kind<A> kind, WorkBudget work) {
+    if (window.isPaged()) {
+      return window.folded(
+          List.of(name, kind.name()),
+          events -> PagedTotals.over(this, events, kind, work),
+          A::cells);
+    }
     Contributions events =
         window.reading(name, Contributions.class, whole -> new Contributions(this, whole, work));
     return window.checkpoints().over(events, window.from(), window.until(), kind, work);
@@ -85,6 +91,11 @@ final class Totals {
   @Nullable Object groupOf(Event event) {
     Object group = groupCount < 0 ? null : groupOf.apply(event);
     return group instanceof Value.Absent ? null : group;
+  }
+
+  /** The same as a function. */
+  Function<Event, @Nullable Object> grouping() {
+    return groupOf == PagedGroups.BY_TIME ? groupOf : this::groupOf;
   }
 
   /** Lists what the event may add to the totals, leaving out the one that counts groups. */

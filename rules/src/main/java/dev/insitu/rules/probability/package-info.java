@@ -9,5 +9,8 @@
  *
  * <p>{@link CompoundEvaluator} and {@link SequenceEvaluator} take the general forms of the two
  * bodies, and {@link ImpliedRules} reduces those to simple ones for their filters.
+ *
+ * <p>A window that is too large to hold comes as a {@link dev.insitu.rules.PagedList}. It is folded
+ * in passes: aggregates by {@link PagedTotals}, and patterns by {@link StepChances#fold}.
  */
 package dev.insitu.rules.probability;

@@ -1,0 +1,169 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.lab.reference.Match;
+import dev.insitu.lab.reference.Reference;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.FloodLimits;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A phone floods s0 with many more calls than a coordinator holds of one key. */
+class PagedKeyTest {
+  private static final int EVENTS_OF_ONE_KEY = 200;
+  private static final String COUNT =
+      "WHERE premium HAVING COUNT(*) >= 4 WITH PROBABILITY >= 0.3 QUIET 1 HOUR";
+
+  private final List<Event> saved = new ArrayList<>();
+  private Stage stage;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COUNT,
+        "WHERE premium HAVING COUNT(*) >= 4 WITH PROBABILITY >= 0.31",
+        "WHERE premium HAVING COUNT(DISTINCT time) >= 4 WITH PROBABILITY >= 0.3 QUIET 1 SECOND",
+        "WHERE premium HAVING COUNT(DISTINCT site) >= 2 AND SUM(2) >= 6 WITH PROBABILITY >= 0.25",
+        "WHERE premium HAVING COUNT(*) >= 5 OR COUNT(DISTINCT site) >= 2 WITH PROBABILITY >= 0.5 QUIET 1 HOUR",
+        "PATTERN (a b c) DEFINE a AS premium, b AS premium, c AS premium WITH PROBABILITY >= 0.55",
+        "PATTERN (PERMUTE(a, b)) DEFINE a AS premium AND site = 's0', b AS premium AND site = 's1' WITH PROBABILITY >= 0.4 QUIET 1 HOUR",
+        "PATTERN (a b) DEFINE a AS site = 's0', b AS b.site = a.site AND premium WITH PROBABILITY >= 0.8 QUIET 1 HOUR"
+      })
+  void everyKindOfRuleGivesTheAlertsOfTheReference(String body) {
+    start(body);
+    flood(0);
+    stage.pass(30_000);
+
+    assertExact();
+  }
+
+  @Test
+  void aNewOwnerFetchesTheFloodAgain() {
+    start(COUNT);
+    flood(0);
+    stage.pass(1_000);
+    assertThat(stage.alerts()).isEmpty();
+    stage.restartCoordinators();
+    stage.pass(60_000);
+
+    assertExact();
+  }
+
+  @Test
+  void aFloodThatIsMostOfAnHourLateGetsItsAlertAndNoGap() {
+    start(COUNT);
+    flood(Time.LATEST_MS - 60_000);
+    stage.pass(450_000);
+
+    assertExact();
+  }
+
+  @Test
+  void theVerdictWaitsWhileTheFloodedSiteIsCutOff() {
+    start(COUNT);
+    flood(0);
+    stage.pass(1_000);
+    stage.cut("s0");
+    stage.pass(30_000);
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(stage.pending(stage.active(), 10)).map(PendingWindow::key).contains("+1");
+    stage.heal("s0");
+    stage.pass(60_000);
+
+    assertExact();
+  }
+
+  @Test
+  void anAlertIsRevisedWithTheFloodOfASiteThatReturns() {
+    start(COUNT);
+    stage.cut("s0");
+    stage.pass(5_000);
+    flood(0);
+    call("s2", 4, 0.8, nowMs());
+    stage.pass(5_000);
+    assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().contains("s0"));
+    stage.heal("s0");
+    stage.pass(60_000);
+
+    assertThat(stage.alerts()).hasSize(2);
+    Command.Alert revision = stage.alerts().get(1);
+    assertThat(revision.unheard()).isEmpty();
+    assertThat(revision.probability())
+        .isCloseTo(reference().probability(inTimeOrder()), within(1e-9));
+  }
+
+  private void start(String body) {
+    stage =
+        new Stage(
+            """
+            CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+            CREATE RULE busy ON calls PARTITION BY caller WITHIN 2 MINUTES %s;
+            """
+                .formatted(body),
+            1,
+            world -> {
+              world.eventsOfOneKey = EVENTS_OF_ONE_KEY;
+              world.floodLimits = new FloodLimits(16, 256);
+            });
+  }
+
+  /** So unlikely are its calls that a verdict needs nearly all of them. */
+  private void flood(long lateMs) {
+    long startMs = nowMs() - lateMs - 10_000;
+    for (int instant = 0; instant < 400; instant++) {
+      call("s0", 3, 0.002, startMs + 20 * instant);
+      if (instant == 300) {
+        call("s1", 1, 0.5, startMs + 20 * instant + 1);
+      }
+      stage.pass(5);
+    }
+  }
+
+  private void call(String site, int count, double premium, long timeMs) {
+    stage.call(site, count, premium, timeMs);
+    List<Value> values = List.of(new Value.Text("+1"), new Value.Chance(premium));
+    saved.addAll(Collections.nCopies(count, new Event(timeMs, site, values)));
+  }
+
+  private void assertExact() {
+    List<Command.Alert> expected =
+        reference().alerts(inTimeOrder()).stream().map(Match::toAlert).toList();
+    assertThat(expected).isNotEmpty();
+    assertThat(saved)
+        .filteredOn(event -> event.time() <= expected.get(0).endMs())
+        .hasSizeGreaterThan(2 * EVENTS_OF_ONE_KEY);
+    assertThat(stage.alerts())
+        .map(Command.Alert::endMs)
+        .containsExactlyElementsOf(expected.stream().map(Command.Alert::endMs).toList());
+    for (int i = 0; i < expected.size(); i++) {
+      assertThat(stage.alerts().get(i).probability())
+          .isCloseTo(expected.get(i).probability(), within(1e-9));
+      assertThat(stage.alerts().get(i).evidence()).isNotEmpty();
+    }
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(stage.pending(stage.active(), 10)).isEmpty();
+  }
+
+  private Reference reference() {
+    return new Reference(stage.world.script.rules().get(0));
+  }
+
+  private List<Event> inTimeOrder() {
+    return saved.stream().sorted(Comparator.comparingLong(Event::time)).toList();
+  }
+
+  private long nowMs() {
+    return stage.world.sites.get("s0").get(0).nowMs();
+  }
+}

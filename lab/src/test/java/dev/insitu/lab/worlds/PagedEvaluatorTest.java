@@ -1,0 +1,68 @@
+package dev.insitu.lab.worlds;
+
+import static dev.insitu.lab.worlds.Budgets.ample;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.PagedList;
+import dev.insitu.rules.probability.PatternEvidence;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** A window that is folded a page at a time gets the same answers as one that is held. */
+class PagedEvaluatorTest {
+  @Property(tries = 3000, shrinking = ShrinkingMode.OFF)
+  void everyRuleHasTheSameProbability(@ForAll long seed) {
+    Trial trial = Trial.of(seed, seed % 3 == 0 ? 80 : 16);
+    List<Event> held = trial.relevant();
+    int from = trial.random().nextInt(held.size() / 2 + 1);
+    List<Event> window = held.subList(from, held.size());
+    List<Event> paged = paged(held, trial.random()).subList(from, held.size());
+    Evaluator evaluator = Evaluator.of(trial.rule());
+
+    assertThat(evaluator.probability(paged, ample()))
+        .as("%s on %s", trial.rule().text(), window)
+        .isCloseTo(evaluator.probability(window, ample()), within(1e-12));
+    boolean hit = evaluator.isHit(window, ample());
+    assertThat(evaluator.isHit(paged, ample())).isEqualTo(hit);
+    for (Filter filter : Filter.of(trial.rule())) {
+      assertThat(!hit || filter.mayHit(paged, Map.of("s0", 0.01), ample())).isTrue();
+    }
+  }
+
+  @Property(tries = 1000, shrinking = ShrinkingMode.OFF)
+  void aPatternsEvidenceShowsEachStep(@ForAll long seed) {
+    Trial trial = Trial.of(seed, 60);
+    Evaluator evaluator = Evaluator.of(trial.rule());
+    PatternEvidence pattern = PatternEvidence.of(trial.rule(), evaluator);
+    if (pattern != null && evaluator.probability(trial.relevant(), ample()) > 0) {
+      List<Event> paged = paged(trial.relevant(), trial.random());
+      List<Event> shown =
+          pattern.matchAmongFirst(pattern.steps(), paged, event -> event, ample()).stream()
+              .limit(pattern.steps())
+              .sorted(Comparator.comparingLong(Event::time))
+              .toList();
+      assertThat(evaluator.probability(shown, ample())).isPositive();
+    }
+  }
+
+  /** So few may be held that groups and partial matches take several passes. */
+  private static List<Event> paged(List<Event> events, SplittableRandom random) {
+    List<PagedList.Page<Event>> pages = new ArrayList<>();
+    for (int from = 0, until; from < events.size(); from = until) {
+      until = Math.min(events.size(), from + random.nextInt(1, 6));
+      List<Event> page = events.subList(from, until);
+      pages.add(new PagedList.Page<>(page.get(0).time(), page.size(), () -> page));
+    }
+    return PagedList.of(pages, random.nextInt(1, 7));
+  }
+}
