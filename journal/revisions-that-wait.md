@@ -24,13 +24,12 @@ Such a revision counts all that the alert would have counted with every site hea
 
 ## When the owner lacks B's events
 
-That happens if it took the shard during B's cut. It then fetches A's events, evaluates once, and keeps only the record's offset until the set of unheard sites changes.
-If B returns while A is away again, the revision is as of A's last report.
+That happens if it took the shard during B's cut. The second option was therefore [built after all](revisions-by-any-owner.md), for the alerts that leave a site out.
 
-If the shard moves once more, no owner ever has both. So an owner that finds an unrevised alert whose site is away notes that the site owes a `gap` from that window on, in
-case it returns too late. The log does not record that a returning site had no part in an alert, so after a takeover such a `gap` can begin earlier than it needs to.
+The revision can still have to wait, if A's events were saved after B's last report. The owner then keeps only the record's offset until the set of unheard sites changes.
+It also notes that each site which is away owes a `gap` from that window on, in case it returns too late. The log does not record that a returning site had no part in an alert, so after a takeover such a `gap` can begin earlier than it needs to.
 
-`RevisionTest` has the four cases.
+`RevisionTest` has the cases.
 
 ## An alert that ends after its version does
 

@@ -55,6 +55,21 @@ public sealed interface Command {
           evidence);
     }
 
+    public Alert withProbability(double other) {
+      return new Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          other,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          evidence);
+    }
+
     public Alert withEvidence(List<Exhibit> exhibits) {
       return new Alert(
           revision,
@@ -72,6 +87,17 @@ public sealed interface Command {
   }
 
   record Exhibit(long seq, Event event) {}
+
+  /**
+   * One of the parts that hold the events of an alert's window, so that any owner can revise it.
+   *
+   * @param window names the alert and the instant up to which the events were saved. It has no
+   *     evidence, and its {@code unheard} are the sites whose events are left out.
+   */
+  record Counted(Alert window, int part, int parts, List<CountedEvent> events) implements Command {}
+
+  /** Its {@code seq} is negative unless it is an exhibit. */
+  record CountedEvent(long seq, long savedBeat, Event event) {}
 
   /**
    * Matches that end in this span and involve this site may have been missed.

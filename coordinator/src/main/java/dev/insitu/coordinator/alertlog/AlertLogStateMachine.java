@@ -60,6 +60,7 @@ public final class AlertLogStateMachine {
   private final RecordLog records;
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
+  private final CountedEvents counted;
   private final RecentEvidence evidence;
   private final TimeLeaps leaps;
   private final KnownEvents knownEvents;
@@ -96,6 +97,7 @@ public final class AlertLogStateMachine {
     this.records = new RecordLog(store);
     this.alerted = new AlertedEndsIndex(store);
     this.unrevised = new UnrevisedAlerts(store);
+    this.counted = new CountedEvents(store);
     this.evidence = new RecentEvidence(records);
     this.leaps = new TimeLeaps(store);
     this.knownEvents = new KnownEvents(store);
@@ -212,6 +214,10 @@ public final class AlertLogStateMachine {
 
   public UnrevisedAlerts unrevised() {
     return unrevised;
+  }
+
+  public CountedEvents counted() {
+    return counted;
   }
 
   /** The beat up to which the site's events are known to have been evaluated, or put in a gap. */
@@ -381,6 +387,8 @@ public final class AlertLogStateMachine {
       if (alert.revision() ? unrevised.removeIfRevised(batch, alert) : addIfNew(batch, alert)) {
         publish(batch, alert);
       }
+    } else if (command instanceof Command.Counted events) {
+      counted.add(batch, events);
     } else if (command instanceof Command.Gap gap) {
       if (gap.rule().isEmpty()) {
         publish(batch, gap);
@@ -593,6 +601,7 @@ public final class AlertLogStateMachine {
         debt ->
             settledBeat(debt.site()) > before.laggards().getOrDefault(debt.site(), before.beat()));
     changeRules(batch, later);
+    counted.expire(batch, horizonMs());
     unrevised.expire(batch, horizonMs());
     ruleGaps.removeIf(batch, gap -> gap.untilMs() < horizonMs());
     sweep(batch, IDLE_SWEEP_ROWS);

@@ -87,7 +87,7 @@ public final class AlertProposer {
   /** Queues a command, even if its flow is full. */
   public Ticket propose(Command command) {
     int bytes = CommandCodec.encode(List.of(command)).length;
-    Object name = command instanceof Command.Alert alert ? alert.rule() : command.getClass();
+    Object name = flowOf(command);
     Ticket ticket = new Ticket();
     synchronized (this) {
       Flow flow = flows.computeIfAbsent(name, unused -> new Flow());
@@ -95,6 +95,14 @@ public final class AlertProposer {
       flow.queuedBytes += bytes;
     }
     return ticket;
+  }
+
+  /** The events of a window go with its alert, unless they would hold up the rule's others. */
+  private static Object flowOf(Command command) {
+    if (command instanceof Command.Counted counted && counted.parts() == 1) {
+      return counted.window().rule();
+    }
+    return command instanceof Command.Alert alert ? alert.rule() : command.getClass();
   }
 
   /** Whether evaluators should put off this rule's alerts. That is what bounds the queues. */

@@ -30,8 +30,12 @@ public record Decision(
     boolean cutShort,
     long quietUntilMs) {
 
-  /** An alert, and the start of the beat in which the last of its events was saved. */
-  public record Raised(Command.Alert alert, long savedAfterMs) {}
+  /**
+   * An alert, and the start of the beat in which the last of its events was saved.
+   *
+   * @param counted what the log needs to have for a revision
+   */
+  public record Raised(Command.Alert alert, long savedAfterMs, List<Command.Counted> counted) {}
 
   /** Whether no end is left open, for whatever reason. */
   public boolean isFinal() {

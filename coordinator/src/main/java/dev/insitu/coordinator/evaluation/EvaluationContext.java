@@ -138,6 +138,13 @@ public record EvaluationContext(
         rest);
   }
 
+  /** The same for a site whose events the log has, as far as they were saved by an instant. */
+  public EvaluationContext recalling(SiteId site, long savedByMs) {
+    Set<SiteId> rest = new LinkedHashSet<>(unheard);
+    rest.remove(site);
+    return asOf(Math.min(asOfBeat, Math.floorDiv(savedByMs, beatMs)), rest);
+  }
+
   /** The context of the last beat before this instant, unless the watermark is earlier. */
   public EvaluationContext before(long timeMs) {
     return asOf(Math.min(asOfBeat, Math.floorDiv(timeMs - 1, beatMs)), unheard);

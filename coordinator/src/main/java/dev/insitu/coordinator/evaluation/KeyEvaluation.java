@@ -357,7 +357,9 @@ public final class KeyEvaluation {
     Command.Alert alert =
         context.alert(false, member, input.key().key(), endMs, probability, shown, work);
     unitsToFirstAlert = alerts.isEmpty() ? work.spent() : unitsToFirstAlert;
-    alerts.add(new Decision.Raised(alert, (savedBeat - 1) * context.beatMs()));
+    alerts.add(
+        new Decision.Raised(
+            alert, (savedBeat - 1) * context.beatMs(), CountedParts.forRecord(alert, shown)));
     raised.add(endMs);
     return true;
   }

@@ -42,6 +42,7 @@ final class ProposedAlerts {
 
   void propose(OpenKey key, Decision.Raised raised) {
     Command.Alert alert = raised.alert();
+    raised.counted().forEach(environment.proposer()::propose);
     AlertProposer.Ticket ticket = environment.proposer().propose(alert);
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
     proposals

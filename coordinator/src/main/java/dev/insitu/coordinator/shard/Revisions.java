@@ -4,8 +4,10 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.UnrevisedAlerts;
+import dev.insitu.coordinator.evaluation.CountedParts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
@@ -31,10 +33,11 @@ import org.jspecify.annotations.Nullable;
  * those with work to do are held. Each is looked at when it is new to this owner of the shard, and
  * again whenever a site that it leaves out returns.
  *
- * <p>What one owner has learnt of a window is lost with it. So a revision is made as soon as the
- * owner has all the events, even if some are of a site that has left since. It is then as of that
- * site's last report. If the owner lacks such a site's events, the record is set aside until the
- * unheard sites change, and that site owes a gap in case it returns too late.
+ * <p>A revision is made as soon as the owner has all the events, even if some are of a site that
+ * has left since. It is then as of that site's last report, or as of the events that the log has of
+ * it ({@link LoggedWindow}). If the returning site's events were saved later than that, they are
+ * logged too. The record is then set aside until the unheard sites change, and the site that is
+ * away owes a gap in case it returns too late.
  */
 final class Revisions {
   private static final int PAGE = 64;
@@ -51,12 +54,14 @@ final class Revisions {
     final long offset;
     final Command.Alert alert;
     final WindowFetch window;
+    final LoggedWindow logged;
     final Set<SiteId> unheard = new HashSet<>();
 
     boolean prefetched;
     AlertProposer.@Nullable Ticket ticket;
 
-    Task(long offset, Command.Alert alert, WindowFetch window) {
+    Task(long offset, Command.Alert alert, WindowFetch window, LoggedWindow logged) {
+      this.logged = logged;
       this.offset = offset;
       this.alert = alert;
       this.window = window;
@@ -188,7 +193,8 @@ final class Revisions {
     if (window == null || window.outlastsMember() && alert.asOfMs() >= window.member.untilMs()) {
       return;
     }
-    Task task = new Task(offset, alert, window);
+    Task task =
+        new Task(offset, alert, window, new LoggedWindow(alert, environment.alertLog().counted()));
     alert.unheard().stream()
         .map(environment.sites()::named)
         .filter(Objects::nonNull)
@@ -204,7 +210,7 @@ final class Revisions {
       return;
     }
     Set<SiteId> back = new HashSet<>(task.unheard);
-    back.removeIf(site -> !context.hears(site) && !isKnownInFull(task, site, context));
+    back.removeIf(site -> isLacking(task, site, context));
     if (back.isEmpty()) {
       if (task.prefetched) {
         // An earlier owner may have seen these sites return, and been unable to revise.
@@ -225,11 +231,23 @@ final class Revisions {
         || (task.ticket != null && !task.ticket.isDone())) {
       return;
     }
+    Map<SiteId, List<PushedEvent>> recalled = new LinkedHashMap<>();
+    context.unheard().stream()
+        .filter(site -> !isKnownInFull(task, site, context) && task.logged.has(site))
+        .forEach(site -> recalled.put(site, task.logged.eventsOf(site, task.window.member)));
+    task.window.recall(recalled);
     if (back.stream().noneMatch(task.window::involves)) {
       ruleOut(task, back);
     } else {
-      revise(task, back, context);
+      revise(task, back, recalled.keySet(), context);
     }
+  }
+
+  /**
+   * Whether neither the site, nor this owner, nor the log can tell all its events of the window.
+   */
+  private static boolean isLacking(Task task, SiteId site, EvaluationContext context) {
+    return !context.hears(site) && !isKnownInFull(task, site, context) && !task.logged.has(site);
   }
 
   /**
@@ -244,14 +262,13 @@ final class Revisions {
         && task.window.hasAllOf(site);
   }
 
-  private void revise(Task task, Set<SiteId> back, EvaluationContext live) {
+  private void revise(Task task, Set<SiteId> back, Set<SiteId> recalled, EvaluationContext live) {
+    boolean certain = task.logged.isCertain() && !recalled.isEmpty();
     List<SiteId> lost =
         live.unheard().stream()
-            .filter(site -> isKnownInFull(task, site, live) && task.window.involves(site))
+            .filter(site -> !isLacking(task, site, live) && (certain || task.window.involves(site)))
             .toList();
-    EvaluationContext context =
-        live.before(lost)
-            .before(task.window.outlastsMember() ? task.window.member.untilMs() : Time.MAX_TIME);
+    EvaluationContext context = counting(task, lost, recalled, live);
     WindowFetch.Finding finding =
         task.window.advance(context, false, event -> back.contains(event.site()));
     if (finding == null || !finding.context().unheard().equals(context.unheard())) {
@@ -262,17 +279,45 @@ final class Revisions {
         finding.awaitsBeat()
             && (context.asOfBeat() == live.asOfBeat() && lost.isEmpty()
                 || finding.context().asOfBeat() < context.asOfBeat());
-    if (tookPart && !finding.missesKnownEvent() && task.window.isHit(finding)) {
-      task.ticket = environment.proposer().propose(namingRemovedSites(finding.revision(), task));
+    boolean staysCertain =
+        certain && task.alert.unheard().containsAll(finding.revision().unheard());
+    if (tookPart
+        && !finding.missesKnownEvent()
+        && (staysCertain || !certain && task.window.isHit(finding))) {
+      double probability = Math.max(finding.probability(), certain ? task.alert.probability() : 0);
+      propose(task, finding.revision().withProbability(probability), finding.counted());
     } else if (!tookPart && !finding.awaitsBeat()) {
       ruleOut(task, back);
     } else if (finding.missesKnownEvent() || !moreMayCount) {
       live.unheard().stream()
-          .filter(site -> lost.contains(site) || !isKnownInFull(task, site, live))
+          .filter(site -> lost.contains(site) || isLacking(task, site, live))
           .forEach(site -> owe(site, task.alert));
+      if (back.stream().anyMatch(site -> live.hears(site) && !task.logged.has(site))) {
+        task.window.counted(task.alert).forEach(environment.proposer()::propose);
+      }
       drop(task);
       setAside.add(task.offset);
     }
+  }
+
+  /** The latest context in which these unheard sites count too. */
+  private static EvaluationContext counting(
+      Task task, List<SiteId> lost, Set<SiteId> recalled, EvaluationContext live) {
+    EvaluationContext context = live;
+    for (SiteId site : lost) {
+      context =
+          recalled.contains(site)
+              ? task.logged.counting(site, context)
+              : context.before(List.of(site));
+    }
+    return context.before(
+        task.window.outlastsMember() ? task.window.member.untilMs() : Time.MAX_TIME);
+  }
+
+  private void propose(Task task, Command.Alert revision, List<PushedEvent> counted) {
+    Command.Alert record = namingRemovedSites(revision, task);
+    CountedParts.forRecord(record, counted).forEach(environment.proposer()::propose);
+    task.ticket = environment.proposer().propose(record);
   }
 
   /** The alert may have counted the events of a site that has been removed since. */

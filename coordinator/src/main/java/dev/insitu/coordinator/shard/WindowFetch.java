@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.evaluation.CountedParts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -20,12 +21,14 @@ import dev.insitu.rules.WorkBudget;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one window in full from the heard sites, for a revision or for a client that asked. */
@@ -61,6 +64,9 @@ final class WindowFetch {
   private @Nullable BackgroundWork background;
   private @Nullable Finding foundInBackground;
   private boolean foundComplete;
+
+  /** The events that the log has of unheard sites, in place of those that the key's state has. */
+  private Map<SiteId, List<PushedEvent>> recalled = Map.of();
 
   private WindowFetch(
       LaneState lane,
@@ -137,11 +143,41 @@ final class WindowFetch {
     return lane.context().forRule(member);
   }
 
+  void recall(Map<SiteId, List<PushedEvent>> eventsBySite) {
+    recalled = eventsBySite;
+  }
+
+  /** The commands that log the events of all heard sites which have sent the whole window. */
+  List<Command.Counted> counted(Command.Alert alert) {
+    EvaluationContext context = context();
+    Set<SiteId> lacking = new LinkedHashSet<>(context.unheard());
+    lacking.addAll(ceilings().keySet());
+    Command.Alert window =
+        new Command.Alert(
+            false,
+            alert.rule(),
+            alert.version(),
+            alert.stream(),
+            key,
+            alert.endMs(),
+            0,
+            context.asOfMs(),
+            context.nowMs(),
+            lacking.stream().map(SiteId::name).toList(),
+            List.of());
+    return CountedParts.of(
+        window,
+        pushed().stream()
+            .filter(event -> !lacking.contains(event.site()))
+            .filter(event -> event.columns().covers(member.columns()))
+            .toList());
+  }
+
   /** Whether this site holds, or may hold, an event of the window. */
   boolean involves(SiteId site) {
     WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
     try {
-      return ceilings().containsKey(site)
+      return ceilings().containsKey(site) && !recalled.containsKey(site)
           || pushed().stream()
               .anyMatch(event -> event.site().equals(site) && event.countsFor(member, work));
     } catch (WorkBudget.Exceeded overrun) {
@@ -332,6 +368,13 @@ final class WindowFetch {
   private List<PushedEvent> pushed() {
     KeySnapshot snapshot =
         lane.snapshot(lane.peek(key), member, new Span(span.lastMs(), span.lastMs()));
-    return PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs());
+    List<PushedEvent> own = PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs());
+    return recalled.isEmpty()
+        ? own
+        : Stream.concat(
+                own.stream().filter(event -> !recalled.containsKey(event.site())),
+                recalled.values().stream().flatMap(List::stream))
+            .sorted(Comparator.comparingLong(PushedEvent::timeMs))
+            .toList();
   }
 }

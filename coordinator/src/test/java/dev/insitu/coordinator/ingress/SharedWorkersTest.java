@@ -233,7 +233,9 @@ class SharedWorkersTest implements Workers {
   }
 
   private CompletableFuture<?> append(byte[] entry) {
-    CommandCodec.decode(entry).forEach(alert -> alerted.add(((Command.Alert) alert).rule()));
+    CommandCodec.decode(entry).stream()
+        .filter(Command.Alert.class::isInstance)
+        .forEach(alert -> alerted.add(((Command.Alert) alert).rule()));
     log.apply(log.appliedIndex() + 1, entry);
     proposer.onApplied(entry);
     return CompletableFuture.completedFuture(true);

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Time;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An alert leaves out s0 and counts s1, and s1 is cut off before s0 returns. */
 class RevisionTest {
@@ -43,36 +44,56 @@ class RevisionTest {
   }
 
   @Test
-  void aGapStandsForARevisionIfNoOwnerEverHeardBothSites() {
-    // No other window is then pending, so only the revision can call for the gap.
+  void aLateEventRevisesAnAlertAlthoughNoOwnerEverHeardBothSites() {
     stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
-    alertAndLoseTheSecondSite();
-    takeOver();
-    stage.heal("s0");
-    stage.pass(300_000);
+    long earlyMs = stage.active().nowMs();
     stage.cut("s0");
     stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(5_000);
+    stage.call("s0", 1, 0.9, earlyMs);
+    stage.cut("s1");
+    takeOver();
+    returnBriefly("s0");
     takeOver();
     stage.heal("s1");
-    stage.pass(Time.KEPT_MS + 300_000);
-    stage.heal("s0");
-    stage.pass(60_000);
+    stage.pass(10_000);
 
-    assertThat(stage.alerts()).hasSize(1);
-    long endMs = stage.alerts().get(0).endMs();
-    assertThat(stage.gaps())
-        .anyMatch(
-            gap -> gap.site().equals("s0") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+    assertRevised();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3000, 0.0015", "3000, 0.9"})
+  void anOwnerThatNeverHeardASiteCountsItsEventsFromTheLog(int calls, double premium) {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", calls, premium);
+    stage.pass(5_000);
+    stage.cut("s1");
+    takeOver();
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+    double justOne = calls * premium * Math.pow(1 - premium, calls - 1);
+    assertThat(stage.alerts().get(1).probability())
+        .isCloseTo(1 - Math.pow(1 - premium, calls) - 0.1 * justOne, within(1e-9));
   }
 
   @Test
   void aRevisionThatWaitsForASiteIsNotEvaluatedAgainMeanwhile() {
     stage = new Stage(COSTLY_RULES);
     stage.cut("s0");
-    IntStream.range(0, 100).forEach(batch -> stage.call("s0", 80, 0.48 + batch * 1e-4));
+    long earlyMs = stage.active().nowMs();
     stage.pass(3_000);
     stage.call("s1", 8_000, 0.5);
     stage.pass(10_000);
+    // These are saved after the alert, so the events that the log has of s1 are too old to count.
+    IntStream.range(0, 100).forEach(batch -> stage.call("s0", 80, 0.48 + batch * 1e-4, earlyMs));
     stage.cut("s1");
     takeOver();
     stage.heal("s0");

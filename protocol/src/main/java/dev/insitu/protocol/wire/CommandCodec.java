@@ -50,6 +50,7 @@ public final class CommandCodec {
   private static final int RESTORED = 40;
   private static final int SECRET = 41;
   private static final int WITNESSED = 42;
+  private static final int COUNTED = 60;
 
   private CommandCodec() {}
 
@@ -77,11 +78,15 @@ public final class CommandCodec {
     private final ByteWriter out = new ByteWriter();
     private final Map<String, Integer> names = new HashMap<>();
     private long lastMs;
+    private long lastBeat;
 
     void command(Command command) {
       if (command instanceof Command.Alert alert) {
         out.writeByte(alert.revision() ? REVISION : ALERT);
         alert(alert);
+      } else if (command instanceof Command.Counted counted) {
+        out.writeByte(COUNTED);
+        counted(counted);
       } else if (command instanceof Command.Gap gap) {
         out.writeByte(GAP);
         name(gap.site());
@@ -214,6 +219,22 @@ public final class CommandCodec {
       out.writeList(alert.evidence(), exhibit -> exhibit(exhibit, key));
     }
 
+    private void counted(Command.Counted counted) {
+      out.writeByte(counted.window().revision() ? REVISION : ALERT);
+      alert(counted.window());
+      out.writeVarLong(counted.part());
+      out.writeVarLong(counted.parts());
+      Value key = new Value.Text(counted.window().key());
+      out.writeList(
+          counted.events(),
+          one -> {
+            out.writeSignedLong(one.seq());
+            out.writeSignedLong(one.savedBeat() - lastBeat);
+            lastBeat = one.savedBeat();
+            event(one.event(), key);
+          });
+    }
+
     private void exhibit(Command.Exhibit exhibit, Value key) {
       out.writeSignedLong(exhibit.seq());
       event(exhibit.event(), key);
@@ -276,6 +297,7 @@ public final class CommandCodec {
     private final ByteReader in;
     private final List<String> names = new ArrayList<>();
     private long lastMs;
+    private long lastBeat;
 
     Reader(ByteReader in) {
       this.in = in;
@@ -285,6 +307,7 @@ public final class CommandCodec {
       return switch (in.readByte()) {
         case ALERT -> alert(false);
         case REVISION -> alert(true);
+        case COUNTED -> counted();
         case GAP -> new Command.Gap(name(), time(), time(), time(), name());
         case FOUND ->
             new Command.Found(
@@ -342,6 +365,21 @@ public final class CommandCodec {
           time(),
           in.readList(this::name),
           in.readList(() -> new Command.Exhibit(in.readSignedLong(), event(key))));
+    }
+
+    private Command.Counted counted() {
+      Command.Alert window = alert(in.readByte() == REVISION);
+      Value key = new Value.Text(window.key());
+      return new Command.Counted(
+          window,
+          in.readVarInt(),
+          in.readVarInt(),
+          in.readList(() -> new Command.CountedEvent(in.readSignedLong(), beat(), event(key))));
+    }
+
+    private long beat() {
+      lastBeat += in.readSignedLong();
+      return lastBeat;
     }
 
     private Topology.Group group() {

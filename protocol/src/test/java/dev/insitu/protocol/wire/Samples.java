@@ -303,20 +303,32 @@ final class Samples {
       case 7 ->
           new Command.Known(
               lane(), text(), new Event(time(), text(), values()), Projection.of(values()));
-      default ->
-          new Command.Alert(
-              flag(),
-              text(),
-              integer(),
-              text(),
-              text(),
-              time(),
-              real(),
-              time(),
-              time(),
-              texts(),
-              few(() -> new Command.Exhibit(number(), new Event(time(), text(), values()))));
+      case 8 ->
+          new Command.Counted(
+              loggedAlert(),
+              lane(),
+              lane(),
+              few(
+                  () ->
+                      new Command.CountedEvent(
+                          number(), time(), new Event(time(), text(), values()))));
+      default -> loggedAlert();
     };
+  }
+
+  private Command.Alert loggedAlert() {
+    return new Command.Alert(
+        flag(),
+        text(),
+        integer(),
+        text(),
+        text(),
+        time(),
+        real(),
+        time(),
+        time(),
+        texts(),
+        few(() -> new Command.Exhibit(number(), new Event(time(), text(), values()))));
   }
 
   private Map<String, Long> laggards() {

@@ -1,0 +1,59 @@
+package dev.insitu.coordinator.evaluation;
+
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.protocol.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Cuts the events of a window into commands for the alert log. */
+public final class CountedParts {
+  /** In the units of {@link PushedEvent#units}. It is some tens of kilobytes. */
+  private static final int PART_UNITS = 1024;
+
+  private CountedParts() {}
+
+  /**
+   * What must be logged with a record that counted these events. No event changes the probability
+   * of a certain hit, so its evidence is all that a revision needs.
+   */
+  public static List<Command.Counted> forRecord(Command.Alert record, List<PushedEvent> counted) {
+    if (record.unheard().isEmpty()) {
+      return List.of();
+    }
+    return of(
+        record,
+        record.probability() < KeyEvaluation.CERTAIN
+            ? counted
+            : counted.stream().filter(event -> isShown(event, record)).toList());
+  }
+
+  /** The window is described as in {@link Command.Counted}. */
+  public static List<Command.Counted> of(Command.Alert window, List<PushedEvent> events) {
+    List<List<Command.CountedEvent>> parts = new ArrayList<>(List.of(new ArrayList<>()));
+    int units = 0;
+    for (PushedEvent pushed : events) {
+      if (units >= PART_UNITS) {
+        parts.add(new ArrayList<>());
+        units = 0;
+      }
+      parts
+          .get(parts.size() - 1)
+          .add(new Command.CountedEvent(pushed.seq(), pushed.savedBeat(), pushed.event()));
+      units += pushed.units();
+    }
+    Command.Alert bare = window.withoutEvidence();
+    return IntStream.range(0, parts.size())
+        .mapToObj(part -> new Command.Counted(bare, part, parts.size(), parts.get(part)))
+        .toList();
+  }
+
+  private static boolean isShown(PushedEvent pushed, Command.Alert record) {
+    return pushed.isExhibit()
+        && record.evidence().stream()
+            .anyMatch(
+                shown ->
+                    shown.seq() == pushed.seq()
+                        && shown.event().site().equals(pushed.site().name()));
+  }
+}
