@@ -151,6 +151,7 @@ Each check adds a row to the first table, and a column to the second.
 | --- | --- | --- | --- | --- |
 | 1 | 2027-01-05 | 6c9dd5b | 7101 | An independent check on real processes: 15 clusters, 2.2 million events and about 29,300 alerts. |
 | 2 | 2027-01-05 | 591132f | 7103 | An independent check on real processes: 13 clusters, 2.1 million events and about 28,400 alerts. |
+| 3 | 2027-01-05 | b0c3ff9 | 7201, 7202 | An independent check on real processes: 14 clusters, 2.1 million events and about 28,900 alerts. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -166,84 +167,95 @@ The logs of the cluster without faults and of the storm with five takeovers show
 Catching up after a takeover and a site's return was slower than in check 1. Under the `central` plan 9 alerts were late, where none had been, and `/v1/pending` answered 503
 for up to 7 s after the return, where it had been 2 s. An unfinished run on an earlier commit, with seed 7102, had 432 late alerts in that case. Whether the code or the machine's load is the cause is not known.
 
-| no. | check 1, at 6c9dd5b | check 2, at 591132f |
-| --- | --- | --- |
-| P1 | held; no power loss was tried | held; no power loss was tried |
-| P2 | held | held |
-| P3 | held | held |
-| P4 | held | held |
-| P5 | held | held |
-| P6 | held: 10 ms at p99 with no fault, and at most 44 ms in any cluster | held: 22 ms at p99 with no fault, and at most 49 ms in any cluster |
-| P7 | held | held |
-| P8 | held when two of a site's disks were emptied; rollbacks and damaged files were not tried | not checked |
-| P9 | held | not checked |
-| P10 | held | held |
-| P11 | **broken**: 8 alerts were late, and the slowest took 2,485 ms | **broken**: 16 alerts were late, and the slowest took 3,247 ms |
-| P12 | **broken**: 68 alerts were late, and the slowest came 10.6 s after its site's return | **broken**: 86 alerts were late, and the slowest came 15.3 s after its site's return |
-| P13 | held | held |
-| P14 | held | held |
-| P15 | held | held |
-| P16 | held | held |
-| P17 | held | held |
-| P18 | held on real processes; simulations were not compared | held on real processes; simulations were not compared |
-| P19 | held | held |
-| P20 | held | held |
-| P21 | **broken**: after faults, 57 records of a pattern lacked a step in their evidence | held |
-| P22 | not checked | not checked |
-| P23 | held | held |
-| P24 | held | held |
-| P25 | **broken**: 14 alerts went out on windows that were known to hold an event of an unreachable site | **broken**: 15 alerts went out on windows that were known to hold an event of an unreachable site |
-| P26 | **broken**: 157 windows were left out of the list, and twice no coordinator gave the list, for up to 35 s | **broken**: 18 windows were left out of the list, and three times no coordinator gave the list, for up to 37 s |
-| P27 | **broken**: 53 held matches were left out of the list; no alert was raised early | **broken**: 14 held matches were left out of the list; no alert was raised early |
-| P28 | held | held |
-| P29 | held | held |
-| P30 | held for a hot key; hostile keys, rules and clients were not tried | held for a hot key; hostile keys, rules and clients were not tried |
-| P31 | held for faults; hostile input was not tried | held for faults; hostile input was not tried |
-| P32 | not checked | not checked |
-| P33 | held | held |
-| P34 | not checked | not checked |
-| P35 | held for restarts, though one of all coordinators moved cluster time by 160 ms; wall clocks were not set | held for restarts; wall clocks were not set |
-| P36 | **in doubt**: 117 batches were shifted up to 312 ms from true time, at a site that had restarted while cut off. That was within 150 ms of the other sites' cluster time | held |
-| P37 | held | held |
-| P38 | not checked | not checked |
-| P39 | held | held |
-| P40 | held | held |
-| P41 | held | held |
-| P42 | not checked | not checked |
-| P43 | **broken**: a member that had been paused answered 400 to a valid batch with a new column, in 2 of 2 tries; the rest held | not checked |
-| P44 | held for pages, long polls, filters, event streams and 416; retention's 410 was not tried | held for pages and long polls; the rest was not checked |
-| P45 | held | held for the errors that the faults and bad batches caused; unknown parameters were not tried |
-| P46 | not checked | not checked |
-| P47 | not checked | not checked |
-| P48 | not checked | not checked |
-| P49 | held | held |
-| P50 | held | held |
-| P51 | not checked | not checked |
-| P52 | not checked | not checked |
-| P53 | held | held |
-| P54 | held for dead, cut-off and emptied nodes, and for lost majorities; lagging rules, connectors and the logs were not checked | not checked |
-| P55 | held for tokens and roles | held for a wrong token at `/metrics`; the rest was not checked |
-| P56 | not checked | not checked |
-| P57 | not checked | not checked |
-| P58 | held for the nodes' logs and metrics | held for the nodes' logs |
-| P59 | not checked | not checked |
-| P60 | not checked | not checked |
-| P61 | not checked | not checked |
-| P62 | held | held as far as the faults used these commands |
-| P63 | not checked | not checked |
-| P64 | not checked | not checked |
-| P65 | held for `?site=` and negative amounts; the time of arrival was not checked | not checked |
-| P66 | held for the sizes of a body, a text and a rule; the other limits were not tried | not checked |
-| P67 | not checked | not checked |
-| P68 | held | not checked |
-| P69 | held for putting the same stream again; the rest was not checked | not checked |
-| P70 | not checked | not checked |
-| P71 | not checked | not checked |
-| P72 | not checked | not checked |
-| P73 | not checked | not checked |
-| P74 | not checked | not checked |
-| P75 | held for adding tokens by restarts; the rest was not checked | not checked |
-| P76 | not checked | not checked |
-| P77 | not checked | not checked |
-| P78 | not checked | not checked |
-| P79 | not checked | not checked |
+**After check 2**, the cluster that covers P8, P9, P43 to P45, P54 and P55 was run with seed 7104. At 591132f it broke P44, and nothing else: when the coordinators lost
+their majority, event streams ended with an `error` event that held a 503. All 12 readers of streams took it for a record, and read no further. At b0c3ff9 such a
+stream just ends, and the same check, unchanged and with the same seed, showed no violation.
+
+**Check 3** repeated the 13 clusters of check 2 with seed 7201, once each, on eight cores, while other work loaded the machine's other cores. A fourteenth, with seed 7202, ran once.
+It covers P8, P9, P43 to P45, P54 and P55, and was extended to parts of P65, P66, P69, P71, P72, P77 and P79. Nothing that was acknowledged was lost, and no alert was missed, false or double.
+
+P15 and P29 broke for the first time in these checks. In a storm on lines of 1 Mbit/s, a site returned from a cut of 16 s and was heard for 5 s. It was then named as unreachable for most of a second, with
+no new fault. That fits the known issue of a full line, but the cause was not traced. The same storm had 489 of the alerts that were late after a return, and changes of rules in a storm had the other 95.
+Under the `central` plan none was late this time. The slowest alert outside a storm took 3,529 ms, when a site's leader and the active coordinator were killed half a second apart.
+
+| no. | check 1, at 6c9dd5b | check 2, at 591132f | check 3, at b0c3ff9 |
+| --- | --- | --- | --- |
+| P1 | held; no power loss was tried | held; no power loss was tried | held; no power loss was tried |
+| P2 | held | held | held |
+| P3 | held | held | held |
+| P4 | held | held | held |
+| P5 | held | held | held |
+| P6 | held: 10 ms at p99 with no fault, and at most 44 ms in any cluster | held: 22 ms at p99 with no fault, and at most 49 ms in any cluster | held: 10 ms at p99 with no fault, and at most 41 ms in the 13 clusters that measure it |
+| P7 | held | held | held |
+| P8 | held when two of a site's disks were emptied; rollbacks and damaged files were not tried | not checked | held when two of a site's disks were emptied; rollbacks and damaged files were not tried |
+| P9 | held | not checked | held |
+| P10 | held | held | held |
+| P11 | **broken**: 8 alerts were late, and the slowest took 2,485 ms | **broken**: 16 alerts were late, and the slowest took 3,247 ms | **broken**: 14 alerts were late, and the slowest took 3,997 ms |
+| P12 | **broken**: 68 alerts were late, and the slowest came 10.6 s after its site's return | **broken**: 86 alerts were late, and the slowest came 15.3 s after its site's return | **broken**: 584 alerts were late, and the slowest came 13.9 s after its site's return |
+| P13 | held | held | held |
+| P14 | held | held | held |
+| P15 | held | held | **broken**: 2 alerts named a site as `unheard` 6 s after its return |
+| P16 | held | held | held |
+| P17 | held | held | held |
+| P18 | held on real processes; simulations were not compared | held on real processes; simulations were not compared | held on real processes; simulations were not compared |
+| P19 | held | held | held |
+| P20 | held | held | held |
+| P21 | **broken**: after faults, 57 records of a pattern lacked a step in their evidence | held | held |
+| P22 | not checked | not checked | not checked |
+| P23 | held | held | held |
+| P24 | held | held | held |
+| P25 | **broken**: 14 alerts went out on windows that were known to hold an event of an unreachable site | **broken**: 15 alerts went out on windows that were known to hold an event of an unreachable site | **broken**: 12 alerts went out on windows that were known to hold an event of an unreachable site |
+| P26 | **broken**: 157 windows were left out of the list, and twice no coordinator gave the list, for up to 35 s | **broken**: 18 windows were left out of the list, and three times no coordinator gave the list, for up to 37 s | **broken**: 73 windows were left out of the list, and twice no coordinator gave the list, for up to 36 s |
+| P27 | **broken**: 53 held matches were left out of the list; no alert was raised early | **broken**: 14 held matches were left out of the list; no alert was raised early | **broken**: 21 held matches were left out of the list; no alert was raised early |
+| P28 | held | held | held |
+| P29 | held | held | **broken**: once, the rules named a site as unreachable 6 s after its return |
+| P30 | held for a hot key; hostile keys, rules and clients were not tried | held for a hot key; hostile keys, rules and clients were not tried | held for a hot key; hostile keys, rules and clients were not tried |
+| P31 | held for faults; hostile input was not tried | held for faults; hostile input was not tried | held for faults; hostile input was not tried |
+| P32 | not checked | not checked | not checked |
+| P33 | held | held | held |
+| P34 | not checked | not checked | not checked |
+| P35 | held for restarts, though one of all coordinators moved cluster time by 160 ms; wall clocks were not set | held for restarts; wall clocks were not set | held for restarts; wall clocks were not set |
+| P36 | **in doubt**: 117 batches were shifted up to 312 ms from true time, at a site that had restarted while cut off. That was within 150 ms of the other sites' cluster time | held | held |
+| P37 | held | held | held |
+| P38 | not checked | not checked | not checked |
+| P39 | held | held | held |
+| P40 | held | held | held |
+| P41 | held | held | held |
+| P42 | not checked | not checked | not checked |
+| P43 | **broken**: a member that had been paused answered 400 to a valid batch with a new column, in 2 of 2 tries; the rest held | not checked | held |
+| P44 | held for pages, long polls, filters, event streams and 416; retention's 410 was not tried | held for pages and long polls; **broken** for event streams in the run after it | held for pages, long polls, filters, event streams and 416; retention's 410 was not tried |
+| P45 | held | held for the errors that the faults and bad batches caused; unknown parameters were not tried | held, also for unknown parameters of calls that change something |
+| P46 | not checked | not checked | not checked |
+| P47 | not checked | not checked | not checked |
+| P48 | not checked | not checked | not checked |
+| P49 | held | held | held |
+| P50 | held | held | held |
+| P51 | not checked | not checked | not checked |
+| P52 | not checked | not checked | not checked |
+| P53 | held | held | held |
+| P54 | held for dead, cut-off and emptied nodes, and for lost majorities; lagging rules, connectors and the logs were not checked | not checked | held for dead, cut-off and emptied nodes, and for lost majorities; lagging rules, connectors and the logs were not checked |
+| P55 | held for tokens and roles | held for a wrong token at `/metrics`; the rest was not checked | held for tokens and roles, and the unfinished bodies of callers without the right took no room |
+| P56 | not checked | not checked | not checked |
+| P57 | not checked | not checked | not checked |
+| P58 | held for the nodes' logs and metrics | held for the nodes' logs | held for the nodes' logs and metrics |
+| P59 | not checked | not checked | not checked |
+| P60 | not checked | not checked | not checked |
+| P61 | not checked | not checked | not checked |
+| P62 | held | held as far as the faults used these commands | held as far as the faults used these commands |
+| P63 | not checked | not checked | not checked |
+| P64 | not checked | not checked | not checked |
+| P65 | held for `?site=` and negative amounts; the time of arrival was not checked | not checked | held |
+| P66 | held for the sizes of a body, a text and a rule; the other limits were not tried | not checked | held for the sizes of a body, a batch, a text and a rule, and for events' times; the limits on rules' room were not tried |
+| P67 | not checked | not checked | not checked |
+| P68 | held | not checked | held |
+| P69 | held for putting the same stream again; the rest was not checked | not checked | held for repeated, cancelling and overtaking puts, and for version numbers; refusals were not tried |
+| P70 | not checked | not checked | not checked |
+| P71 | not checked | not checked | held for a file that was edited later; founding with files that differ was not tried |
+| P72 | not checked | not checked | held for data folders; link formats were not tried |
+| P73 | not checked | not checked | not checked |
+| P74 | not checked | not checked | not checked |
+| P75 | held for adding tokens by restarts; the rest was not checked | not checked | held for adding tokens by restarts; the rest was not checked |
+| P76 | not checked | not checked | not checked |
+| P77 | not checked | not checked | held in that explaining added no rule; the rest was not checked |
+| P78 | not checked | not checked | not checked |
+| P79 | not checked | not checked | held for the exit codes of a malformed file and of a node that runs already; the archive was not tried |
