@@ -431,8 +431,7 @@ public final class Coordinator {
     if (!assignment.active()) {
       return;
     }
-    dispatcher.dispatch(Shards.ALL, nowMs);
-    Shards.forEach(dispatcher.owned(), shard -> dispatcher.shard(shard).tick());
+    dispatcher.tick(nowMs, router::send);
     checkpointer.poll(nowMs);
 
     if (timeConfirmed) {

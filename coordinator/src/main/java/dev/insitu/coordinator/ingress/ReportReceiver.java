@@ -7,6 +7,7 @@ import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Reports;
 import dev.insitu.protocol.Message.Restatements;
@@ -87,7 +88,11 @@ public final class ReportReceiver implements SiteGateway.Owner {
         waiting ->
             catalogOf(waiting) != catalogOf(share)
                 && alertLog.ruleSet().readableSince(catalogOf(waiting)) == Long.MAX_VALUE);
-    if (stream.early.size() < MOST_EARLY) {
+    long earlyBytes = SiteQuota.bytesOf(statementsOf(share));
+    earlyBytes += stream.early.isEmpty() ? 0 : stream.earlyBytes;
+    if (stream.early.isEmpty()
+        || stream.early.size() < MOST_EARLY && dispatcher.quota().mayWait(earlyBytes)) {
+      stream.earlyBytes = earlyBytes;
       stream.early.add(share);
       drain(stream);
     }
@@ -183,6 +188,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
         : share instanceof Restatements restated ? restated.catalog() : 0;
   }
 
+  private static List<Statement> statementsOf(Message share) {
+    return share instanceof Reports reports
+        ? reports.statements()
+        : share instanceof Restatements restated ? restated.statements() : List.of();
+  }
+
   private void drain(SiteStream stream) {
     while (!stream.early.isEmpty()) {
       Message next = stream.early.element();
@@ -192,6 +203,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
         return;
       }
       stream.early.remove();
+      if (!dispatcher.quota().admits(stream.site, next, SiteQuota.bytesOf(statementsOf(next)))) {
+        continue;
+      }
       // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
       if (next instanceof Reports reports && areSound(stream, reports.statements())) {
         take(stream, reports);
@@ -323,10 +337,16 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
   }
 
+  private boolean isOfKnownRule(Statement.Survey survey) {
+    Lane lane = dispatcher.lane(survey.lane());
+    LaneRule rule = lane == null ? null : lane.member(survey.rule());
+    return rule != null && survey.levels().size() <= rule.filters().size();
+  }
+
   private void dispatch(
       SiteId site, List<Statement> statements, long sinceBeat, ShardBatch.Kind kind) {
     for (Statement statement : statements) {
-      if (statement instanceof Statement.Survey survey) {
+      if (statement instanceof Statement.Survey survey && isOfKnownRule(survey)) {
         planner.take(site, survey);
       }
     }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ public final class ShardDispatcher {
   private final ShardEnvironment environment;
   private final SiteStreams sites;
   private final List<Shard> shards;
+  private final SiteQuota quota;
   private final Map<Integer, LaneEntry> lanes = new TreeMap<>();
   private final List<Gathered> gathered = new ArrayList<>();
   private long statements;
@@ -96,6 +98,18 @@ public final class ShardDispatcher {
     this.shards =
         IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
     shards.forEach(shard -> gathered.add(new Gathered()));
+    this.quota = new SiteQuota(environment.memory(), environment.sites());
+  }
+
+  SiteQuota quota() {
+    return quota;
+  }
+
+  /** Brings all shards up to date, and has them do their slow chores. */
+  public void tick(long nowMs, BiConsumer<SiteId, Message> send) {
+    quota.startRound(shards.stream().noneMatch(Shard::isTicking), send);
+    dispatch(Shards.ALL, nowMs);
+    Shards.forEach(owned, id -> shards.get(id).tick());
   }
 
   public Shard shard(int id) {
@@ -321,6 +335,7 @@ public final class ShardDispatcher {
   /** A replay from the given beat would reopen all that the statements open. */
   void add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
     statements += more.size();
+    quota.charge(site, owned == Shards.NONE ? 0 : SiteQuota.bytesOf(more));
     long begun = Shards.NONE;
     boolean inBulk =
         more.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned)

@@ -17,6 +17,9 @@ final class SiteStream {
   /** Messages that wait for the alert log to reach their catalog. */
   final ArrayDeque<Message> early = new ArrayDeque<>();
 
+  /** What has been added to those since there were none, by {@link SiteQuota#bytesOf}. */
+  long earlyBytes;
+
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 

@@ -2,8 +2,12 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PackedKeys;
-import java.util.Arrays;
-import java.util.Collection;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Shards;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Moves one shard's idle keys from the heap to the disk, where they count as before.
@@ -11,6 +15,9 @@ import java.util.Collection;
  * <p>Old keys go well before the budget is used up, so only the rate of recent pushes can get a
  * source refused. All others go once the budget is passed by a margin, since nothing holds back a
  * backlog, a successor's fetches, or a site that ignores backpressure.
+ *
+ * <p>If open keys alone take too much, those that only wait for sites are <em>parked</em>: closed,
+ * with a note of their undecided ends. They are opened again in turn, or by their next statement.
  */
 final class KeySpiller {
   /** A key is old if none of its pushed events was saved within this time. */
@@ -22,6 +29,14 @@ final class KeySpiller {
   /** Sources stay refused at this share. */
   private static final double SHARE_FOR_ANY = 1.25;
 
+  /** Above this, even the keys are parked that wait for a site which is heard. */
+  private static final double SHARE_FOR_WAITING = 1.5;
+
+  private static final double SHARE_FOR_RESUMED = 1.4;
+  private static final double SHARE_SPARED = 0.125;
+  private static final int LEAST_SPARED = 2;
+  private static final int MOST_RESUMED = 1024;
+
   private static final int PARTS_PER_TICK = 4;
 
   // A tick writes at most some thousands of keys, since urgent ones wait for it.
@@ -30,9 +45,11 @@ final class KeySpiller {
 
   private final int shard;
   private final ShardEnvironment environment;
-  private final Collection<LaneState> lanes;
+  private final Map<Integer, LaneState> lanes;
+  private KeyScan resuming = new KeyScan(KeyStateStore.Selection.PARKED);
+  private long resumedPerTick;
 
-  KeySpiller(int shard, ShardEnvironment environment, Collection<LaneState> lanes) {
+  KeySpiller(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.shard = shard;
     this.environment = environment;
     this.lanes = lanes;
@@ -43,17 +60,21 @@ final class KeySpiller {
     if (excessOver(SHARE_FOR_OLD) > 0) {
       spillOld();
       spillAny();
+      park(OpenKey::isOnlyPending, excessOver(SHARE_FOR_ANY));
+      park(key -> true, excessOver(SHARE_FOR_WAITING));
+      spillAny();
     }
+    resumeSome();
   }
 
   void close() {
-    lanes.forEach(LaneState::discard);
-    environment.memory().noteHeld(shard, 0);
+    lanes.values().forEach(LaneState::discard);
+    environment.memory().use().forget(shard);
   }
 
   private void spillOld() {
     long bytes = Math.min(excessOver(SHARE_FOR_OLD), OLD_BYTES_PER_TICK);
-    for (LaneState lane : lanes) {
+    for (LaneState lane : lanes.values()) {
       long beat = (lane.context().nowMs() - OLD_MS) / lane.context().beatMs();
       bytes -=
           lane.spill(new KeyStateStore.Spill(beat, PARTS_PER_TICK, bytes), environment.memory());
@@ -62,23 +83,60 @@ final class KeySpiller {
 
   private void spillAny() {
     long bytes = Math.min(excessOver(SHARE_FOR_ANY), ANY_BYTES_PER_TICK);
-    for (LaneState lane : lanes) {
+    for (LaneState lane : lanes.values()) {
       bytes -=
           lane.spill(
               new KeyStateStore.Spill(Long.MAX_VALUE, PackedKeys.PARTS, bytes),
               environment.memory());
     }
-    noteHeld();
+  }
+
+  /**
+   * Only the sites that hold the most give way, and their keys that were opened first. A few stay,
+   * so that no verdict is put off for memory that something else has taken.
+   */
+  private void park(Predicate<OpenKey> chosen, long bytes) {
+    if (bytes <= 0 || lanes.isEmpty()) {
+      return;
+    }
+    MemoryBudget memory = environment.memory();
+    Set<SiteId> heaviest = memory.use().heaviest(environment.sites());
+    long spared =
+        Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * memory.bytes())) / lanes.size());
+    for (LaneState lane : lanes.values()) {
+      List<OpenKey> keys =
+          lane.openKeys().stream()
+              .filter(key -> chosen.test(key) && lane.mayPark(key, memory))
+              .filter(key -> heaviest.contains(key.state.chargedSite()))
+              .toList();
+      long freed = 0;
+      for (int i = 0; i < keys.size() - spared && freed < bytes; i++) {
+        freed += HeapUse.OPEN_KEY_BYTES + keys.get(i).state.heapBytes();
+        lane.park(keys.get(i));
+      }
+      bytes -= freed;
+      resumedPerTick = freed > 0 ? 0 : resumedPerTick;
+    }
+  }
+
+  /** How many small open keys fit in one shard's part of these bytes. */
+  private static long keysIn(long bytes) {
+    return bytes / Shards.COUNT / (2 * HeapUse.OPEN_KEY_BYTES);
+  }
+
+  /** Keys that still can't be decided are parked again, and the pace then begins anew. */
+  private void resumeSome() {
+    if (lanes.values().stream().anyMatch(LaneState::hasParkedKeys)) {
+      long room = keysIn(-excessOver(SHARE_FOR_RESUMED));
+      resumedPerTick = Math.max(1, Math.min(Math.min(room, MOST_RESUMED), 4 * resumedPerTick));
+      if (resuming.advance(lanes, resumedPerTick, LaneState::resume)) {
+        resuming = new KeyScan(KeyStateStore.Selection.PARKED);
+      }
+    }
   }
 
   private long excessOver(double share) {
-    return noteHeld() - (long) (share * environment.memory().bytes());
-  }
-
-  /** Returns what all shards hold. */
-  private long noteHeld() {
-    long[] bySeat = new long[environment.sites().seats()];
-    lanes.forEach(lane -> lane.addHeldBytes(bySeat));
-    return environment.memory().noteHeld(shard, Arrays.stream(bySeat).sum());
+    environment.memory().use().note(shard, lanes.values(), environment.sites());
+    return environment.memory().use().totalBytes() - (long) (share * environment.memory().bytes());
   }
 }

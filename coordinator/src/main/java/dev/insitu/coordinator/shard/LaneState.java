@@ -16,6 +16,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One lane in one shard: what is known of each key, which keys are open, and which are due. */
@@ -25,6 +28,9 @@ final class LaneState {
   private final RecoveredEvents recovered;
   private final KeyCoverage coverage;
   private final Map<String, OpenKey> open = new LinkedHashMap<>();
+
+  /** How many keys are {@linkplain #park parked}, by their {@link OpenKey#sinceBeat}. */
+  private final NavigableMap<Long, Integer> parked = new TreeMap<>();
 
   private final DueKeys due = new DueKeys();
   private final LeftoverEvictor leftovers;
@@ -103,6 +109,44 @@ final class LaneState {
   /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
   long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
     return store.spill(wanted, state -> open.containsKey(state.key) || memory.isLarge(state));
+  }
+
+  /**
+   * Whether an open key only waits for the sites, and nothing but its ends need be kept meanwhile.
+   * The alerts of a later version of a rule may be waiting for the key, so then it stays open.
+   */
+  boolean mayPark(OpenKey key, MemoryBudget memory) {
+    long fromMs = key.inProgressFromMs();
+    return key.onlyWaitsForSites()
+        && !due.contains(key)
+        && !key.state.parties().isEmpty()
+        && !memory.isLarge(key.state)
+        && lane().members().stream()
+            .noneMatch(rule -> fromMs < rule.untilMs() && rule.untilMs() < Time.MAX_TIME);
+  }
+
+  /** Closes a key that {@link #mayPark}. Whatever opens it next has its ends evaluated again. */
+  void park(OpenKey key) {
+    Span ends = Objects.requireNonNull(key.takeUndecided());
+    key.state.parked = new KeyState.Parked(ends, key.sinceBeat, owedFromMs(key.state, ends));
+    parked.merge(key.sinceBeat, 1, Integer::sum);
+    close(key);
+  }
+
+  /** Opens a key, if it is still parked. */
+  void resume(String key) {
+    if (store.peek(key).parked != null) {
+      open(key);
+    }
+  }
+
+  boolean hasParkedKeys() {
+    return !parked.isEmpty();
+  }
+
+  /** A replay from this beat would reopen all parked keys. */
+  long parkedSinceBeat() {
+    return parked.isEmpty() ? OpenKey.NO_BEAT : parked.firstKey();
   }
 
   void discard() {
@@ -327,7 +371,22 @@ final class LaneState {
   }
 
   private OpenKey open(String key) {
-    return open.computeIfAbsent(key, unused -> new OpenKey(store.open(key)));
+    OpenKey opened = open.computeIfAbsent(key, unused -> new OpenKey(store.open(key)));
+    if (opened.state.parked != null) {
+      unpark(opened, opened.state.parked);
+    }
+    return opened;
+  }
+
+  private void unpark(OpenKey key, KeyState.Parked was) {
+    key.state.parked = null;
+    parked.merge(was.sinceBeat(), -1, (count, less) -> count == 1 ? null : count + less);
+    key.sinceBeat = was.sinceBeat();
+    if (was.owedFromMs() < context.horizonMs()) {
+      // The evaluation finds that these have expired while they waited, and has their gap written.
+      key.waiting = new Span(was.owedFromMs(), was.ends().lastMs());
+    }
+    reopen(key, was.ends());
   }
 
   private void reopen(OpenKey key, Span ends) {

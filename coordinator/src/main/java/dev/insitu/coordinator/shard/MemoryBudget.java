@@ -6,11 +6,8 @@ import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SpillArea;
-import dev.insitu.protocol.Shards;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 
 /**
  * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
@@ -38,7 +35,7 @@ public final class MemoryBudget {
   /** Between updates it is corrected, so that not all large keys are paused or resumed at once. */
   private final AtomicLong heldBytes = new AtomicLong();
 
-  private final AtomicLongArray heldByShard = new AtomicLongArray(Shards.COUNT);
+  private final HeapUse use = new HeapUse();
 
   /** With a simulated disk. */
   public MemoryBudget(long bytes) {
@@ -81,10 +78,8 @@ public final class MemoryBudget {
     return spillArea;
   }
 
-  /** Notes what one shard holds now, and returns what all do. No update is awaited for it. */
-  long noteHeld(int shard, long shardBytes) {
-    heldByShard.set(shard, shardBytes);
-    return IntStream.range(0, Shards.COUNT).mapToLong(heldByShard::get).sum();
+  public HeapUse use() {
+    return use;
   }
 
   boolean isLarge(KeyState key) {

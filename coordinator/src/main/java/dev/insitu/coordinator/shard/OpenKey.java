@@ -251,6 +251,20 @@ final class OpenKey {
     return suspended == null && inProgressFromMs() == Time.MAX_TIME;
   }
 
+  /** Whether it has ends open, and all of them wait for sites that are unheard, late or asked. */
+  boolean onlyWaitsForSites() {
+    return (waiting != null || pending != null)
+        && fresh == null
+        && recheck == null
+        && suspended == null
+        && !awaitsLookup
+        && background.isEmpty()
+        && proposed.isEmpty()
+        && !backlog.hasDelays()
+        && !backlog.isPaused()
+        && !rules.isInBacklog();
+  }
+
   boolean hasProposed(LaneRule rule) {
     return proposed.stream().anyMatch(alert -> alert.rule().equals(rule.rule().name()));
   }

@@ -37,6 +37,10 @@ final class OpenRules {
     return behindSinceMs.get(rule);
   }
 
+  boolean isInBacklog() {
+    return behindSinceMs.values().longStream().anyMatch(sinceMs -> sinceMs != ON_TIME);
+  }
+
   /** Whether the key is evaluated under this rule only by a worker that is otherwise idle. */
   boolean isPostponed(LaneRule rule, EvaluationContext context) {
     return rule.isPreparing() || behindSinceMs(rule.id()) != ON_TIME || context.lags(rule);

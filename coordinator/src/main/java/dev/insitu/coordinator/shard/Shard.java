@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ public final class Shard {
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final AtomicBoolean awaitsIdleWorker = new AtomicBoolean();
+
+  private final AtomicInteger postedTicks = new AtomicInteger();
 
   /** When each batch in the mailbox was delivered. */
   private final Queue<Long> deliveredMs = new ConcurrentLinkedQueue<>();
@@ -113,11 +116,18 @@ public final class Shard {
 
   /** Does the slow chores. Call it about once a second. */
   public void tick() {
+    postedTicks.incrementAndGet();
     whileOwned(
         owned -> {
           owned.tick();
           stats = owned.stats();
         });
+    post(postedTicks::decrementAndGet);
+  }
+
+  /** Whether a {@link #tick} has yet to be done. */
+  public boolean isTicking() {
+    return postedTicks.get() > 0;
   }
 
   /**

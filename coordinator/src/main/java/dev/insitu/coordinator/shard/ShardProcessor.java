@@ -86,7 +86,7 @@ final class ShardProcessor {
     this.knownScan = new KnownEventScan(id, lanes, environment.alertLog().knownEvents(), coverage);
     this.queries =
         new QueryExecutor(lanes.values(), evaluators.values(), knownScan, environment, mailbox);
-    this.spiller = new KeySpiller(id, environment, lanes.values());
+    this.spiller = new KeySpiller(id, environment, lanes);
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
       LaneState lane = lanes.get(open.lane());

@@ -62,6 +62,7 @@ final class ShardProgress {
             .toList();
     if (!before.containsAll(absent)) {
       lanes.forEach(lane -> lane.openKeys().forEach(key -> onOpened(key.sinceBeat)));
+      lanes.forEach(lane -> onOpened(lane.parkedSinceBeat()));
     }
     for (var each = owedSinceBeat.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<SiteId, Long> owed = each.next();
@@ -88,7 +89,10 @@ final class ShardProgress {
    * @param rescanSinceBeat the beat of the allowance that calls for a rescan, if one is unfinished
    */
   Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat) {
-    long beat = Math.min(received.beat(), rescanSinceBeat);
+    long beat =
+        lanes.stream()
+            .mapToLong(LaneState::parkedSinceBeat)
+            .reduce(Math.min(received.beat(), rescanSinceBeat), Math::min);
     List<Checkpoint.OpenKey> listed = new ArrayList<>();
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
     owedSinceBeat.forEach((site, since) -> laggards.merge(site.name(), since, Math::min));

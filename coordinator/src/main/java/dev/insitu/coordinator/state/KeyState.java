@@ -38,9 +38,6 @@ public final class KeyState {
   /** Evicting fewer harmless events than this saves less than fetching them might cost. */
   private static final int LEAST_HARMLESS = 2;
 
-  /** The objects that hold one rule's terms take as much memory as so many steps. */
-  private static final int STEPS_PER_RULE = 8;
-
   /** Writing so many ordinary events takes a few milliseconds. */
   private static final int WRITTEN_AT_ONCE = 4_096;
 
@@ -58,15 +55,6 @@ public final class KeyState {
 
     Party(SiteId site) {
       this.site = site;
-    }
-
-    /** As how many ordinary events it and its terms count in memory. */
-    long units() {
-      long steps = terms.shared().size();
-      for (Terms.OfRule own : terms.own()) {
-        steps += STEPS_PER_RULE + own.claimed().size() + own.limit().size();
-      }
-      return 1 + steps * Long.BYTES / KeyStateStore.OBJECT_BYTES;
     }
 
     public Terms terms() {
@@ -87,7 +75,19 @@ public final class KeyState {
     }
   }
 
+  /**
+   * What is kept of an open key that there was no room for.
+   *
+   * @param ends the undecided ones
+   * @param sinceBeat a replay from this beat would reopen them all
+   * @param owedFromMs if this end expires first, a gap is owed
+   */
+  public record Parked(Span ends, long sinceBeat, long owedFromMs) {}
+
   public final String key;
+
+  /** Null unless it has undecided windows although it is closed. */
+  public @Nullable Parked parked;
 
   final List<Party> parties = new ArrayList<>(2);
 
@@ -218,13 +218,13 @@ public final class KeyState {
   }
 
   /** About how much heap it takes as an object. */
-  long heapBytes() {
+  public long heapBytes() {
     long units =
         heldEvents()
             + (pages == null ? 0 : pages.pageCount())
             + (long) Character.BYTES * key.length() / KeyStateStore.OBJECT_BYTES;
     for (Party party : parties) {
-      units += party.units();
+      units += KeyStateStore.unitsOf(party.terms);
     }
     return units * KeyStateStore.OBJECT_BYTES;
   }
@@ -233,12 +233,12 @@ public final class KeyState {
    * The site that has brought the most of it, so that none can run up another's count. The events
    * of a large key are sampled. There must be a party.
    */
-  SiteId chargedSite() {
+  public SiteId chargedSite() {
     if (parties.size() == 1) {
       return parties.get(0).site;
     }
     Map<SiteId, Long> units = new LinkedHashMap<>();
-    parties.forEach(party -> units.put(party.site, party.units()));
+    parties.forEach(party -> units.put(party.site, KeyStateStore.unitsOf(party.terms)));
     if (pages != null) {
       pages
           .countBySite(Span.from(Time.MIN_TIME))
@@ -511,8 +511,11 @@ public final class KeyState {
     return rule == null || !rule.reads(timeMs + rule.withinMs() - 1) && rule.untilMs() <= timeMs;
   }
 
-  /** Drops what no window that is still evaluated can hold. */
+  /** Drops what no window that is still evaluated can hold, unless a gap may be owed for it. */
   void expireBefore(Lane lane, long timeMs) {
+    if (parked != null) {
+      return;
+    }
     dropBefore(timeMs);
     Set<SiteId> pushers = sitesIn(Span.from(timeMs));
     for (Party party : parties) {

@@ -25,6 +25,8 @@ final class KeyStateCodec {
   /** Nothing in it can expire: it has only standing claims. */
   static final int PERMANENT = 4;
 
+  static final int PARKED = 8;
+
   // The forms of a party.
   private static final int PLAIN_CLAIM = 0;
   private static final int CONTRIBUTOR = 1;
@@ -81,7 +83,8 @@ final class KeyStateCodec {
     }
     return (state.notable ? NOTABLE : 0)
         | (state.events().isEmpty() ? 0 : HAS_EVENTS)
-        | (permanent ? PERMANENT : 0);
+        | (permanent ? PERMANENT : 0)
+        | (state.parked == null ? 0 : PARKED);
   }
 
   static byte[] pack(KeyState state) {
@@ -98,6 +101,9 @@ final class KeyStateCodec {
     }
     state.parties.forEach(party -> writeParty(out, party));
     writeEvents(out, state.key, beat, state.events());
+    if (state.parked != null) {
+      writeParked(out, state.parked);
+    }
     return out.toByteArray();
   }
 
@@ -142,6 +148,7 @@ final class KeyStateCodec {
       readParty(in, party);
     }
     readEvents(in, key, beat, sites::atSeat, state.events);
+    state.parked = (flagsOf(packed) & PARKED) == 0 ? null : readParked(in);
     return state;
   }
 
@@ -168,6 +175,18 @@ final class KeyStateCodec {
             new PushedEvent(new Event(timeMs, site.name(), values), site, beat, seq, columns));
       }
     }
+  }
+
+  private static void writeParked(ByteWriter out, KeyState.Parked parked) {
+    out.writeSignedLong(parked.ends().firstMs());
+    out.writeSignedLong(parked.ends().lastMs());
+    out.writeLong(parked.sinceBeat());
+    out.writeSignedLong(parked.owedFromMs());
+  }
+
+  private static KeyState.Parked readParked(ByteReader in) {
+    Span ends = new Span(in.readSignedLong(), in.readSignedLong());
+    return new KeyState.Parked(ends, in.readLong(), in.readSignedLong());
   }
 
   private static ByteWriter begin(String key) {

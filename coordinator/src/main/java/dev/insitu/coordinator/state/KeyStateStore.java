@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.state;
 
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -29,6 +30,9 @@ public final class KeyStateStore {
   /** About what an event or a party takes as objects. */
   public static final int OBJECT_BYTES = 256;
 
+  /** The objects that hold one rule's terms take as much memory as so many steps. */
+  private static final int STEPS_PER_RULE = 8;
+
   /** A scan reads about so much of the disk at once. */
   private static final int PAGE_BYTES = 256 << 10;
 
@@ -44,6 +48,7 @@ public final class KeyStateStore {
     ALL,
     NOTABLE,
     WITH_EVENTS,
+    PARKED,
     EXPIRABLE;
 
     boolean admits(int flags) {
@@ -51,6 +56,7 @@ public final class KeyStateStore {
         case ALL -> true;
         case NOTABLE -> (flags & KeyStateCodec.NOTABLE) != 0;
         case WITH_EVENTS -> (flags & KeyStateCodec.HAS_EVENTS) != 0;
+        case PARKED -> (flags & KeyStateCodec.PARKED) != 0;
         case EXPIRABLE -> (flags & KeyStateCodec.PERMANENT) == 0;
       };
     }
@@ -190,6 +196,15 @@ public final class KeyStateStore {
         bySeat[state.chargedSite().seat()] += state.heapBytes();
       }
     }
+  }
+
+  /** As how many ordinary events a party with these terms counts in memory. */
+  public static long unitsOf(Terms terms) {
+    long steps = terms.shared().size();
+    for (Terms.OfRule own : terms.own()) {
+      steps += STEPS_PER_RULE + own.claimed().size() + own.limit().size();
+    }
+    return 1 + steps * Long.BYTES / OBJECT_BYTES;
   }
 
   private static boolean isSmall(KeyState state) {

@@ -184,9 +184,6 @@ class StolenMemberTest {
 
   /** The budget is two fifths of the heap. */
   @Test
-  @ExpectedToFail(
-      value = "A coordinator only asks a site to slow down, and keeps whatever it pushes",
-      withExceptions = AssertionError.class)
   void aFloodOfPushesStaysWithinTheHeap() {
     long budgetBytes = 100_000;
     stage = new Stage(Stage.RULES, 1, world -> world.budgetBytes = budgetBytes);
@@ -203,6 +200,31 @@ class StolenMemberTest {
     List<ShardStats> shards = stage.active().coordinator().stats();
     assertThat(shards.stream().mapToLong(ShardStats::totalHeldBytes).sum())
         .isLessThan(budgetBytes * 5 / 2);
+  }
+
+  @Test
+  void aFloodThatComesFasterThanItCanBeSpilledIsDroppedAndHarmsNoOtherSite() {
+    stage = new Stage(Stage.RULES, 1, world -> world.budgetBytes = 100_000);
+    stage.pass(2_000);
+    String padding = "x".repeat(8_000);
+    for (int turn = 0; turn < 10; turn++) {
+      int first = 1_000 * turn;
+      Statement[] pushes = new Statement[1_000];
+      Arrays.setAll(pushes, key -> push(first + key + padding));
+      stage
+          .active()
+          .coordinator()
+          .receive(
+              stolen().name, reports(turn == 0, FAR_REPORT + turn, beat() + 1, pushes), nowMs());
+    }
+    stage.pass(2_000);
+    List<ShardStats> shards = stage.active().coordinator().stats();
+    assertThat(shards.stream().mapToLong(ShardStats::keys).sum()).isBetween(1_000L, 4_000L);
+
+    match("s1", "s2", "+2");
+    stage.pass(8_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+2");
+    assertOwnSiteWorks();
   }
 
   private Statement push(String key) {

@@ -1,0 +1,66 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Shards;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * How much heap each site's keys take in each shard, with the work that is open on them. A shard
+ * notes its part at every tick, and the others see that at once. Safe for concurrent use.
+ */
+public final class HeapUse {
+  /** About what an {@link OpenKey} and its requests take beside the key's state. */
+  public static final int OPEN_KEY_BYTES = 512;
+
+  private record Part(long[] bySeat, long bytes) {
+    static final Part NONE = new Part(new long[0], 0);
+  }
+
+  private final AtomicReferenceArray<Part> parts = new AtomicReferenceArray<>(Shards.COUNT);
+
+  HeapUse() {
+    IntStream.range(0, Shards.COUNT).forEach(this::forget);
+  }
+
+  void note(int shard, Collection<LaneState> lanes, SiteIds sites) {
+    long[] bySeat = new long[sites.seats()];
+    for (LaneState lane : lanes) {
+      lane.addHeldBytes(bySeat);
+      for (OpenKey key : lane.openKeys()) {
+        if (!key.state.parties().isEmpty()) {
+          bySeat[key.state.chargedSite().seat()] += OPEN_KEY_BYTES;
+        }
+      }
+    }
+    parts.set(shard, new Part(bySeat, Arrays.stream(bySeat).sum()));
+  }
+
+  void forget(int shard) {
+    parts.set(shard, Part.NONE);
+  }
+
+  public long totalBytes() {
+    return IntStream.range(0, Shards.COUNT).mapToLong(shard -> parts.get(shard).bytes()).sum();
+  }
+
+  public long bytesOf(SiteId site) {
+    return IntStream.range(0, Shards.COUNT)
+        .mapToObj(shard -> parts.get(shard).bySeat())
+        .mapToLong(bySeat -> site.seat() < bySeat.length ? bySeat[site.seat()] : 0)
+        .sum();
+  }
+
+  /** The sites that take at least half as much as any other. */
+  Set<SiteId> heaviest(SiteIds sites) {
+    long most = sites.all().stream().mapToLong(this::bytesOf).max().orElse(0);
+    return sites.all().stream()
+        .filter(site -> 2 * bytesOf(site) >= most)
+        .collect(Collectors.toSet());
+  }
+}

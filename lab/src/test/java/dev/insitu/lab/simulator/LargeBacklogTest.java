@@ -1,0 +1,85 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.protocol.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An honest site has far more undecided keys than a coordinator has room for. */
+class LargeBacklogTest {
+  private static final long BUDGET_BYTES = 300_000;
+  private static final int KEYS = 2_000;
+
+  private final Stage stage = new Stage(Stage.RULES, 1, world -> world.budgetBytes = BUDGET_BYTES);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowsThatWaitForACutOffSiteAreAllAlertedOnItsReturn(boolean takeover) {
+    holdWindowsForS0();
+    assertThat(heldBytes()).isLessThan(BUDGET_BYTES * 2);
+
+    if (takeover) {
+      stage.active().kill();
+      stage.pass(10_000);
+    }
+    stage.heal("s0");
+    stage.pass(60_000);
+
+    assertAlerted(phones(0, KEYS));
+  }
+
+  /** Its last reports are dropped, and the site has to restate their keys. */
+  @Test
+  void aBacklogOverTheSitesQuotaLosesNoMatch() {
+    List<String> keys = phones(0, 100_000);
+    List<String> matching = new ArrayList<>();
+    stage.cut("s0");
+    stage.pass(3_000);
+    for (int first = 0; first < keys.size(); first += 10_000) {
+      stage.save("s0", keys.subList(first, first + 10_000), 0.9, nowMs());
+      stage.save("s0", keys.subList(first, first + 10), 0.9, nowMs());
+      matching.addAll(keys.subList(first, first + 10));
+      stage.pass(500);
+    }
+    stage.heal("s0");
+    stage.pass(40_000);
+
+    assertAlerted(matching);
+  }
+
+  private void holdWindowsForS0() {
+    stage.save("s0", phones(0, KEYS), 0.9, nowMs());
+    stage.pass(10_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.save("s1", phones(0, KEYS), 0.9, nowMs());
+    stage.pass(30_000);
+    assertThat(stage.alerts()).isEmpty();
+  }
+
+  private void assertAlerted(List<String> phones) {
+    assertThat(stage.alerts().stream().map(Command.Alert::key).sorted())
+        .containsExactlyElementsOf(phones.stream().sorted().toList());
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  private long heldBytes() {
+    return stage.active().coordinator().stats().stream()
+        .mapToLong(ShardStats::totalHeldBytes)
+        .sum();
+  }
+
+  private long nowMs() {
+    return stage.world.sites.get("s1").get(0).nowMs();
+  }
+
+  private static List<String> phones(int first, int count) {
+    return IntStream.range(first, first + count).mapToObj(number -> "+" + number).toList();
+  }
+}
