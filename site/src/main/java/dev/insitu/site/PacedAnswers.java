@@ -32,6 +32,12 @@ final class PacedAnswers {
   /** A longer event takes several tokens. */
   private static final double BYTES_PER_TOKEN = 32;
 
+  /** About what a push takes besides its values. */
+  private static final int PUSH_BYTES = 8;
+
+  /** Short events are sent up to so many times as fast, since they take less of the line. */
+  private static final double MOST_SPEEDUP = 2;
+
   /** A key that has not been pulled for this long is forgotten. */
   private static final long IDLE_MS = 60_000;
 
@@ -66,6 +72,9 @@ final class PacedAnswers {
   private final Map<Subject, Transfer> transfers = new LinkedHashMap<>();
   private double tokens;
   private long filledMs;
+
+  /** The tokens that short events have spent for bytes which they did not need. */
+  private double unusedTokens;
 
   PacedAnswers(SiteState state) {
     this.state = state;
@@ -119,8 +128,7 @@ final class PacedAnswers {
   /** The answers that the next report must give. The limit is in pushes a second. */
   List<Slice> next(double pushLimit) {
     long nowMs = state.closedMs();
-    double rate = Math.min(reserve / 2.0, SHARE_OF_PUSHES * pushLimit);
-    tokens = Math.min(reserve, tokens + rate * (nowMs - filledMs) / 1000);
+    refill((nowMs - filledMs) / 1000.0, pushLimit);
     filledMs = nowMs;
     List<Transfer> inTurn = new ArrayList<>(transfers.values());
     inTurn.sort(Comparator.comparingDouble(transfer -> transfer.spent));
@@ -136,6 +144,15 @@ final class PacedAnswers {
       }
     }
     return slices;
+  }
+
+  /** The unused tokens come back beside the new ones, so the bytes in a second stay the same. */
+  private void refill(double seconds, double pushLimit) {
+    double earned = reserve / 2.0 * seconds;
+    double returned = Math.min(unusedTokens, (MOST_SPEEDUP - 1) * earned);
+    unusedTokens = Math.min(reserve, unusedTokens - returned);
+    double allowed = Math.min(earned + returned, SHARE_OF_PUSHES * pushLimit * seconds);
+    tokens = seconds == 0 ? tokens : Math.min(reserve, tokens + allowed);
   }
 
   void forgetIdle() {
@@ -170,7 +187,9 @@ final class PacedAnswers {
             return false;
           }
           sending.charge(saved.event(), List.of(transfer.rule));
-          double cost = tokensFor(saved.event(), transfer.rule.rule);
+          int bytes = bytesOf(saved.event(), transfer.rule.rule);
+          double cost = Math.max(1, bytes / BYTES_PER_TOKEN);
+          unusedTokens += Math.max(0, 1 - (bytes + PUSH_BYTES) / BYTES_PER_TOKEN);
           tokens -= cost;
           transfer.spent += cost;
           return events.add(saved);
@@ -183,9 +202,9 @@ final class PacedAnswers {
         : new Slice(pull, events, firstMs, endMs);
   }
 
-  private static double tokensFor(Event event, LaneRule rule) {
+  private static int bytesOf(Event event, LaneRule rule) {
     ByteWriter values = new ByteWriter();
     rule.columns().apply(event.values()).forEach(values::writeValue);
-    return Math.max(1, values.size() / BYTES_PER_TOKEN);
+    return values.size();
   }
 }

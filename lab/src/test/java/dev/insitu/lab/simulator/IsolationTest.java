@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key or rule is made as costly as can be, while an ordinary fraud must be alerted on time. */
 class IsolationTest {
@@ -41,9 +40,6 @@ class IsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After the first 8,192 events of a giant key, a site sends only 4,096 a second.",
-      withExceptions = AssertionError.class)
   void aGiantKeyGetsItsVerdictWithinEightSeconds() {
     assertGiantKeyIsDecided(2);
   }
