@@ -2,6 +2,7 @@ package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.Command;
+import dev.insitu.rules.PagedList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,10 +16,11 @@ public final class CountedParts {
 
   /**
    * What must be logged with a record that counted these events. No event changes the probability
-   * of a certain hit, so its evidence is all that a revision needs.
+   * of a certain hit, so its evidence is all that a revision needs. A window that is too large for
+   * the heap is not logged, so its revision needs its sites.
    */
   public static List<Command.Counted> forRecord(Command.Alert record, List<PushedEvent> counted) {
-    if (record.unheard().isEmpty()) {
+    if (record.unheard().isEmpty() || counted instanceof PagedList) {
       return List.of();
     }
     return of(

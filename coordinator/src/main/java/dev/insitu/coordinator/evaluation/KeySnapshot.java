@@ -8,9 +8,6 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
-import dev.insitu.rules.PagedList;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +34,8 @@ public record KeySnapshot(
       List<PushedEvent> recovered,
       EvaluationContext context) {
     List<PushedEvent> events =
-        copy(PushedEvent.between(state.events(), span.firstMs(), span.lastMs()), recovered);
+        PushedEvent.merged(
+            PushedEvent.between(state.events(), span.firstMs(), span.lastMs()), recovered);
     return new KeySnapshot(
         state.key, rule, context.forRule(rule), events, ceilings(state, rule, span, context));
   }
@@ -77,16 +75,5 @@ public record KeySnapshot(
       }
     }
     return ceilings;
-  }
-
-  private static List<PushedEvent> copy(List<PushedEvent> pushed, List<PushedEvent> recovered) {
-    if (pushed instanceof PagedList<PushedEvent> paged) {
-      return recovered.isEmpty() ? paged : paged.with(recovered, PushedEvent::timeMs);
-    }
-    List<PushedEvent> events = new ArrayList<>(pushed);
-    if (events.addAll(recovered)) {
-      events.sort(Comparator.comparingLong(PushedEvent::timeMs));
-    }
-    return events;
   }
 }

@@ -285,7 +285,7 @@ final class Revisions {
         && !finding.missesKnownEvent()
         && (staysCertain || !certain && task.window.isHit(finding))) {
       double probability = Math.max(finding.probability(), certain ? task.alert.probability() : 0);
-      propose(task, finding.revision().withProbability(probability), finding.counted());
+      propose(task, finding.revision().withProbability(probability), finding);
     } else if (!tookPart && !finding.awaitsBeat()) {
       ruleOut(task, back);
     } else if (finding.missesKnownEvent() || !moreMayCount) {
@@ -314,9 +314,11 @@ final class Revisions {
         task.window.outlastsMember() ? task.window.member.untilMs() : Time.MAX_TIME);
   }
 
-  private void propose(Task task, Command.Alert revision, List<PushedEvent> counted) {
+  private void propose(Task task, Command.Alert revision, WindowFetch.Finding finding) {
     Command.Alert record = namingRemovedSites(revision, task);
-    CountedParts.forRecord(record, counted).forEach(environment.proposer()::propose);
+    if (!finding.isTooLarge()) {
+      CountedParts.forRecord(record, finding.counted()).forEach(environment.proposer()::propose);
+    }
     task.ticket = environment.proposer().propose(record);
   }
 

@@ -28,7 +28,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one window in full from the heard sites, for a revision or for a client that asked. */
@@ -42,6 +41,7 @@ final class WindowFetch {
   record Finding(
       EvaluationContext context,
       List<PushedEvent> counted,
+      boolean isTooLarge,
       Command.Alert revision,
       boolean missesKnownEvent,
       boolean awaitsBeat) {
@@ -149,6 +149,9 @@ final class WindowFetch {
 
   /** The commands that log the events of all heard sites which have sent the whole window. */
   List<Command.Counted> counted(Command.Alert alert) {
+    if (lane.peek(key).isPaged()) {
+      return List.of();
+    }
     EvaluationContext context = context();
     Set<SiteId> lacking = new LinkedHashSet<>(context.unheard());
     lacking.addAll(ceilings().keySet());
@@ -167,7 +170,7 @@ final class WindowFetch {
             List.of());
     return CountedParts.of(
         window,
-        pushed().stream()
+        recalling(pushed(), recalled).stream()
             .filter(event -> !lacking.contains(event.site()))
             .filter(event -> event.columns().covers(member.columns()))
             .toList());
@@ -175,10 +178,16 @@ final class WindowFetch {
 
   /** Whether this site holds, or may hold, an event of the window. */
   boolean involves(SiteId site) {
+    KeyState state = lane.peek(key);
+    if (state.isPaged()) {
+      return recalled.containsKey(site)
+          ? !recalled.get(site).isEmpty()
+          : ceilings().containsKey(site) || state.sitesIn(span).contains(site);
+    }
     WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
     try {
       return ceilings().containsKey(site) && !recalled.containsKey(site)
-          || pushed().stream()
+          || recalling(pushed(), recalled).stream()
               .anyMatch(event -> event.site().equals(site) && event.countsFor(member, work));
     } catch (WorkBudget.Exceeded overrun) {
       return true;
@@ -322,16 +331,19 @@ final class WindowFetch {
 
   private @Nullable Finding evaluate(
       List<PushedEvent> pushed, EvaluationContext context, boolean complete) {
+    Map<SiteId, List<PushedEvent>> logged = recalled;
     Function<WorkBudget, Finding> work =
         budget -> {
           List<PushedEvent> window =
               PagedList.filter(
-                  PagedList.charging(pushed, budget), event -> event.countsFor(member, budget));
+                  recalling(PagedList.charging(pushed, budget), logged),
+                  event -> event.countsFor(member, budget));
           List<PushedEvent> counted = context.counted(window);
           double probability = member.evaluator().probability(PushedEvent.events(counted), budget);
           return new Finding(
               context,
               counted instanceof PagedList ? lastOfEachSite(counted) : counted,
+              counted instanceof PagedList,
               context.alert(true, member, key, span.lastMs(), probability, counted, budget),
               window.stream().anyMatch(event -> !context.hears(event.site())),
               window.stream().anyMatch(event -> event.savedBeat() > context.asOfBeat()));
@@ -368,13 +380,16 @@ final class WindowFetch {
   private List<PushedEvent> pushed() {
     KeySnapshot snapshot =
         lane.snapshot(lane.peek(key), member, new Span(span.lastMs(), span.lastMs()));
-    List<PushedEvent> own = PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs());
-    return recalled.isEmpty()
-        ? own
-        : Stream.concat(
-                own.stream().filter(event -> !recalled.containsKey(event.site())),
-                recalled.values().stream().flatMap(List::stream))
-            .sorted(Comparator.comparingLong(PushedEvent::timeMs))
-            .toList();
+    return PushedEvent.between(snapshot.events(), span.firstMs(), span.lastMs());
+  }
+
+  /** With the logged events of some sites in place of their pushed ones. */
+  private static List<PushedEvent> recalling(
+      List<PushedEvent> pushed, Map<SiteId, List<PushedEvent>> logged) {
+    return logged.isEmpty()
+        ? pushed
+        : PushedEvent.merged(
+            PagedList.filter(pushed, event -> !logged.containsKey(event.site())),
+            logged.values().stream().flatMap(List::stream).toList());
   }
 }

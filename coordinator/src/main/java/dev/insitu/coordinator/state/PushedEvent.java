@@ -6,6 +6,8 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -59,6 +61,18 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
 
   public static List<Event> events(List<PushedEvent> pushed) {
     return PagedList.map(pushed, PushedEvent::event);
+  }
+
+  /** A copy of a list in time order, with some more events in their places. */
+  public static List<PushedEvent> merged(List<PushedEvent> some, List<PushedEvent> more) {
+    if (some instanceof PagedList<PushedEvent> paged) {
+      return more.isEmpty() ? paged : paged.with(more, PushedEvent::timeMs);
+    }
+    List<PushedEvent> events = new ArrayList<>(some);
+    if (events.addAll(more)) {
+      events.sort(Comparator.comparingLong(PushedEvent::timeMs));
+    }
+    return events;
   }
 
   /** The position of the first event at or after this instant, in a list in time order. */
