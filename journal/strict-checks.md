@@ -13,7 +13,7 @@ Runs passed in which matches had no alert. Several checks had been widened after
 | the same, and `Checker` | missed alerts and revisions, and a healthy `unheard`, where [a longer rule's events had expired](longer-windows.md) | Nothing. |
 | `Checker` | a gap for fresh windows, after any outage | Every gap must end an hour before it is seen. |
 | `StatusCheck`, `TruthCheck` | a site that a status named during any fault of a coordinator | Only a fault of that site is a reason (`Fault.maySilence`). |
-| `IsolationTest` | 12 s for a giant key's verdict | The 8 s are back, as a test that is expected to fail. |
+| `IsolationTest` | 12 s for a giant key's verdict | The 8 s are back. |
 | `LoadedTakeoverTest` | any late alert after a restart of all coordinators, and 15 s for those of the outage | None, and 5 s, in a test that is expected to fail. |
 | `LaggingRuleTest` | an estimate in place of a refusal; a workload without the other rule's matches | The refusals are counted again, from the first batch on. The workload is back, in a test that is expected to fail. |
 | `tools/promise-check` | a longer run, a later deletion, and a `gap` for missed matches | As it was before. |
@@ -45,4 +45,4 @@ Each of these has a test that is expected to fail. A fix was tried only for the 
   5 s in its shard's queue of lookups, which moves by one slot in a round trip while the coordinator is short of time. Looking up four slots at once, or holding the snapshots back, made live alerts late instead.
   A fix must put the keys of the outage before those that were decided before it.
   `LoadedTakeoverTest.noAlertIsLateAfterAllCoordinatorsRestart`.
-- **A key with 45,000 events waits over 8 s for its verdict,** since a site sends 4,096 of them a second. It is listed as evaluating meanwhile, as promise 6 allows, but it once took less. `IsolationTest.aGiantKeyGetsItsVerdictWithinEightSeconds`.
+- A key with 45,000 events waited over 8 s for its verdict. That has been [mended since](pace-of-a-giant-key.md).

@@ -152,7 +152,7 @@ final class PacedAnswers {
     double returned = Math.min(unusedTokens, (MOST_SPEEDUP - 1) * earned);
     unusedTokens = Math.min(reserve, unusedTokens - returned);
     double allowed = Math.min(earned + returned, SHARE_OF_PUSHES * pushLimit * seconds);
-    tokens = seconds == 0 ? tokens : Math.min(reserve, tokens + allowed);
+    tokens = seconds == 0 ? tokens : Math.min(reserve + returned, tokens + allowed);
   }
 
   void forgetIdle() {

@@ -193,6 +193,7 @@ final class Reporter {
       CostlyRuleDetector.find(state, admission.hasOneSource()).ifPresent(this::makeFallBehind);
     }
     List<PacedAnswers.Slice> slices = closesBeat ? List.of() : paced.next(admission.pushLimit());
+    slices.forEach(slice -> admission.noteSlice(slice.events().size()));
 
     for (LaneCache cache : state.lanes()) {
       if (!cache.index().isBuilt()) {

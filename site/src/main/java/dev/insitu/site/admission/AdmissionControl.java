@@ -158,6 +158,11 @@ public final class AdmissionControl {
     pushes.add(RESCANS, statements);
   }
 
+  /** No source is charged for the slices of a giant key, but the limit rises if they are borne. */
+  public void noteSlice(int events) {
+    pushes.pass(events);
+  }
+
   /** The statements a second with which a site begins to catch up on the rules that lag. */
   public double firstRulePace() {
     return firstRulePace;

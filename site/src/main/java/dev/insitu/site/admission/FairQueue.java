@@ -39,6 +39,10 @@ final class FairQueue {
   private double served;
   private double drainedInBeat;
   private double usedRate;
+
+  // The same for the load that has passed beside the queue.
+  private double passedInBeat;
+  private double passedRate;
   private int beatsSinceCut = FEEDBACK_BEATS;
   private int beatsSinceConfirmed = RECOVERY_BEATS;
   private int calmBeats = RECOVERY_BEATS;
@@ -84,6 +88,11 @@ final class FairQueue {
     }
   }
 
+  /** Notes load that was paced elsewhere. It waits for nothing, but shows what can be borne. */
+  void pass(double load) {
+    passedInBeat += load;
+  }
+
   void drain(double seconds) {
     double left = rate * seconds;
     while (left > 0 && !shortestFirst.isEmpty()) {
@@ -122,6 +131,8 @@ final class FairQueue {
   void endBeat(double beatSeconds) {
     usedRate = (usedRate + drainedInBeat / beatSeconds) / 2;
     drainedInBeat = 0;
+    passedRate = (passedRate + passedInBeat / beatSeconds) / 2;
+    passedInBeat = 0;
     beatsSinceCut = Math.min(beatsSinceCut + 1, FEEDBACK_BEATS);
     beatsSinceConfirmed = Math.min(beatsSinceConfirmed + 1, RECOVERY_BEATS);
     calmBeats = Math.min(calmBeats + 1, RECOVERY_BEATS);
@@ -131,11 +142,15 @@ final class FairQueue {
     boolean used = usedRate > rate / 2;
     if (rate < usualRate && (!used || calmBeats == RECOVERY_BEATS)) {
       rate = Math.min(usualRate, Math.max(2 * rate, SMALLEST_LIMIT * SMALLEST_LIMIT * usualRate));
-    } else if (used && (rate < usualRate || beatsSinceConfirmed <= FEEDBACK_BEATS + 1)) {
+    } else if (used && rate < usualRate || usedRate + passedRate > rate / 2 && isConfirmed()) {
       rate *= GROWTH_PER_BEAT;
     } else {
       rate = Math.max(usualRate, rate / GROWTH_PER_BEAT);
     }
+  }
+
+  private boolean isConfirmed() {
+    return beatsSinceConfirmed <= FEEDBACK_BEATS + 1;
   }
 
   private double backlogOf(long source) {
