@@ -39,4 +39,5 @@ We did not fold the slices as they arrive. A window slides, a late event changes
 - A coordinator writes some tens of bytes for each event of such a key to `scratch` in its data folder. A page that fails its checksum stops the node.
 - Each window that the search looks at is folded anew, where a key in the heap shares that work between its windows. That delays only the key's own verdict.
 - The heap still holds about a byte for each event: the index of the pages, and the bits of the filters.
+- The events of such a window are not copied to the alert log when its alert leaves a site out. Its revision waits until one owner has heard all its sites.
 - The file takes at most half of the disk's free space. Beyond that the key is [paused](matches-behind-a-flood.md) as before, and the node's log says so.

@@ -103,6 +103,27 @@ class PagedKeyTest {
         .isCloseTo(reference().probability(inTimeOrder()), within(1e-9));
   }
 
+  @Test
+  void anAlertOnAFloodIsRevisedThoughItsEventsAreNotLogged() {
+    start(COUNT);
+    stage.cut("s2");
+    stage.pass(5_000);
+    call("s2", 1, 0.5, nowMs() - 20_000);
+    flood(0);
+    stage.pass(30_000);
+    Command.Alert alert = stage.alerts().get(0);
+    assertThat(stage.active().coordinator().alertLog().counted().of(alert)).isEmpty();
+    stage.restartCoordinators();
+    stage.heal("s2");
+    stage.pass(60_000);
+
+    List<Event> window =
+        inTimeOrder().stream().filter(event -> event.time() <= alert.endMs()).toList();
+    assertThat(stage.alerts()).hasSize(2);
+    assertThat(stage.alerts().get(1).probability())
+        .isCloseTo(reference().probability(window), within(1e-9));
+  }
+
   private void start(String body) {
     stage =
         new Stage(
