@@ -69,6 +69,5 @@ Next we would let a site withdraw all pushes of a rule that has ended with one s
 
 ## What is left
 
-- A site that was cut off while a rule became live makes that rule lag everywhere once it returns, until it has gone through its cache. It would be better to leave the site out for that rule alone.
 - A key that other rules have pushed, and that is also a hit of a lagging rule, stays open and unpacked until that rule's watermark passes it.
 - The gap for matches that expired names the site, and not the rule that lagged.

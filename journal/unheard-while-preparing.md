@@ -1,18 +1,37 @@
-# A site that has returned is still named while it prepares a rule (open)
+# A site that returned to a rule that it had missed
 
 ## How it showed
 
-In ordeal seed 1051300924 an alert named a site as `unheard` 5.01 s after its cut had ended. The coordinators had been down for the first 2.7 s of those.
+A rule went live while a site was away. When the site returned, there were two faults in turn.
+
+- For up to 2 s the alerts of all rules named it as `unheard`, although their reports were complete. In ordeal seed 1051300924 that was 5.01 s after its cut had ended.
+- Then the new rule lagged at all sites, until that site had gone through its cache. That held even for a new version of a rule that must never lag.
 
 ## Cause
 
-A rule had gone live while the site was away, and lagged there. An owner keeps such a site unheard for up to 2 s after its reports are complete (`ReportReceiver.hasCaughtUp`), and the alerts of all rules name it meanwhile.
-They are exact for the sites that they count, and a revision follows if the site took part.
+A site was heard for all rules or for none, and a rule's watermark was the least of all heard sites.
 
 ## Fix
 
-None was tried. Without the wait, the new rule would lag at all sites whenever one returns, so that a wrong name would be traded for late alerts. A fix has to let a site be unheard for one rule only.
+A site is now heard as soon as its reports are complete. It is *left out* for each rule that was put or went live while it was away, until it has caught up with that one (`ShardDispatcher.onReturned`).
+That work is the backlog of its outage, so the rule's alerts may name it.
+
+A key is first evaluated as if those sites were unheard (`EvaluationContext.withoutLeftOut`). If the others prove a match, and no known event of a site that is left out is in its window, the alert goes out on time.
+Otherwise the key is evaluated as before, with all sites and as of the rule's watermark. So the site's own matches still come in order while it catches up, and do not pile up until it is done.
+A revision follows once the watermark has passed the alert.
+
+A rule that already lagged at the site before it left is not such a backlog, and names nobody.
+
+The checker now accepts such a name, but only for a version or filter that was brought in during that site's outage, and only while the ordeal throttles that site.
 
 ## Test
 
-`LaggingRuleFaultsTest.aSiteThatHasSentAllItsReportsIsNotNamedThoughANewRuleLagsThere` is expected to fail.
+`LaggingRuleFaultsTest.aSiteThatHasSentAllItsReportsIsNotNamedThoughANewRuleLagsThere`, `LateAlertsTest.aSiteThatMissedANewRuleDelaysNoneOfItsMatchesElsewhere`, and the first test of `MissedRuleTest`,
+which has takeovers in and after the cut. They failed before the fix. The other tests of `MissedRuleTest` guard what must still wait.
+
+## Cost
+
+Until the site has caught up, the rule shows as `lagging`, its keys are `pending`, and a key that other sites have spoken of is evaluated twice.
+
+Who is left out is not in the log. If all coordinators restart after the site's return, or take over when only the events since its return are left, the rule lags at all sites for the rest, as it did before.
+So does a key that is too costly for one turn.

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import java.util.HashSet;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Lane;
@@ -39,17 +40,27 @@ public final class Allowances {
   private final OfRule none;
   private final Map<Integer, OfRule> byRule;
 
+  /** By the id of the rule. No set is empty. */
+  private final Map<Integer, Set<SiteId>> leftOut;
+
   public Allowances(SiteIds sites, Roster roster) {
     this(
         roster,
         new OfRule(new Steps[sites.seats()], 0, List.of(), 0, Map.of(), Long.MAX_VALUE, Map.of()),
+        Map.of(),
         Map.of());
   }
 
-  private Allowances(Roster roster, OfRule none, Map<Integer, OfRule> byRule) {
+  private Allowances(Roster roster, OfRule none, Map<Integer, OfRule> byRule, Map<Integer, Set<SiteId>> leftOut) {
     this.roster = roster;
     this.none = none;
     this.byRule = byRule;
+    this.leftOut = leftOut;
+  }
+
+  /** The same, as if no site had announced anything yet. */
+  public Allowances withoutAnnouncements() {
+    return new Allowances(roster, none, Map.of(), leftOut);
   }
 
   /** Null until the site has opened the rule, and this coordinator has heard so. */
@@ -133,6 +144,22 @@ public final class Allowances {
             kept));
   }
 
+  /** The sites whose backlog for the rule holds up only the matches that need them. */
+  public Set<SiteId> leftOut(LaneRule rule) {
+    return leftOut.getOrDefault(rule.id(), Set.of());
+  }
+
+  public Allowances withLeftOut(Lane lane, LaneRule rule, SiteId site, boolean out) {
+    Set<SiteId> sites = new HashSet<>(leftOut(rule));
+    if (!(out ? sites.add(site) : sites.remove(site))) {
+      return this;
+    }
+    Map<Integer, Set<SiteId>> changed = new HashMap<>(leftOut);
+    changed.put(rule.id(), sites);
+    changed.entrySet().removeIf(it -> it.getValue().isEmpty() || lane.member(it.getKey()) == null);
+    return new Allowances(roster, none, byRule, changed);
+  }
+
   /** The least beat that the rule has reached where it lags, or {@link Long#MAX_VALUE}. */
   public long laggingBeat(LaneRule rule, Set<SiteId> without) {
     OfRule known = of(rule);
@@ -148,7 +175,7 @@ public final class Allowances {
     Map<Integer, OfRule> changed = new HashMap<>(byRule);
     changed.keySet().removeIf(id -> lane.member(id) == null);
     changed.put(rule.id(), later);
-    return new Allowances(roster, none, changed);
+    return new Allowances(roster, none, changed, leftOut);
   }
 
   /** The most that a site may have, whose allowance is not known. */

@@ -42,6 +42,16 @@ public record Decision(
     return waiting == null && pending == null && suspended == null;
   }
 
+  /** Whether it raises an alert, or waits for nothing slower than a beat or an urgent pull. */
+  public boolean isUrgent() {
+    return !alerts.isEmpty() || needsBeat || pull != null && pull.urgent();
+  }
+
+  /** The same, with the pending ends left to the key's next turn. */
+  public Decision withoutPending() {
+    return leaving(Span.hull(waiting, pending), null);
+  }
+
   /** The same, with other ends left open. */
   Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
     return new Decision(

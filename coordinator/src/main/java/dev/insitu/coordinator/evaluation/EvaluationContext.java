@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.alertlog.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -79,6 +80,24 @@ public record EvaluationContext(
   public EvaluationContext forRule(LaneRule rule) {
     long beat = isOpening(rule) ? NOT_YET : allowances.laggingBeat(rule, unheard);
     return beat < asOfBeat ? asOf(beat, unheard) : this;
+  }
+
+  /**
+   * The context in which the sites that are {@link Allowances#leftOut} for the rule are unheard
+   * too. It is null unless the rule could then raise alerts on time.
+   */
+  public @Nullable EvaluationContext withoutLeftOut(LaneRule rule) {
+    Set<SiteId> leftOut = allowances.leftOut(rule);
+    if (unheard.containsAll(leftOut)
+        || rule.isPreparing()
+        || rule.rule().waitsForAllSites()
+        || !hasWatermark()) {
+      return null;
+    }
+    Set<SiteId> without = new LinkedHashSet<>(covered);
+    without.removeIf(site -> hears(site) && !leftOut.contains(site));
+    EvaluationContext rest = asOf(asOfBeat, without);
+    return rest.keepsUp(rule) ? rest : null;
   }
 
   /** Whether some heard site has a backlog for the rule. */

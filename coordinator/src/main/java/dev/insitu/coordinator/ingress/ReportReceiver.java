@@ -2,7 +2,6 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.liveness.Assignment;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
@@ -132,7 +131,6 @@ public final class ReportReceiver implements SiteGateway.Owner {
     } else if (beat != judgedBeat) {
       judgedBeat = beat;
       for (SiteStream stream : stalled.find(streams.all(), assignment, beat, nowMs)) {
-        stream.backSinceMs = nowMs;
         streams.setHeard(stream, false, nowMs);
         dispatcher.onChanged();
       }
@@ -151,13 +149,14 @@ public final class ReportReceiver implements SiteGateway.Owner {
       return;
     }
     for (SiteStream stream : streams.all()) {
-      stream.backSinceMs =
-          stream.heard || unreachable.contains(stream.site.name()) ? nowMs : stream.backSinceMs;
       boolean heard =
           !unreachable.contains(stream.site.name())
               && (owner
                   ? stream.heard || hasCaughtUp(stream)
                   : !unheardByOwners.contains(stream.site.name()));
+      if (heard && !stream.heard) {
+        dispatcher.onReturned(stream.site, stream.changedMs);
+      }
       if (heard != stream.heard) {
         streams.setHeard(stream, heard, nowMs);
         dispatcher.onChanged();
@@ -165,17 +164,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
   }
 
-  /**
-   * A rule that went live while the site was away would lag everywhere until the site had prepared
-   * it. So that is part of the site's backlog, but only for a moment, since all other rules wait
-   * too.
-   */
   private boolean hasCaughtUp(SiteStream stream) {
-    return stream.isComplete()
-        && isCurrent(stream)
-        && dispatcher.hasOpenedAllLanes(stream.site)
-        && (nowMs - stream.backSinceMs > Timeouts.ALERT_DEADLINE_MS
-            || !dispatcher.isPreparingLiveRule(stream.site));
+    return stream.isComplete() && isCurrent(stream);
   }
 
   private boolean isCurrent(SiteStream stream) {

@@ -203,10 +203,7 @@ public final class ShardDispatcher {
         });
     owned &= kept;
     if (!active) {
-      lanes
-          .values()
-          .forEach(
-              entry -> entry.allowances = new Allowances(environment.sites(), topology.roster()));
+      lanes.values().forEach(entry -> entry.allowances = entry.allowances.withoutAnnouncements());
     }
   }
 
@@ -308,21 +305,35 @@ public final class ShardDispatcher {
     return environment.alertLog().ruleSet().readableSince(siteCatalog) <= catalogVersion;
   }
 
-  /** Whether the site has yet to go through its cache for a live rule that is new to it. */
-  boolean isPreparingLiveRule(SiteId site) {
-    return lanes.values().stream()
-        .anyMatch(
-            entry ->
-                entry.lane.members().stream()
-                    .anyMatch(
-                        rule ->
-                            !rule.isPreparing()
-                                && entry.allowances.watermarkOf(rule, site).beat()
-                                    < topology.beatOf(rule.fromMs())));
+  /**
+   * The rules that were put or went live while the site was away are part of its backlog. So it is
+   * left out for each of them until it has caught up with that one.
+   *
+   * @param leftMs when it became unheard here. The checkpoints may know of an earlier beat.
+   */
+  void onReturned(SiteId site, long leftMs) {
+    long leftBeat = topology.beatOf(leftMs - Timeouts.ALERT_DEADLINE_MS);
+    for (int id = 0; id < Shards.COUNT; id++) {
+      Map<String, Long> laggards = environment.alertLog().checkpointOf(id).laggards();
+      leftBeat = Math.min(leftBeat, laggards.getOrDefault(site.name(), leftBeat));
+    }
+    for (LaneEntry entry : lanes.values()) {
+      for (LaneRule rule : entry.lane.members()) {
+        // Only an owner knows what the site has opened. Others find out when they take over.
+        boolean missed = topology.beatOf(rule.fromMs()) > leftBeat;
+        boolean out =
+            entry.allowances.of(rule, site) == null
+                ? missed || owned != Shards.NONE && !rule.isPreparing()
+                : missed && entry.allowances.watermarkOf(rule, site).lags();
+        if (out && entry.lane.covers(site.name())) {
+          entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, true);
+        }
+      }
+    }
   }
 
   /** No verdict waits for a rule that is preparing, so that does not count. */
-  boolean hasOpenedAllLanes(SiteId site) {
+  private boolean hasOpenedAllLanes(SiteId site) {
     return lanes.values().stream()
         .allMatch(
             entry ->
@@ -415,6 +426,12 @@ public final class ShardDispatcher {
       return;
     }
     RuleWatermark watermark = entry.allowances.watermarkOf(rule, site);
+    // A lag that a new owner finds beyond the site's return may have begun since.
+    if (!allowance.watermark().lags()
+        || entry.allowances.of(rule, site) == null
+            && allowance.watermark().beat() > topology.beatOf(sites.of(site).changedMs)) {
+      entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, false);
+    }
     if (!allowance.watermark().equals(watermark)) {
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.watermark());
       if (watermark.lags() && !allowance.watermark().lags()) {

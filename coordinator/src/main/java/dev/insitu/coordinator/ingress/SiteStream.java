@@ -33,9 +33,6 @@ final class SiteStream {
   boolean heard = true;
   long changedMs = Time.MIN_TIME;
 
-  /** Of a site that is unheard, since when its gateway has reached it again. */
-  long backSinceMs;
-
   /** The least time that the site has taken to begin an answer to a scan, by its present path. */
   long leastRoundTripMs = Long.MAX_VALUE;
 

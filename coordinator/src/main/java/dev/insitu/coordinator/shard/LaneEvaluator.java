@@ -267,7 +267,13 @@ final class LaneEvaluator {
       }
       // The versions of a rule take turns to raise alerts. One that is preparing raises none.
       Set<String> ahead = member.isPreparing() ? new HashSet<>() : undecided;
-      if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
+      WorkBudget extra = WorkBudget.of(BackgroundWork.INLINE_UNITS);
+      boolean goesOn = !ahead.contains(rule) && goOnWithoutLeftOut(key, member, own, extra);
+      key.rules.setGoingOn(member, goesOn);
+      units += extra.spent();
+      if (goesOn) {
+        ahead.add(rule);
+      } else if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
         key.waiting = own.hull(key.waiting);
         ahead.add(rule);
       } else if (!idle && key.rules.isPostponed(member, state.context())) {
@@ -285,7 +291,7 @@ final class LaneEvaluator {
         WorkBudget work = WorkBudget.of(budget);
         try {
           Decision decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
-          act(key, input, decision);
+          act(key, input, decision, state.context());
           if (decision.waiting() != null) {
             ahead.add(rule);
           }
@@ -297,6 +303,31 @@ final class LaneEvaluator {
       }
     }
     return units;
+  }
+
+  /**
+   * Acts on what the other sites prove while some are left out for the rule, and returns whether
+   * there is any such thing. If not, the key is evaluated with all sites, as of the rule's
+   * watermark, so that the backlog is worked off in order. So is a key that is costly.
+   */
+  private boolean goOnWithoutLeftOut(OpenKey key, LaneRule member, Span ends, WorkBudget work) {
+    EvaluationContext context = state.context().withoutLeftOut(member);
+    if (context == null
+        || key.state.parties().stream().noneMatch(party -> context.hears(party.site))
+        || !mayRaise(key, member)) {
+      return false;
+    }
+    KeyEvaluation.Input input = input(key, member, ends, true, context);
+    Decision decision;
+    try {
+      decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
+    } catch (WorkBudget.Exceeded overrun) {
+      return false;
+    }
+    if (decision.isUrgent()) {
+      act(key, input, decision.withoutPending(), context);
+    }
+    return decision.isUrgent();
   }
 
   private long resumedMs(OpenKey key, LaneRule member) {
@@ -311,10 +342,15 @@ final class LaneEvaluator {
   }
 
   KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
+    return input(key, member, ends, mayRaise, state.context());
+  }
+
+  private KeyEvaluation.Input input(
+      OpenKey key, LaneRule member, Span ends, boolean mayRaise, EvaluationContext context) {
     String rule = member.rule().name();
     PullRound pull = key.pulls.get(member.id());
     return new KeyEvaluation.Input(
-        state.snapshot(key.state, member, ends),
+        state.snapshot(key.state, member, ends, context),
         ends,
         environment.alertLog().alertedEnds(rule, key.state.key),
         key.proposed.stream()
@@ -350,7 +386,7 @@ final class LaneEvaluator {
     EvaluationContext then = input.key().context();
     Span again = costly.deferred;
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
-      act(key, input, decision);
+      act(key, input, decision, state.context());
       again =
           decision.needsBeat()
                   && then.asOfBeat() != state.context().forRule(costly.member).asOfBeat()
@@ -370,8 +406,8 @@ final class LaneEvaluator {
     }
   }
 
-  private void act(OpenKey key, KeyEvaluation.Input input, Decision decision) {
-    EvaluationContext context = state.context();
+  private void act(
+      OpenKey key, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
     EvaluationContext then = input.key().context();
     LaneRule rule = input.key().rule();
     Span ends = input.ends();
@@ -416,7 +452,7 @@ final class LaneEvaluator {
     if (key.backlog.delayOf(rule.id()) != null) {
       key.rules.leaveBacklog(rule);
     }
-    requests.follow(key, input, decision);
+    requests.follow(key, input, decision, context);
   }
 
   /**

@@ -272,8 +272,13 @@ final class LaneState {
 
   /** What is known of the key's windows with these ends. */
   KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends) {
+    return snapshot(state, rule, ends, context);
+  }
+
+  /** The same under a context that may leave out further sites. */
+  KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends, EvaluationContext under) {
     Span span = ends.events(rule.withinMs());
-    return KeySnapshot.of(state, rule, span, recovered.of(context, state, span), context);
+    return KeySnapshot.of(state, rule, span, recovered.of(context, state, span), under);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
@@ -23,6 +24,9 @@ final class OpenRules {
   /** By the id of the rule, since when its verdict has been held up, or {@link #ON_TIME}. */
   private final Int2LongMap behindSinceMs = new Int2LongArrayMap();
 
+  /** The rules under which the key goes on without the sites that are left out. */
+  private final IntSet goingOn = new IntArraySet(0);
+
   OpenRules() {
     behindSinceMs.defaultReturnValue(ON_TIME);
   }
@@ -43,7 +47,16 @@ final class OpenRules {
 
   /** Whether the key is evaluated under this rule only by a worker that is otherwise idle. */
   boolean isPostponed(LaneRule rule, EvaluationContext context) {
-    return rule.isPreparing() || behindSinceMs(rule.id()) != ON_TIME || context.lags(rule);
+    return !goingOn.contains(rule.id())
+        && (rule.isPreparing() || behindSinceMs(rule.id()) != ON_TIME || context.lags(rule));
+  }
+
+  void setGoingOn(LaneRule rule, boolean goesOn) {
+    if (goesOn) {
+      goingOn.add(rule.id());
+    } else {
+      goingOn.remove(rule.id());
+    }
   }
 
   /** Begins an evaluation, at which all rules but these were ruled out by the key's weight. */

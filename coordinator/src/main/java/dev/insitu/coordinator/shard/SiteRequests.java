@@ -34,8 +34,7 @@ final class SiteRequests {
   }
 
   /** Begins, keeps or ends the rule's round of pulls for the key. */
-  void follow(OpenKey key, KeyEvaluation.Input input, Decision decision) {
-    EvaluationContext context = state.context();
+  void follow(OpenKey key, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
     if (plan != null && key.backlog.beginFetching(plan, context)) {

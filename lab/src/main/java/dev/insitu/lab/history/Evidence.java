@@ -121,6 +121,11 @@ final class Evidence {
         .reduce(Time.MAX_TIME, Math::min);
   }
 
+  /** Whether the site's reports for this version may be missing, though its others are not. */
+  boolean mayLackReportsOf(String site, long atMs) {
+    return Lags.explainUnheard(history, term, site, atMs);
+  }
+
   /** In time order. */
   List<Saved> relevantEvents(String key) {
     List<Saved> relevant = new ArrayList<>();

@@ -70,6 +70,9 @@ public final class History {
   /** They are kept apart from the other faults, since they excuse only some rules. */
   final List<Fault> throttles = new ArrayList<>();
 
+  /** The instants at which some version got a new filter, and so began anew at the sites. */
+  final List<Long> filterChangesMs = new ArrayList<>();
+
   final List<Violation> breaches = new ArrayList<>();
   final List<LagAnswer> lagAnswers = new ArrayList<>();
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
@@ -98,6 +101,10 @@ public final class History {
   /** One that never ended lasts until {@code Time.MAX_TIME}. */
   public synchronized void prepared(Preparation preparation) {
     preparations.add(preparation);
+  }
+
+  public synchronized void filterChanged(long fromMs) {
+    filterChangesMs.add(fromMs);
   }
 
   /** No version of the rule holds for the windows that end from this time on. */

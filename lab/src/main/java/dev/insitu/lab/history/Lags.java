@@ -1,5 +1,6 @@
 package dev.insitu.lab.history;
 
+import java.util.stream.Stream;
 import dev.insitu.lab.history.History.Term;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
@@ -9,6 +10,11 @@ import java.util.List;
 final class Lags {
   /** No time is promised for catching up once a throttle has ended, but a check needs one. */
   private static final long CATCH_UP_MS = 20_000;
+
+  private static final long PREPARATION_MS = 60_000;
+
+  /** A site that leaves just after a version became live may not have heard of that. */
+  private static final long NOTICE_MS = 5_000;
 
   private Lags() {}
 
@@ -29,12 +35,40 @@ final class Lags {
         .toList();
   }
 
-  /** A rule's gap needs a version that lagged, and that ended where the gap does. */
+  /**
+   * Whether the site may still have been sending the backlog of an outage for this version: it was
+   * away while the version or a new filter of it was brought in, and has been throttled since.
+   */
+  static boolean explainUnheard(History history, Term term, String site, long atMs) {
+    return of(history, term).stream()
+        .filter(lag -> lag.site().equals(site) && lag.showsBetween(atMs, atMs))
+        .anyMatch(
+            lag ->
+                Stream.concat(Stream.of(term.fromMs()), filterChangesMs(history, term))
+                    .anyMatch(startMs -> wasMissed(history, lag, startMs, atMs)));
+  }
+
+  private static boolean wasMissed(History history, Fault lag, long startMs, long atMs) {
+    return history.faults.stream()
+        .filter(it -> it.fromMs() <= atMs && lag.fromMs() <= it.recoveredMs())
+        .anyMatch(it -> it.maySilence(lag.site(), startMs - PREPARATION_MS, startMs + NOTICE_MS));
+  }
+
+  private static Stream<Long> filterChangesMs(History history, Term term) {
+    return history.filterChangesMs.stream()
+        .filter(atMs -> term.fromMs() < atMs && atMs < term.untilMs());
+  }
+
+  /** A rule's gap needs a version that lagged, and that or its filter ended where the gap does. */
   static boolean explainRuleGap(History history, Command.Gap gap) {
     return gap.site().equals(Command.Gap.ALL_SITES)
         && history.terms.stream()
             .filter(term -> term.rule().name().equals(gap.rule()))
-            .anyMatch(term -> term.untilMs() == gap.untilMs() && lagged(history, term, gap));
+            .filter(
+                term ->
+                    term.untilMs() == gap.untilMs()
+                        || filterChangesMs(history, term).anyMatch(atMs -> atMs == gap.untilMs()))
+            .anyMatch(term -> lagged(history, term, gap));
   }
 
   /** A site's gap needs a version that lagged until some of its windows were an hour old. */

@@ -32,6 +32,7 @@ final class CommittedRules {
   private final Map<String, Long> changedMs = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<History.Preparation> preparations = new ArrayList<>();
+  private final List<Long> filterChangesMs = new ArrayList<>();
 
   CommittedRules(World world, List<Schema> streams) {
     for (Rule rule : world.script.rules()) {
@@ -64,6 +65,7 @@ final class CommittedRules {
   void record(History history) {
     recordVersions(history, rule -> true);
     preparations.forEach(history::prepared);
+    filterChangesMs.forEach(history::filterChanged);
   }
 
   private void apply(Command command, List<Schema> streams) {
@@ -79,6 +81,8 @@ final class CommittedRules {
     } else if (command instanceof Command.RefuseRule refuse
         && isPreparing(refuse.name(), refuse.version())) {
       endPreparation(refuse.name(), refuse.atMs(), false);
+    } else if (command instanceof Command.Refilter refilter) {
+      filterChangesMs.add(refilter.fromMs());
     } else if (command instanceof Command.DeleteRule delete) {
       endPreparation(delete.name(), delete.fromMs(), false);
       if (inForce.remove(delete.name()) != null) {

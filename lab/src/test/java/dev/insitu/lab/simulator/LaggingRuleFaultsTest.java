@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule lags at s0 while sites return, coordinators restart, and rules change. */
 class LaggingRuleFaultsTest {
@@ -204,9 +203,6 @@ class LaggingRuleFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A site that returns stays unheard for up to 2 s while it prepares a rule it missed.",
-      withExceptions = AssertionError.class)
   void aSiteThatHasSentAllItsReportsIsNotNamedThoughANewRuleLagsThere() {
     throttle(1);
     stage.cut("s0");

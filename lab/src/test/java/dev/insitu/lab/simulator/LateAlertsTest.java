@@ -27,9 +27,6 @@ class LateAlertsTest {
   private final Stage stage = new Stage(Stage.RULES);
 
   @Test
-  @ExpectedToFail(
-      value = "The rule lags at all sites until the returning one has prepared it.",
-      withExceptions = AssertionError.class)
   void aSiteThatMissedANewRuleDelaysNoneOfItsMatchesElsewhere() {
     stage.save("s0", phones(20_000), 0, nowMs());
     stage.pass(60_000);
