@@ -25,7 +25,14 @@ The four tests of `StolenMemberTest` whose names end in `NoOtherSite`, and in `B
 Other sites' alerts are up to 5 s late each time a site begins to stall. A healthy site whose line is full [gets up to 20 s](busy-line-is-called-unheard.md).
 Alerts wait without such a limit for one that is its gateway's only site, for as long as it goes on closing beats.
 
+## A rule that is said to lag
+A member that kept to the protocol could still hold back a rule at all sites, by saying that the rule lags at its own. An honest site with no memory left did the same.
+
+An honest site that is not paused works off the backlog of a rule that is over an hour old at a good pace. So a site that lags for such a rule, and for 5 s neither speaks of a key nor moves a watermark,
+is [left out for that rule alone](unheard-while-preparing.md) until it has caught up (`StalledRules`). An owner that pauses a rule tells its teammates, since a coordinator's overload must get no site named.
+
+`StolenMemberTest.aFalseClaimThatARuleLagsHoldsUpNoOtherSite` and the first test of `StalledRuleTest` failed before the fix. The second fails if teammates are not told of a pause.
+
 ## What is still open
-A member that keeps to the protocol can still hold back a rule that covers its site, by saying that the rule lags there. The rule then shows as `lagging`.
-An honest site may say the same, and promise 3 does not allow leaving that one out. Believing only what a majority of the members confirm would end it, and we have not
-tried that yet. `StolenMemberTest.aFalseClaimThatARuleLagsHoldsUpNoOtherSite` is expected to fail.
+A member that also keeps its watermark creeping, or keeps speaking of keys, looks just like an honest site under a costly rule, and promise 3 does not allow leaving that one out. The rule then shows as `lagging` at all sites.
+So does a rule in its first hour. Having other members confirm the lag would not end it, since a stolen member can stand for election, and then writes the site's log.

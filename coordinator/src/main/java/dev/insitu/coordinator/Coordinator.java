@@ -1,5 +1,9 @@
 package dev.insitu.coordinator;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.insitu.protocol.Request;
+import dev.insitu.coordinator.ingress.StalledRules;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.ingress.CatalogBootstrap;
@@ -95,6 +99,7 @@ public final class Coordinator {
   private SiteRouter router;
   private OverloadDetector overload;
   private RulePauser pauser;
+  private StalledRules stalledRules;
   private RecoveryScheduler recovery;
   private Checkpointer checkpointer;
   private QueryServer queryServer;
@@ -152,6 +157,7 @@ public final class Coordinator {
     supervisor = new RuleSupervisor(alertLog, proposer, dispatcher);
     overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
+    stalledRules = new StalledRules(topology, streams);
     recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
     receiver =
@@ -284,6 +290,8 @@ public final class Coordinator {
       if (liveness.isFit()) {
         router.route(from, message, nowMs);
       }
+    } else if (message instanceof Message.Requests ofTeammate) {
+      ofTeammate.requests().forEach(stalledRules::onRequest);
     } else if (message instanceof Message.KeyAnswer answer) {
       queryClient.receive(answer);
     } else if (message instanceof Message.PendingAnswer answer) {
@@ -443,12 +451,26 @@ public final class Coordinator {
     memory.update(dispatcher.stats());
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
+    pauseRules(load, nowMs);
+    stalledRules.endRound(dispatcher, nowMs);
+  }
+
+  /** All owners are told, so that none takes a site that is paused for stalled. */
+  private void pauseRules(OverloadDetector.Overload load, long nowMs) {
+    Set<Request> pauses = new LinkedHashSet<>();
     pauser.endRound(
         load,
         recovery.loading() != Shards.NONE,
         dispatcher,
-        (site, pause) -> router.request(site, pause, true),
+        (site, pause) -> {
+          router.request(site, pause, true);
+          pauses.add(pause);
+        },
         nowMs);
+    if (!pauses.isEmpty()) {
+      Message notice = new Message.Requests(true, List.copyOf(pauses));
+      view.assignment().members().forEach(member -> send(member, notice));
+    }
   }
 
   private void take(ShardOutput output, long nowMs) {

@@ -149,6 +149,10 @@ public final class Allowances {
     return leftOut.getOrDefault(rule.id(), Set.of());
   }
 
+  public boolean leavesOutSameSites(Allowances other) {
+    return leftOut.equals(other.leftOut);
+  }
+
   public Allowances withLeftOut(Lane lane, LaneRule rule, SiteId site, boolean out) {
     Set<SiteId> sites = new HashSet<>(leftOut(rule));
     if (!(out ? sites.add(site) : sites.remove(site))) {

@@ -332,6 +332,15 @@ public final class ShardDispatcher {
     }
   }
 
+  /** It lasts until the site has caught up with the rule. */
+  void leaveOut(int lane, LaneRule rule, SiteId site) {
+    LaneEntry entry = Objects.requireNonNull(lanes.get(lane));
+    if (!entry.allowances.leftOut(rule).contains(site)) {
+      entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, true);
+      onChanged();
+    }
+  }
+
   /** No verdict waits for a rule that is preparing, so that does not count. */
   private boolean hasOpenedAllLanes(SiteId site) {
     return lanes.values().stream()
@@ -370,6 +379,8 @@ public final class ShardDispatcher {
       }
     }
     withStatements |= begun;
+    sites.of(site).worked |=
+        begun != Shards.NONE && (kind == ShardBatch.Kind.NEWS || kind == ShardBatch.Kind.ANSWERS);
     behind |= kind == ShardBatch.Kind.RECENT;
   }
 
@@ -433,6 +444,7 @@ public final class ShardDispatcher {
       entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, false);
     }
     if (!allowance.watermark().equals(watermark)) {
+      sites.of(site).worked = true;
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.watermark());
       if (watermark.lags() && !allowance.watermark().lags()) {
         onMoved();

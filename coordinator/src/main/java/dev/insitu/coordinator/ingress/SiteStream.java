@@ -39,6 +39,9 @@ final class SiteStream {
   /** When its gateway last passed on a message, whatever that was worth. */
   long sharedMs = Time.MIN_TIME;
 
+  /** Whether it has spoken of a key or moved a rule's watermark in this round. */
+  boolean worked;
+
   int reconnections;
   long reconnectedMs = Time.MIN_TIME;
   long busyMs = Time.MIN_TIME;

@@ -88,7 +88,9 @@ final class LaneEvaluator {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
       state.openKeys().forEach(key -> key.cancelBackground(rule -> !isUnchanged(rule)));
     }
-    if (before.lane() != later.lane() || !before.unheard().equals(later.unheard())) {
+    if (before.lane() != later.lane()
+        || !before.unheard().equals(later.unheard())
+        || !later.allowances().leavesOutSameSites(before.allowances())) {
       state.openKeys().forEach(state::wake);
     }
     if (endsSuspension(before, later)) {

@@ -36,16 +36,24 @@ final class Lags {
   }
 
   /**
-   * Whether the site may still have been sending the backlog of an outage for this version: it was
-   * away while the version or a new filter of it was brought in, and has been throttled since.
+   * Whether a throttled site may be left out for this version. Either it was away while the version
+   * or a new filter of it was brought in, or it stalls a rule that was put over an hour ago.
    */
   static boolean explainUnheard(History history, Term term, String site, long atMs) {
     return of(history, term).stream()
         .filter(lag -> lag.site().equals(site) && lag.showsBetween(atMs, atMs))
         .anyMatch(
             lag ->
+                isOld(history, term, atMs) ||
                 Stream.concat(Stream.of(term.fromMs()), filterChangesMs(history, term))
                     .anyMatch(startMs -> wasMissed(history, lag, startMs, atMs)));
+  }
+
+  private static boolean isOld(History history, Term term, long atMs) {
+    return history.terms.stream()
+        .filter(other -> other.rule().name().equals(term.rule().name()))
+        .filter(other -> other.fromMs() > Time.MIN_TIME)
+        .anyMatch(other -> other.fromMs() - PREPARATION_MS + Time.LATEST_MS <= atMs);
   }
 
   private static boolean wasMissed(History history, Fault lag, long startMs, long atMs) {

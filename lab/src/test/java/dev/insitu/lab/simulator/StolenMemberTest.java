@@ -139,7 +139,6 @@ class StolenMemberTest {
   }
 
   @Test
-  @ExpectedToFail("One member's word is enough to hold a rule's watermark back at all sites")
   void aFalseClaimThatARuleLagsHoldsUpNoOtherSite() {
     stage.pass(2_000);
     Statement lag = new Statement.Allowance(lane(), 0, Steps.NONE, new RuleWatermark(beat(), 1, 0));

@@ -1,0 +1,63 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An old rule gets a new filter, and s0 does not go through its cache for that. */
+class StalledRuleTest {
+  private Stage stage = new Stage(Stage.RULES, 2);
+
+  @Test
+  void aSiteWithNoMemoryLeftHoldsUpOnlyTheMatchesThatNeedIt() {
+    setMemoryFull(true);
+    changeFilter();
+    stage.call("s1", 2, 0.9);
+    stage.pass(2_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::unheard).containsExactly(List.of("s0"));
+
+    setMemoryFull(false);
+    stage.pass(10_000);
+    stage.save("s1", List.of("+2", "+2"), 0.9, nowMs());
+    stage.pass(2_000);
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+  }
+
+  /** Only the owner of one crowded key is short of memory, and the other owner pauses nothing. */
+  @Test
+  void aSiteThatATeammatePausesIsNotNamed() {
+    stage = new Stage(Stage.RULES, 2, world -> world.budgetBytes = 60_000);
+    stage.save("s2", IntStream.range(0, 1_000).mapToObj(i -> "crowd").toList(), 0.9, nowMs());
+    setMemoryFull(true);
+    changeFilter();
+    List<String> phones = IntStream.range(0, 8).mapToObj(i -> "+" + i).toList();
+    stage.save("s1", phones, 0.9, nowMs());
+    stage.save("s2", phones, 0.9, nowMs());
+    stage.pass(5_000);
+
+    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules()).contains("busy");
+    assertThat(stage.alerts()).allMatch(alert -> alert.unheard().isEmpty());
+  }
+
+  private void changeFilter() {
+    stage.save("s0", IntStream.range(0, 50).mapToObj(i -> "phone" + i).toList(), 0.1, nowMs());
+    stage.pass(3_000);
+    Command change = new Command.Refilter(0, 0, 0, nowMs() + 1_000);
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(change)));
+    stage.pass(10_000);
+  }
+
+  private void setMemoryFull(boolean full) {
+    stage.world.sites.get("s0").forEach(member -> member.site().admission().setMemoryFull(full));
+  }
+
+  private long nowMs() {
+    return stage.active().nowMs();
+  }
+}
