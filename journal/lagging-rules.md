@@ -69,5 +69,5 @@ Next we would let a site withdraw all pushes of a rule that has ended with one s
 
 ## What is left
 
-- A key that other rules have pushed, and that is also a hit of a lagging rule, stays open and unpacked until that rule's watermark passes it.
+- A key that other rules have pushed, and that is also a hit of a lagging rule, stays open and unpacked until that rule's watermark passes it, [unless memory is short](keys-that-wait-for-a-lagging-rule.md).
 - The gap for matches that expired names the site, and not the rule that lagged.

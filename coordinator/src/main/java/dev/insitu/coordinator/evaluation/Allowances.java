@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import java.util.HashSet;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Lane;
@@ -11,6 +10,7 @@ import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,8 @@ public final class Allowances {
         Map.of());
   }
 
-  private Allowances(Roster roster, OfRule none, Map<Integer, OfRule> byRule, Map<Integer, Set<SiteId>> leftOut) {
+  private Allowances(
+      Roster roster, OfRule none, Map<Integer, OfRule> byRule, Map<Integer, Set<SiteId>> leftOut) {
     this.roster = roster;
     this.none = none;
     this.byRule = byRule;

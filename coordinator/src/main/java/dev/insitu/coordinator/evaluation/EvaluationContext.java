@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.alertlog.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What verdicts in one lane can rest on at one moment. It is immutable, and reaches a shard

@@ -14,7 +14,8 @@ import java.util.Set;
 /**
  * Leaves a site out for a rule if it says that the rule lags, and does nothing about it. An honest
  * site that is not paused works off the backlog of an old rule at a good pace, unless its memory is
- * full. A rule that falls behind in its first hour has no such pace, and may lag for as long as it takes.
+ * full. A rule that falls behind in its first hour has no such pace, and may lag for as long as it
+ * takes.
  */
 public final class StalledRules {
   /** It is well over what a pause or a change of the site's leader lasts. */

@@ -26,6 +26,9 @@ final class KeySpiller {
   /** It is a little less than the share above which large keys stop growing. */
   private static final double SHARE_FOR_OLD = 0.7;
 
+  /** A rule that lags gives way before it is paused, and before any source is refused. */
+  private static final double SHARE_FOR_BACKLOGS = 0.85;
+
   /** Sources stay refused at this share. */
   private static final double SHARE_FOR_ANY = 1.25;
 
@@ -59,6 +62,7 @@ final class KeySpiller {
   void tick() {
     if (excessOver(SHARE_FOR_OLD) > 0) {
       spillOld();
+      parkBacklogs();
       spillAny();
       park(OpenKey::isOnlyPending, excessOver(SHARE_FOR_ANY));
       park(key -> true, excessOver(SHARE_FOR_WAITING));
@@ -88,6 +92,22 @@ final class KeySpiller {
           lane.spill(
               new KeyStateStore.Spill(Long.MAX_VALUE, PackedKeys.PARTS, bytes),
               environment.memory());
+    }
+  }
+
+  /** The keys that other rules bring would else stay open for as long as one rule lags. */
+  private void parkBacklogs() {
+    long bytes = excessOver(SHARE_FOR_BACKLOGS);
+    for (LaneState lane : lanes.values()) {
+      for (OpenKey key : bytes > 0 ? List.copyOf(lane.openKeys()) : List.<OpenKey>of()) {
+        if (bytes > 0
+            && lane.mayPark(key, environment.memory())
+            && key.onlyWaitsForBacklogs(lane.context())) {
+          bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
+          resumedPerTick = key.urgent ? resumedPerTick : 0;
+          lane.park(key);
+        }
+      }
     }
   }
 
@@ -129,7 +149,7 @@ final class KeySpiller {
     if (lanes.values().stream().anyMatch(LaneState::hasParkedKeys)) {
       long room = keysIn(-excessOver(SHARE_FOR_RESUMED));
       resumedPerTick = Math.max(1, Math.min(Math.min(room, MOST_RESUMED), 4 * resumedPerTick));
-      if (resuming.advance(lanes, resumedPerTick, LaneState::resume)) {
+      if (resuming.advance(lanes, resumedPerTick, LaneState::resumeIfDue)) {
         resuming = new KeyScan(KeyStateStore.Selection.PARKED);
       }
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -526,14 +527,18 @@ final class LaneEvaluator {
    * Windows that wait for an unheard site do not count, or two lanes could wait for each other.
    */
   private boolean holdsUp(String key, LaneRule later) {
+    if (state.hasParkedKeys() && replacedBy(later).findAny().isPresent()) {
+      state.resume(key);
+    }
     OpenKey open = state.openKey(key);
     return open != null
         && open.inProgressFromMs() < later.fromMs()
-        && state.lane().members().stream()
-            .anyMatch(
-                rule ->
-                    rule.untilMs() == later.fromMs()
-                        && rule.rule().name().equals(later.rule().name())
-                        && open.mayBeUndecided(rule));
+        && replacedBy(later).anyMatch(open::mayBeUndecided);
+  }
+
+  private Stream<LaneRule> replacedBy(LaneRule later) {
+    return state.lane().members().stream()
+        .filter(rule -> rule.untilMs() == later.fromMs())
+        .filter(rule -> rule.rule().name().equals(later.rule().name()));
   }
 }

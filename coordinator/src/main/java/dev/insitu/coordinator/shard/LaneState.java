@@ -13,6 +13,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class LaneState {
 
   /** How many keys are {@linkplain #park parked}, by their {@link OpenKey#sinceBeat}. */
   private final NavigableMap<Long, Integer> parked = new TreeMap<>();
+
+  /** By the id of the rule, the least {@link OpenRules#behindSinceMs} of the parked keys. */
+  private final Map<Integer, Long> parkedBehindMs = new HashMap<>();
 
   private final DueKeys due = new DueKeys();
   private final LeftoverEvictor leftovers;
@@ -111,25 +115,23 @@ final class LaneState {
     return store.spill(wanted, state -> open.containsKey(state.key) || memory.isLarge(state));
   }
 
-  /**
-   * Whether an open key only waits for the sites, and nothing but its ends need be kept meanwhile.
-   * The alerts of a later version of a rule may be waiting for the key, so then it stays open.
-   */
+  /** Whether an open key only waits for the sites, and only its ends need be kept meanwhile. */
   boolean mayPark(OpenKey key, MemoryBudget memory) {
-    long fromMs = key.inProgressFromMs();
     return key.onlyWaitsForSites()
         && !due.contains(key)
         && !key.state.parties().isEmpty()
-        && !memory.isLarge(key.state)
-        && lane().members().stream()
-            .noneMatch(rule -> fromMs < rule.untilMs() && rule.untilMs() < Time.MAX_TIME);
+        && !memory.isLarge(key.state);
   }
 
   /** Closes a key that {@link #mayPark}. Whatever opens it next has its ends evaluated again. */
   void park(OpenKey key) {
+    int rule = key.soleAwaitedRule();
+    long awaitedBeat = key.awaitedBeats.getOrDefault(rule, 0L);
     Span ends = Objects.requireNonNull(key.takeUndecided());
-    key.state.parked = new KeyState.Parked(ends, key.sinceBeat, owedFromMs(key.state, ends));
+    key.state.parked =
+        new KeyState.Parked(ends, key.sinceBeat, owedFromMs(key.state, ends), rule, awaitedBeat);
     parked.merge(key.sinceBeat, 1, Integer::sum);
+    key.rules.ids().forEach(id -> parkedBehindMs.merge(id, key.rules.behindSinceMs(id), Math::min));
     close(key);
   }
 
@@ -140,8 +142,31 @@ final class LaneState {
     }
   }
 
+  /** The same, unless it would only go on waiting for a rule's watermark. */
+  void resumeIfDue(String key) {
+    KeyState.Parked was = store.peek(key).parked;
+    LaneRule rule = was == null ? null : lane().member(was.rule());
+    if (was != null
+        && (rule == null
+            || context.forRule(rule).asOfBeat() >= was.awaitedBeat()
+            || context.keepsUp(rule)
+            || context.withoutLeftOut(rule) != null
+            || was.owedFromMs() < context.horizonMs())) {
+      open(key);
+    }
+  }
+
+  int parkedKeys() {
+    return parked.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
   boolean hasParkedKeys() {
     return !parked.isEmpty();
+  }
+
+  /** No parked key has been part of the rule's backlog for longer. */
+  long parkedBehindSinceMs(LaneRule rule) {
+    return parkedBehindMs.getOrDefault(rule.id(), Time.MAX_TIME);
   }
 
   /** A replay from this beat would reopen all parked keys. */
@@ -386,6 +411,9 @@ final class LaneState {
   private void unpark(OpenKey key, KeyState.Parked was) {
     key.state.parked = null;
     parked.merge(was.sinceBeat(), -1, (count, less) -> count == 1 ? null : count + less);
+    if (parked.isEmpty()) {
+      parkedBehindMs.clear();
+    }
     key.sinceBeat = was.sinceBeat();
     if (was.owedFromMs() < context.horizonMs()) {
       // The evaluation finds that these have expired while they waited, and has their gap written.

@@ -261,8 +261,24 @@ final class OpenKey {
         && background.isEmpty()
         && proposed.isEmpty()
         && !backlog.hasDelays()
-        && !backlog.isPaused()
-        && !rules.isInBacklog();
+        && !backlog.isPaused();
+  }
+
+  /** The id of the rule whose watermark is all that it waits for, if there is one. */
+  int soleAwaitedRule() {
+    boolean sole =
+        awaitedBeats.size() == 1
+            && rules.ids().size() == 1
+            && pulls.isEmpty()
+            && fetch == null
+            && pending == null
+            && !needsBeat;
+    return sole ? awaitedBeats.keySet().iterator().next() : KeyState.Parked.ANY_RULE;
+  }
+
+  /** Whether no rule that keeps up has anything open for it. */
+  boolean onlyWaitsForBacklogs(EvaluationContext context) {
+    return pending == null && !needsBeat && rules.areAllPostponed(context);
   }
 
   boolean hasProposed(LaneRule rule) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import it.unimi.dsi.fastutil.ints.IntArraySet;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
@@ -9,6 +8,7 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
@@ -41,8 +41,12 @@ final class OpenRules {
     return behindSinceMs.get(rule);
   }
 
-  boolean isInBacklog() {
-    return behindSinceMs.values().longStream().anyMatch(sinceMs -> sinceMs != ON_TIME);
+  boolean areAllPostponed(EvaluationContext context) {
+    return !ids().isEmpty()
+        && ids()
+            .intStream()
+            .mapToObj(context.lane()::member)
+            .allMatch(rule -> rule != null && isPostponed(rule, context));
   }
 
   /** Whether the key is evaluated under this rule only by a worker that is otherwise idle. */

@@ -34,6 +34,7 @@ public record PostponedWork(long queuedKeys, long queuedMs, long lagMs) {
           .forEach(id -> lagMs.merge(id, nowMs - key.rules.behindSinceMs(id), Math::max));
     }
     for (LaneRule rule : lane.lane().members()) {
+      lagMs.merge(rule.id(), nowMs - lane.parkedBehindSinceMs(rule), Math::max);
       PostponedWork own =
           new PostponedWork(
               lane.due().postponedKeys(rule.id()),

@@ -242,7 +242,7 @@ final class ShardProcessor {
     Map<String, Wait> waits = new HashMap<>();
     for (LaneEvaluator lane : evaluators.values()) {
       keys += lane.state.size();
-      openKeys += lane.state.openKeys().size();
+      openKeys += lane.state.openKeys().size() + lane.state.parkedKeys();
       delayMs = Math.max(delayMs, lane.state.delayMs());
       PostponedWork.collect(lane.state, postponed);
       lane.collectWaits(waits);

@@ -34,7 +34,8 @@ final class SiteRequests {
   }
 
   /** Begins, keeps or ends the rule's round of pulls for the key. */
-  void follow(OpenKey key, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
+  void follow(
+      OpenKey key, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
     if (plan != null && key.backlog.beginFetching(plan, context)) {

@@ -81,8 +81,12 @@ public final class KeyState {
    * @param ends the undecided ones
    * @param sinceBeat a replay from this beat would reopen them all
    * @param owedFromMs if this end expires first, a gap is owed
+   * @param rule the id of the one rule for whose watermark it waits, or {@link #ANY_RULE}
+   * @param awaitedBeat until that has reached this beat, opening the key decides nothing
    */
-  public record Parked(Span ends, long sinceBeat, long owedFromMs) {}
+  public record Parked(Span ends, long sinceBeat, long owedFromMs, int rule, long awaitedBeat) {
+    public static final int ANY_RULE = -1;
+  }
 
   public final String key;
 

@@ -182,11 +182,14 @@ final class KeyStateCodec {
     out.writeSignedLong(parked.ends().lastMs());
     out.writeLong(parked.sinceBeat());
     out.writeSignedLong(parked.owedFromMs());
+    out.writeSignedLong(parked.rule());
+    out.writeSignedLong(parked.awaitedBeat());
   }
 
   private static KeyState.Parked readParked(ByteReader in) {
     Span ends = new Span(in.readSignedLong(), in.readSignedLong());
-    return new KeyState.Parked(ends, in.readLong(), in.readSignedLong());
+    return new KeyState.Parked(
+        ends, in.readLong(), in.readSignedLong(), (int) in.readSignedLong(), in.readSignedLong());
   }
 
   private static ByteWriter begin(String key) {

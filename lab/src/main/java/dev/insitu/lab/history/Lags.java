@@ -1,10 +1,10 @@
 package dev.insitu.lab.history;
 
-import java.util.stream.Stream;
 import dev.insitu.lab.history.History.Term;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Promise 6: when a version of a rule may lag, and which gap records that can explain. */
 final class Lags {
@@ -44,9 +44,9 @@ final class Lags {
         .filter(lag -> lag.site().equals(site) && lag.showsBetween(atMs, atMs))
         .anyMatch(
             lag ->
-                isOld(history, term, atMs) ||
-                Stream.concat(Stream.of(term.fromMs()), filterChangesMs(history, term))
-                    .anyMatch(startMs -> wasMissed(history, lag, startMs, atMs)));
+                isOld(history, term, atMs)
+                    || Stream.concat(Stream.of(term.fromMs()), filterChangesMs(history, term))
+                        .anyMatch(startMs -> wasMissed(history, lag, startMs, atMs)));
   }
 
   private static boolean isOld(History history, Term term, long atMs) {

@@ -96,7 +96,7 @@ final class TruthCheck {
       if (rule.waitsForAllSites() && rule.covers(site)) {
         report(Kind.FALSE_ALERT, alert, "did not wait for " + site);
       } else if (evidence.faults.stream()
-          .noneMatch(it -> it.maySilence(site, decidedMs, seen.atMs()))
+              .noneMatch(it -> it.maySilence(site, decidedMs, seen.atMs()))
           && !evidence.mayLackReportsOf(site, decidedMs)) {
         report(
             Kind.UNHEARD,

@@ -23,8 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule that matches every call gives way, while an ordinary fraud must be alerted on time. */
 class LaggingRuleTest {
@@ -394,9 +394,6 @@ class LaggingRuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The keys that other rules bring stay open for the lagging rule, beyond the budget.",
-      withExceptions = AssertionError.class)
   void aCoordinatorStaysWithinItsMemoryWhileAnotherRuleGoesOnMatching() {
     stage.world.budgetBytes = 60_000;
     stage.restartCoordinators();
@@ -406,6 +403,42 @@ class LaggingRuleTest {
 
     assertThat(state("slip")).isEqualTo(State.LAGGING);
     assertThat(heldBytes()).isLessThan(90_000);
+  }
+
+  enum Change {
+    NONE,
+    TAKEOVER,
+    DELETION
+  }
+
+  /** The rule stands still at s0, and the keys that s1 brings wait for that. */
+  @ParameterizedTest
+  @EnumSource
+  void theKeysThatWereParkedForItAllGetTheirAlerts(Change change) {
+    stage.world.budgetBytes = 200_000;
+    stage.restartCoordinators();
+    stage.pass(5_000);
+    install(SLIP);
+    List<SiteMachine> slow = stage.world.sites.get("s0");
+    slow.forEach(member -> member.site().admission().setMemoryFull(true));
+    stage.save("s0", newPhones(100), 0, stage.active().nowMs());
+    for (int second = 0; second < 60; second++) {
+      stage.save("s1", newPhones(15), 0, stage.active().nowMs());
+      stage.pass(1_000);
+    }
+    if (change == Change.TAKEOVER) {
+      stage.active().kill();
+    } else if (change == Change.DELETION) {
+      Command delete = new Command.DeleteRule("slip", stage.active().nowMs());
+      stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(delete)));
+    }
+    stage.pass(30_000);
+    assertThat(heldBytes()).isLessThan(200_000);
+
+    slow.forEach(member -> member.site().admission().setMemoryFull(false));
+    stage.pass(60_000);
+    assertThat(slipped()).containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(stage.gaps()).isEmpty();
   }
 
   /** Each second, so many new phones make one harmless call, and a canary makes a match. */
