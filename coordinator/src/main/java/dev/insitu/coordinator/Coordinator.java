@@ -27,6 +27,7 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.query.QueryClient;
 import dev.insitu.coordinator.query.QueryServer;
 import dev.insitu.coordinator.shard.MemoryBudget;
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
@@ -109,6 +110,7 @@ public final class Coordinator {
   /** Whether the sites have changed, and the parts have yet to be made for them. */
   private boolean relisted;
 
+  private PieceLimits limits = PieceLimits.USUAL;
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
   private long round;
@@ -150,7 +152,7 @@ public final class Coordinator {
     dispatcher =
         new ShardDispatcher(
             topology,
-            new ShardEnvironment(sites, alertLog, proposer, workers, memory, outputs::add),
+            new ShardEnvironment(sites, alertLog, proposer, workers, memory, limits, outputs::add),
             streams);
     gaps = new GapTracker(topology, alertLog, proposer, streams);
     planner = new FilterPlanner(sites, alertLog, proposer);
@@ -179,6 +181,14 @@ public final class Coordinator {
         new SiteRouter(
             node, topology, sites, network, () -> view.assignment(), near, gateway, receiver);
     queryServer = new QueryServer(dispatcher, this::send);
+    recovery.setLimits(limits);
+    router.setLimits(limits);
+  }
+
+  /** For a simulation: makes it work in smaller pieces. Call it before anything else. */
+  public void putOnTrial(PieceLimits lower) {
+    limits = lower;
+    makeParts(topology);
   }
 
   /** Any thread may ask for this. It takes the messages that {@link LivenessTracker#handles}. */

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
@@ -77,6 +78,7 @@ public final class RecoveryScheduler {
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
   private long replayBeat;
 
+  private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
   private long nowMs;
 
@@ -91,6 +93,10 @@ public final class RecoveryScheduler {
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
+  }
+
+  public void setLimits(PieceLimits limits) {
+    this.limits = limits;
   }
 
   /** The shards for which some heard site has yet to finish its snapshot. */
@@ -167,7 +173,7 @@ public final class RecoveryScheduler {
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
 
     unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
-    urgentLookups.beginRounds(streams.all(), URGENT_SLOTS_PER_SHARD, nowMs);
+    urgentLookups.beginRounds(streams.all(), limits.items(URGENT_SLOTS_PER_SHARD), nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {
       askForBulk(unfinished, send);
@@ -177,10 +183,11 @@ public final class RecoveryScheduler {
   private void askForBulk(List<SiteStream> sites, BiConsumer<SiteId, Message> send) {
     window.poll(() -> dispatcher.delayMs(nowMs), nowMs);
     int shards = Long.bitCount(dispatcher.owned());
-    int partBytes = Math.min(window.bytes(), PART_BYTES * Math.max(8, shards) / Shards.COUNT);
+    int partBytes =
+        Math.min(limits.bytes(window.bytes()), PART_BYTES * Math.max(8, shards) / Shards.COUNT);
     int slotsPerShard = window.bytes() / BYTES_PER_SLOT / shards;
     slowLookups.beginRounds(
-        streams.all(), Math.min(SLOW_SLOTS_PER_SHARD, 1 + slotsPerShard), nowMs);
+        streams.all(), Math.min(limits.items(SLOW_SLOTS_PER_SHARD), 1 + slotsPerShard), nowMs);
     slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, partBytes, send));
     if (slowLookups.hasWaiting() && slotsPerShard < SLOW_SLOTS_PER_SHARD) {
       window.onFull();

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Message;
@@ -51,6 +52,8 @@ public final class SiteRouter {
   private final SiteGateway gateway;
   private final SiteGateway.Owner owner;
 
+  private PieceLimits limits = PieceLimits.USUAL;
+
   public SiteRouter(
       String node,
       Topology topology,
@@ -69,6 +72,10 @@ public final class SiteRouter {
     this.owner = owner;
     this.isNeighbour = isNeighbour;
     sites.all().forEach(site -> positions.put(site, positions.size()));
+  }
+
+  public void setLimits(PieceLimits limits) {
+    this.limits = limits;
   }
 
   /** Whether a message is from or for a site. */
@@ -123,7 +130,7 @@ public final class SiteRouter {
       Request request = each.next().request();
       part.add(request);
       bytes += REQUEST_BYTES + (request instanceof Request.OfKey ofKey ? ofKey.key().length() : 0);
-      if (bytes >= BYTES_PER_MESSAGE || !each.hasNext()) {
+      if (bytes >= limits.bytes(BYTES_PER_MESSAGE) || !each.hasNext()) {
         send(site, new Message.Requests(urgent.contains(site), List.copyOf(part)));
         part.clear();
         bytes = 0;

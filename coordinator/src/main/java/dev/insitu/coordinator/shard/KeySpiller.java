@@ -122,7 +122,7 @@ final class KeySpiller {
     MemoryBudget memory = environment.memory();
     Set<SiteId> heaviest = memory.use().heaviest(environment.sites());
     long spared =
-        Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * memory.bytes())) / lanes.size());
+        Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * budgetBytes())) / lanes.size());
     for (LaneState lane : lanes.values()) {
       List<OpenKey> keys =
           lane.openKeys().stream()
@@ -157,6 +157,10 @@ final class KeySpiller {
 
   private long excessOver(double share) {
     environment.memory().use().note(shard, lanes.values(), environment.sites());
-    return environment.memory().use().totalBytes() - (long) (share * environment.memory().bytes());
+    return environment.memory().use().totalBytes() - (long) (share * budgetBytes());
+  }
+
+  private long budgetBytes() {
+    return Math.min(environment.memory().bytes(), environment.limits().mostHeapBytes());
   }
 }

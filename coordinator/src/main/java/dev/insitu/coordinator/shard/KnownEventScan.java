@@ -44,11 +44,11 @@ final class KnownEventScan {
   }
 
   /** Returns whether it did anything. */
-  boolean advance() {
-    if (isDone() || coverage.lookupsUnderWay() >= MOST_LOOKUPS) {
+  boolean advance(PieceLimits limits) {
+    if (isDone() || coverage.lookupsUnderWay() >= limits.items(MOST_LOOKUPS)) {
       return false;
     }
-    left.next(EVENTS_PER_TURN).forEach(this::reopen);
+    left.next(limits.items(EVENTS_PER_TURN)).forEach(this::reopen);
     return true;
   }
 

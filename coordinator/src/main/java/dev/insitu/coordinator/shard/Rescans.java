@@ -63,13 +63,13 @@ final class Rescans {
     }
 
     /** Keys that are held up, as by a rule that is paused, must not stop the pass for good. */
-    boolean mayAdvance(long nowMs) {
+    boolean mayAdvance(int window, long nowMs) {
       opened.removeIf(key -> nowMs - advancedMs > Timeouts.ALERT_DEADLINE_MS || !isInProgress(key));
-      return opened.size() < WINDOW;
+      return opened.size() < window;
     }
 
     /** Returns whether the pass is over. */
-    boolean advance(long nowMs) {
+    boolean advance(int window, long nowMs) {
       advancedMs = nowMs;
       Map<Integer, List<LaneRule>> rules = new HashMap<>();
       lanes.forEach((id, lane) -> rules.put(id, rulesIn(lane)));
@@ -78,7 +78,7 @@ final class Rescans {
       Span ends = Span.from(request.fromMs());
       return scan.advance(
           scanned,
-          WINDOW,
+          window,
           (lane, key) -> {
             if (lane.isInDoubt(key, ends, rules.getOrDefault(lane.id(), List.of()))) {
               opened.add(lane.reopen(key, ends, request.sinceBeat()));
@@ -120,11 +120,12 @@ final class Rescans {
   }
 
   /** Takes one pass a step further, and returns whether any could go on. */
-  boolean advance(long nowMs) {
+  boolean advance(PieceLimits limits, long nowMs) {
+    int window = limits.items(WINDOW);
     for (Pass pass : passes.values()) {
-      if (pass.mayAdvance(nowMs)) {
+      if (pass.mayAdvance(window, nowMs)) {
         passes.remove(pass.request.scope());
-        if (pass.advance(nowMs)) {
+        if (pass.advance(window, nowMs)) {
           scopes = List.copyOf(passes.keySet());
         } else {
           passes.put(pass.request.scope(), pass);

@@ -160,7 +160,7 @@ final class Revisions {
   }
 
   private void readPage() {
-    int limit = tasks.size() < MANY_TASKS ? PAGE : SMALL_PAGE;
+    int limit = environment.limits().items(tasks.size() < MANY_TASKS ? PAGE : SMALL_PAGE);
     List<AlertPage.Item> page = environment.alertLog().unrevised().read(id, nextOffset, limit);
     for (AlertPage.Item item : page) {
       Command.Alert alert = (Command.Alert) item.record();

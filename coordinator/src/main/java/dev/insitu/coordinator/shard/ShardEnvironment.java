@@ -12,4 +12,15 @@ public record ShardEnvironment(
     AlertProposer proposer,
     Workers workers,
     MemoryBudget memory,
-    Consumer<ShardOutput> output) {}
+    PieceLimits limits,
+    Consumer<ShardOutput> output) {
+  public ShardEnvironment(
+      SiteIds sites,
+      AlertLogStateMachine alertLog,
+      AlertProposer proposer,
+      Workers workers,
+      MemoryBudget memory,
+      Consumer<ShardOutput> output) {
+    this(sites, alertLog, proposer, workers, memory, PieceLimits.USUAL, output);
+  }
+}

@@ -170,17 +170,17 @@ final class ShardProcessor {
         units += lane.state.dueKeys() > 0 ? lane.evaluateNext() : 0;
         due |= lane.state.dueKeys() > 0;
       }
-      if (due && units >= TURN_UNITS) {
+      if (due && units >= turnUnits()) {
         return true;
       }
     }
-    for (int step = 0; step < STEPS_PER_TURN && revisions.hasDue(); step++) {
+    for (int step = 0; step < items(STEPS_PER_TURN) && revisions.hasDue(); step++) {
       revisions.advanceNext();
     }
-    for (int step = 0; step < STEPS_PER_TURN && queries.hasDue(); step++) {
+    for (int step = 0; step < items(STEPS_PER_TURN) && queries.hasDue(); step++) {
       queries.advanceNext();
     }
-    return scan() | knownScan.advance() | revisions.hasDue() | queries.hasDue();
+    return scan() | knownScan.advance(environment.limits()) | revisions.hasDue() | queries.hasDue();
   }
 
   boolean hasPostponed() {
@@ -189,7 +189,7 @@ final class ShardProcessor {
 
   /** Takes a turn for the rules that lag or are preparing. */
   void workWhileIdle() {
-    for (long units = 0; units < TURN_UNITS && hasPostponed(); ) {
+    for (long units = 0; units < turnUnits() && hasPostponed(); ) {
       for (LaneEvaluator lane : evaluators.values()) {
         units += lane.evaluatePostponed();
       }
@@ -275,6 +275,14 @@ final class ShardProcessor {
         waits);
   }
 
+  private long turnUnits() {
+    return Math.min(TURN_UNITS, environment.limits().mostTurnUnits());
+  }
+
+  private int items(int usual) {
+    return environment.limits().items(usual);
+  }
+
   private void earnWork() {
     lanes.values().forEach(lane -> earnedUnits += UNITS_PER_OPEN_KEY * lane.openKeys().size());
   }
@@ -334,9 +342,9 @@ final class ShardProcessor {
 
   /** Goes on with the scans, and returns whether one could go further at once. */
   private boolean scan() {
-    boolean rescanned = !coverage.isLoading() && rescans.advance(nowMs);
-    for (int keys = 0; keys < SCANNED_PER_TURN && lostSiteScan != null; keys++) {
-      if (recovered.unloggedUnits() >= MOST_UNLOGGED) {
+    boolean rescanned = !coverage.isLoading() && rescans.advance(environment.limits(), nowMs);
+    for (int keys = 0; keys < items(SCANNED_PER_TURN) && lostSiteScan != null; keys++) {
+      if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
         return rescanned;
       } else if (lostSiteScan.advance(
           lanes, 1, (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {

@@ -100,7 +100,7 @@ final class ShardProgress {
     for (Undecided open : openedBefore(beat)) {
       Checkpoint.OpenKey key = open.key();
       bytes += BYTES_PER_KEY + key.key().length();
-      if (bytes <= LISTED_BYTES) {
+      if (bytes <= environment.limits().bytes(LISTED_BYTES)) {
         listed.add(key);
       } else if (open.awaited().isEmpty()) {
         beat = Math.min(beat, key.sinceBeat());

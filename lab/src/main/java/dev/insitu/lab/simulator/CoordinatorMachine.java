@@ -60,6 +60,7 @@ final class CoordinatorMachine extends Machine implements Workers {
   void boot() {
     proposer = newProposer();
     coordinator = newCoordinator();
+    coordinator.putOnTrial(world.pieceLimits);
     poll();
   }
 

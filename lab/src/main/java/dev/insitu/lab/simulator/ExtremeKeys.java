@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  */
 final class ExtremeKeys {
   private static final int SUBJECT_OF_COSTLY_KEY = 100_000;
-  private static final int LABEL = 2;
+  static final int LABEL = 2;
   private static final int SECONDS = 4;
   private static final int RISKY = 5;
   private static final int MANY_KEYS = 500;

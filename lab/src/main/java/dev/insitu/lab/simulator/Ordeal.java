@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.Command;
@@ -41,6 +42,18 @@ public final class Ordeal {
    */
   public static final long FIRST_CRAMPED_SEED = 100_000_000_000L;
 
+  /**
+   * From this seed on, the limits are the usual ones again, and each run has full sites, wide
+   * events or both. Half of the runs also break single links.
+   */
+  public static final long FIRST_FULL_SEED = 200_000_000_000L;
+
+  /**
+   * From this seed on, the coordinators work in very small pieces, and most have hardly any heap
+   * for keys. So do the sites in one run of four.
+   */
+  public static final long FIRST_CRAMPED_COORDINATOR_SEED = 300_000_000_000L;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -63,6 +76,8 @@ public final class Ordeal {
   private final ExtremeKeys extremeKeys;
   private final RuleEdits ruleEdits;
   private final KeyFloods keyFloods;
+  private final @Nullable WideEvents wideEvents;
+  private final @Nullable FullSites fullSites;
   private final World world;
   private final LaggingRules laggingRules;
   private final StreamChanges streamChanges;
@@ -79,7 +94,11 @@ public final class Ordeal {
    */
   public Ordeal(long seed, boolean apart, @Nullable Consumer<String> diary) {
     this.apart = apart;
-    this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1;
+    SplittableRandom forRange = new SplittableRandom(53 * seed + 37);
+    boolean isFullRange = seed >= FIRST_FULL_SEED && seed < FIRST_CRAMPED_COORDINATOR_SEED;
+    boolean isWide = isFullRange && forRange.nextInt(3) > 0;
+    boolean isFull = isFullRange && (!isWide || forRange.nextBoolean());
+    this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1 || isFullRange && forRange.nextBoolean();
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
@@ -99,10 +118,15 @@ public final class Ordeal {
         new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs, extended);
     this.ruleEdits = new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended);
     this.keyFloods = new KeyFloods(new SplittableRandom(43 * seed + 29), sites, spanMs, extended);
+    this.wideEvents = isWide ? new WideEvents(forRange.split(), sites, spanMs, extended) : null;
     this.world =
         new World(
             topology,
-            workload.script(keyFloods.rules() + extremeKeys.rules() + ruleEdits.rules()),
+            workload.script(
+                keyFloods.rules()
+                    + extremeKeys.rules()
+                    + ruleEdits.rules()
+                    + (wideEvents == null ? "" : wideEvents.rules())),
             plan,
             true,
             random.nextLong());
@@ -114,7 +138,11 @@ public final class Ordeal {
     this.history = new History(List.of());
     keyFloods.limit(world, history);
     world.breaches = history::breached;
-    if (seed >= FIRST_CRAMPED_SEED) {
+    this.fullSites = isFull ? new FullSites(forRange.split(), world, this.diary) : null;
+    if (seed >= FIRST_CRAMPED_COORDINATOR_SEED) {
+      world.pieceLimits = smallPieces(forRange);
+      world.workLimits = forRange.nextInt(4) == 0 ? smallLimits(forRange) : WorkLimits.USUAL;
+    } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange) {
       world.workLimits = smallLimits(new SplittableRandom(47 * seed + 31));
     }
     this.laggingRules =
@@ -136,6 +164,7 @@ public final class Ordeal {
   /** The same seed without its tiny limits. */
   Ordeal withUsualLimits() {
     world.workLimits = WorkLimits.USUAL;
+    world.pieceLimits = PieceLimits.USUAL;
     return this;
   }
 
@@ -167,6 +196,12 @@ public final class Ordeal {
     keyFloods.start(world.timeline, this::nowMs, this::send);
     ruleEdits.start(world, spanMs, this::nowMs, this::send, diary);
     laggingRules.start(spanMs);
+    if (wideEvents != null) {
+      wideEvents.start(world.timeline, this::nowMs, this::send);
+    }
+    if (fullSites != null) {
+      fullSites.start(spanMs);
+    }
     world.timeline.every(Math.max(700, spanMs / 200), this::askStatus);
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
@@ -186,6 +221,14 @@ public final class Ordeal {
         16 << random.nextInt(6),
         2_000L << random.nextInt(7),
         2L << random.nextInt(6));
+  }
+
+  private static PieceLimits smallPieces(SplittableRandom random) {
+    return new PieceLimits(
+        1 << random.nextInt(4),
+        8 << random.nextInt(7),
+        1L << random.nextInt(16),
+        random.nextInt(4) == 0 ? Long.MAX_VALUE : 256L << random.nextInt(9));
   }
 
   /** Cluster time, as it was set when the cluster was founded. */

@@ -17,6 +17,7 @@ final class SiteMachine extends Machine {
 
   private Site site;
   private boolean retrying;
+  private boolean hasRoomForRules = true;
   private OptionalDouble mostRulePace = OptionalDouble.empty();
 
   SiteMachine(String name, String location, World world, ModelLog log) {
@@ -32,6 +33,12 @@ final class SiteMachine extends Machine {
   void setMostRulePace(double statementsPerSecond) {
     mostRulePace = OptionalDouble.of(statementsPerSecond);
     site.admission().setMostRulePace(statementsPerSecond);
+  }
+
+  /** It holds through restarts. */
+  void setRoomForRules(boolean room) {
+    hasRoomForRules = room;
+    site.admission().setRoomForRules(room);
   }
 
   boolean isReady() {
@@ -62,6 +69,7 @@ final class SiteMachine extends Machine {
   void boot() {
     site = newSite();
     mostRulePace.ifPresent(this::setMostRulePace);
+    setRoomForRules(hasRoomForRules);
     if (world.breaches != null) {
       site.putOnTrial(world.workLimits, world.breaches);
     }

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
@@ -57,6 +58,8 @@ final class World {
   FloodLimits floodLimits = FloodLimits.USUAL;
 
   WorkLimits workLimits = WorkLimits.USUAL;
+
+  PieceLimits pieceLimits = PieceLimits.USUAL;
 
   /** If it is set before the start, the sites audit their invariant and tell it of each breach. */
   @Nullable Consumer<String> breaches;

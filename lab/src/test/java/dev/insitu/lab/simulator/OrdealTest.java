@@ -64,6 +64,13 @@ class OrdealTest {
     }
   }
 
+  /** A key that is parked for lack of heap waits for its turn, so these may be late too. */
+  @ParameterizedTest
+  @ValueSource(longs = {6, 7, 10, 12})
+  void everyAnswerIsRightWhileCoordinatorsWorkInTinyPieces(long offset) {
+    everyAnswerIsRightWhileSitesWorkInTinyPieces(Ordeal.FIRST_CRAMPED_COORDINATOR_SEED + offset);
+  }
+
   /** Seeds that once gave a wrong answer. */
   @ParameterizedTest
   @ValueSource(longs = {400_674, 600_049, 7_100_344, 12_000_345, 21_000_008, 21_000_195})
