@@ -157,7 +157,9 @@
         <lint.nullness>-XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</lint.nullness>
       </properties>
     </profile>
-    <!-- Flink is large, and only a comparison needs it. -->
+    <!-- Builds the comparison with Flink. It is off because Flink is large, and only a comparison
+         needs it, so benchmarks/run turns it on. The time that this saves was not measured. See
+         journal/comparison.md. -->
     <profile>
       <id>benchmarks</id>
       <modules>

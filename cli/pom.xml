@@ -125,7 +125,9 @@
         </dependency>
       </dependencies>
     </profile>
-    <!-- mvn -Prelease -DskipTests package makes target/insitu-VERSION.tar.gz. -->
+    <!-- mvn -Prelease -DskipTests package makes target/insitu-VERSION.tar.gz, which runs without
+         Maven. It is off because no test needs the archive, so turn it on to install on other
+         machines. The gain was not measured, and the journal has no entry on it. -->
     <profile>
       <id>release</id>
       <build>

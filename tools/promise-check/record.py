@@ -77,6 +77,10 @@ def main():
     parser.add_argument("--rate", type=int, default=1_500, help="innocent events a second a site")
     parser.add_argument("--stories", type=float, default=6, help="planted stories a second")
     parser.add_argument("--change-every", type=float, help="seconds between changes of rules; none if left out")
+    # Also checks the promises on rules that lag and keys that flood. It is off because it needs a
+    # load of its own (see README.md). Turn it on for a second run after a change to rules or
+    # admission. The gain was not measured. See journal/lagging-rules.md and
+    # journal/flooding-keys.md for what it exercises.
     parser.add_argument("--strain", action="store_true", help="play the scenario of strain.py")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()

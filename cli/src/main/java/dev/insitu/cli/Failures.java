@@ -42,6 +42,8 @@ public final class Failures {
     Throwable failure = unwrap(thrown);
     PrintWriter err = command.getErr();
     err.println("insitu: " + describe(failure));
+    // A stack trace shows where an error came from. It is off because it buries the message, so
+    // turn it on to report a bug. The gain was not measured, and the journal has no entry on it.
     if (System.getenv("INSITU_DEBUG") != null) {
       thrown.printStackTrace(err);
     }

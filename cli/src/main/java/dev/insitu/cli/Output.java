@@ -28,6 +28,8 @@ public final class Output {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
+  // Gives scripts output that they can parse. It is off because text is easier for a person to
+  // read, so turn it on in scripts. The gain was not measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints JSON, one value a line, in place of text.")
   private boolean json;
 

@@ -4,8 +4,21 @@ package dev.insitu.protocol;
 public enum Plan {
   /** Allowances, claims and pulls, mixed according to their measured cost. */
   ADAPTIVE,
-  /** An equal share of the threshold for each site, and a pull from all on a violation. */
+  /**
+   * An equal share of the threshold for each site, and a pull from all on a violation.
+   *
+   * <p>At four sites its median alert took 354 ms against 652 ms, for the same bytes. It is not the
+   * default because each share shrinks and each pull widens as sites are added. Choose it for a
+   * handful of sites, or as a baseline. See journal/baseline.md.
+   */
   EVEN,
-  /** Every relevant event is sent. */
+  /**
+   * Every relevant event is sent.
+   *
+   * <p>It needs no pulls, but no gain from that was measured: at four sites its slowest alert took
+   * 823 ms against 796 ms. It is not the default because it sent 3,956 bytes on the sites' links
+   * for 1,000 events, against 78. Choose it to measure what filtering saves. See
+   * journal/comparison.md.
+   */
   CENTRAL
 }

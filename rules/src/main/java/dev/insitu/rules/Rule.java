@@ -15,6 +15,11 @@ import java.util.stream.Stream;
  * @param sites the sites that it covers; empty for all
  * @param threshold 1 if the rule gives none
  * @param quietMs the least distance between two alerts of a key; 1 without a QUIET clause
+ * @param waitsForAllSites whether it has WAIT FOR ALL SITES, so that no alert leaves out a site
+ *     that is cut off. That is off by default because one such site then holds back all of the
+ *     rule's alerts. Turn it on where a later revision would come too late to be of use. The gain
+ *     was not measured. See journal/review-of-the-cores.md and journal/held-windows-are-pulled.md
+ *     for how held matches are listed.
  * @param text the CREATE RULE statement, which parses to an equal rule
  */
 public record Rule(

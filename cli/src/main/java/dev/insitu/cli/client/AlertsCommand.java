@@ -21,6 +21,9 @@ public final class AlertsCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
+  // Shows each alert as it comes. It is off because the command then never ends, so turn it on to
+  // watch a cluster. The gain was not measured. See
+  // journal/cut-off-coordinator-serves-empty-pages.md for how it fails over.
   @Option(
       names = {"-f", "--follow"},
       description = "Waits for more, through any failover, until Ctrl-C.")

@@ -32,6 +32,9 @@ public final class ForceVoteCommand implements Callable<Integer> {
       description = "The member that says it is waiting. With --url, give that member's address.")
   private String node = "";
 
+  // Lets a group that waits for a lost member or disk go on. It is off because acknowledged data
+  // may be gone with that disk. Turn it on only when the disk can't be brought back. The gain is
+  // the end of an outage, which was not measured. See journal/accepting-a-loss.md.
   @Option(names = "--accept-data-loss", description = "Without this, nothing is done.")
   private boolean accepted;
 

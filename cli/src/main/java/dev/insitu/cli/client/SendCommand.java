@@ -57,6 +57,9 @@ public final class SendCommand implements Callable<Integer> {
       description = "Sends only the rows of a CSV that have this in their site column.")
   @Nullable String onlySite;
 
+  // Lets an old recording be sent, although sites refuse events that are over an hour old. It is
+  // off because it changes the events' times. Turn it on to try a rule, and never for live data.
+  // The gain was not measured, and the journal has no entry on it.
   @Option(names = "--end-now", description = "Moves a CSV's times so that the latest is now.")
   boolean endNow;
 

@@ -80,6 +80,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--put-every", paramLabel = "MS", description = "The time between two puts.")
   long putEveryMs = 500;
 
+  // Gives figures that a script can compare. It is off because a table is easier to read, so turn
+  // it on to collect several runs. The gain was not measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints the figures as JSON.")
   boolean json;
 

@@ -34,11 +34,17 @@ public final class OrdealCommand implements Callable<Integer> {
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")
   int seeds = 1;
 
+  // Tells what one fault breaks from what takes a coincidence. At 96a4872, 3 of 2,500 seeds broke a
+  // promise with it, and 236 of 10,000 without. It is off because it is the weaker test, with about
+  // 30% fewer faults. Turn it on to sort late alerts by cause. See journal/the-ordeal.md.
   @Option(
       names = "--apart",
       description = "No fault begins within 4 s of another beginning or ending.")
   boolean apart;
 
+  // Shows how a seed came to fail. It is off because the diary is long and takes time to format, so
+  // turn it on for one failing seed. The gain was not measured. See journal/wrongly-unheard.md for
+  // its use, and journal/simulator-speed.md.
   @Option(names = "--diary", description = "Prints every fault, message and record.")
   boolean diary;
 

@@ -88,6 +88,9 @@ public final class RecoveryCommand implements Callable<Integer> {
       description = "Of the coordinators. Default: they are as busy as with 3.75 million phones.")
   @Nullable Double slowdown;
 
+  // Sees work that grows with a backlog, which the profile can't. In one run it gave a load of 68%
+  // where the profile gave 67%. It is off because runs of one seed then differ. Turn it on, on idle
+  // cores, to check the profile. See journal/simulated-takeovers.md.
   @Option(
       names = "--measured",
       description = "Charges coordinators this machine's processor time, and not by the profile.")
@@ -170,11 +173,17 @@ public final class RecoveryCommand implements Callable<Integer> {
           "Adds, replaces or deletes a variant of an example rule so often. With 0, never.")
   long editEvery;
 
+  // Tells a fault's extra bytes from a storm's own changes. It is off because it plays the run
+  // twice. Turn it on to count the bytes of a fault in a storm. The gain was not measured. See
+  // journal/simulated-takeovers.md for these runs, and docs/lab.md.
   @Option(
       names = "--control",
       description = "Also plays the run without faults, and takes the usual bytes from that.")
   boolean control;
 
+  // Saves the memory of keeping every event. It is off because a wrong or missed alert then goes
+  // unnoticed. Turn it on only for a run that is too large to check. The gain was not measured. See
+  // journal/simulated-takeovers.md for these runs.
   @Option(names = "--unchecked", description = "Checks no alert, and so keeps no event for that.")
   boolean unchecked;
 

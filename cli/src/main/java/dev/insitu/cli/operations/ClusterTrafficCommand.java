@@ -18,9 +18,14 @@ import picocli.CommandLine.Option;
 final class ClusterTrafficCommand implements Callable<Integer> {
   @Mixin private ClusterCommand.Folder folder;
 
+  // Lets the next count leave out all earlier bytes. It is off because looking should change
+  // nothing. Turn it on at the end of a warm-up. The gain was not measured, and the journal has no
+  // entry on it.
   @Option(names = "--reset", description = "Count from nothing afterwards.")
   private boolean reset;
 
+  // Gives counts that a script can parse. It is off because a table is easier to read, so turn it
+  // on in scripts. The gain was not measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Print JSON in place of a table.")
   private boolean json;
 

@@ -34,11 +34,19 @@ public final class DeployCommand implements Callable<Integer> {
   @Option(names = "--beat", paramLabel = "MS", description = "How often each site reports.")
   private int beatMs = Topology.DEFAULT_BEAT_MS;
 
+  // Spares clients the authority's certificate and the token files. It is off because tokens and
+  // events then cross the network in the clear. Turn it on only for a trial with made-up data on a
+  // closed network. The gain was not measured, and the journal has no entry on it; see
+  // docs/security.md.
   @Option(
       names = "--insecure",
       description = "For trials: serve plain HTTP, and put the main token in deployment.json.")
   private boolean insecure;
 
+  // Keeps traffic low once sites are added. With 10 simulated sites, one site without a share
+  // raised the records from 9.2 to 84.5 per 1,000 events. It is off because spare shares make
+  // everyone's smaller: ten of them raised the records to 14.3. Turn it on if the cluster may grow.
+  // See journal/changing-sites.md.
   @Option(
       names = "--spare-shares",
       paramLabel = "N",

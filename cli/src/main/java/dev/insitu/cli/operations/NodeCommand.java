@@ -24,6 +24,9 @@ public final class NodeCommand implements Callable<Integer> {
       description = "The node's own file, as 'deploy' writes it.")
   private Path file;
 
+  // Lets a test give each node on one machine a wall clock of its own. It is off because it makes
+  // the clock wrong, so turn it on only in tests. The gain was not measured. See
+  // journal/cluster-time.md for what wrong clocks do.
   @Option(
       names = "--clock-error",
       paramLabel = "MS",

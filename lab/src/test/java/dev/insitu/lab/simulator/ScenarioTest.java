@@ -67,6 +67,9 @@ class ScenarioTest {
         .play(calls.iterator());
 
     String actual = given + DIVIDER + String.join("\n", transcript) + "\n";
+    // Rewriting spares editing the expected messages by hand. It is off because the test then can't
+    // fail. Turn it on after a deliberate change of the protocol, and review the diff. The gain was
+    // not measured, and the journal has no entry on it.
     if (Boolean.getBoolean("scenarios.rewrite")) {
       Files.writeString(file, actual);
     }

@@ -17,7 +17,10 @@ import java.util.Optional;
  * @param data holds all that the node writes, and may be missing
  * @param rules the streams and rules that a new cluster starts with
  * @param tokens what HTTP clients must present
- * @param https absent if the node serves plain HTTP
+ * @param https absent if the node serves plain HTTP. HTTPS keeps tokens and events secret. It is
+ *     off unless the file names a certificate, as those from {@code insitu deploy} do. Turn it on
+ *     wherever clients are on another machine. Its cost was not measured, and the journal has no
+ *     entry on it; see docs/security.md.
  * @param listen the addresses to bind
  * @param peers the addresses to dial, which for one peer may differ from node to node
  */
