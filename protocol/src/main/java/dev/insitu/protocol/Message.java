@@ -195,7 +195,12 @@ public sealed interface Message {
       /** Restate the keys in the listed slots. */
       LOOKUP,
       /** Restate every key. */
-      SNAPSHOT
+      SNAPSHOT,
+      /**
+       * Name those of the mentioned keys that weigh much at the site. Here a claim's level promises
+       * nothing, and is only a guess at that weight.
+       */
+      SUSPECTS
     }
 
     /** What its lists of slots take on a link. */

@@ -9,6 +9,7 @@ import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -34,6 +35,9 @@ final class KeyScanner {
   /** Callers can choose keys that crowd one bucket, so only this many are looked at at once. */
   private static final int MOST_SELECTED = 2_048;
 
+  /** An answer that names suspects ends after so much work, however few it has found. */
+  private static final long MOST_WEIGHING_UNITS = 10 * WorkBudget.UNITS_PER_MILLISECOND;
+
   private record Found(LaneCache cache, KeyHistory history) {}
 
   private static final Comparator<Found> ORDER =
@@ -44,6 +48,7 @@ final class KeyScanner {
   private final SiteState state;
   private final Scan scan;
   private final long sinceMs;
+  private final SuspectWeigher weigher;
 
   /** For a lookup, the wanted slots in rising order. */
   private final int[] wanted;
@@ -59,6 +64,7 @@ final class KeyScanner {
   KeyScanner(SiteState state, Scan scan) {
     this.state = state;
     this.scan = scan;
+    this.weigher = new SuspectWeigher(state.topology().sites().size());
     this.sinceMs =
         scan.sinceBeat() <= Scan.EVERYTHING
             ? Time.MIN_TIME
@@ -81,7 +87,7 @@ final class KeyScanner {
     // A request can only name a slot, so an answer must not end within one.
     int room = Math.min(pageBytes, passed == null ? bytesLeft : Math.max(1, bytesLeft));
     int bytes = 0;
-    for (skipUnwanted(); nextSlot < Slots.END && bytes < room; skipUnwanted()) {
+    for (skipUnwanted(); nextSlot < Slots.END && bytes < room && !isSpent(); skipUnwanted()) {
       bytes += addFromBucket(statements, room - bytes);
     }
     bytesLeft -= scan.isUrgent() ? 0 : bytes;
@@ -95,11 +101,19 @@ final class KeyScanner {
         scan.shards(),
         firstSlot,
         nextSlot,
-        nextSlot == Slots.END || bytesLeft <= 0 && passed == null,
+        nextSlot == Slots.END || bytesLeft <= 0 && passed == null || isSpent(),
         sumsUp ? lateMinutes() : 0,
         sumsUp ? allowancesChangedFromMs() : Time.MAX_TIME,
         firstPart,
         nextPart);
+  }
+
+  private boolean isSpent() {
+    return weigher.units() >= MOST_WEIGHING_UNITS && passed == null;
+  }
+
+  private boolean isOfMentions() {
+    return isOfNews() || scan.scope() == Scan.Scope.SUSPECTS;
   }
 
   private boolean isOfNews() {
@@ -126,7 +140,7 @@ final class KeyScanner {
     for (Found key : selected) {
       passed = passed != null && passed.history().slot == key.history().slot ? passed : null;
       nextSlot = key.history().slot;
-      if (bytes >= (passed == null ? room : room + MOST_EXCESS_BYTES)) {
+      if (bytes >= (passed == null ? room : room + MOST_EXCESS_BYTES) || isSpent()) {
         return bytes;
       }
       List<Statement> own = statementsOn(key.cache(), key.history());
@@ -147,13 +161,13 @@ final class KeyScanner {
     int end = indexOfWanted(endSlot);
     List<Found> found = new ArrayList<>();
     for (LaneCache cache : state.lanes()) {
-      List<KeyHistory> bucket = cache.bucketOf(nextSlot, isOfNews() ? sinceMs : Time.MIN_TIME);
+      List<KeyHistory> bucket = cache.bucketOf(nextSlot, isOfMentions() ? sinceMs : Time.MIN_TIME);
       int enough = found.size() + MOST_SELECTED;
       for (int i = countPassed(cache, bucket); i < bucket.size() && found.size() < enough; i++) {
         KeyHistory history = bucket.get(i);
         boolean selected =
             switch (scan.scope()) {
-              case MENTIONS, MISSED -> history.changedFromMs(sinceMs) < Time.MAX_TIME;
+              case MENTIONS, MISSED, SUSPECTS -> history.changedFromMs(sinceMs) < Time.MAX_TIME;
               case LOOKUP -> Arrays.binarySearch(wanted, first, end, history.slot) >= 0;
               case SNAPSHOT -> true;
             };
@@ -194,6 +208,13 @@ final class KeyScanner {
       return List.of(
           new Statement.Claim(
               lane.id(), history.key, Statement.ALL_RULES, changedFromMs, Level.NONE));
+    } else if (scan.scope() == Scan.Scope.SUSPECTS) {
+      int level = weigher.levelOf(cache, history, changedFromMs);
+      return level == Level.NONE
+          ? List.of()
+          : List.of(
+              new Statement.Claim(
+                  lane.id(), history.key, Statement.ALL_RULES, changedFromMs, level));
     }
     // The answer to a pull reopens windows that reach back two. The older one can be fetched if
     // need be, but an alert that waits for a lookup has no round trip to spare.

@@ -72,6 +72,20 @@ class ScanTest {
   }
 
   @Example
+  void onlyTheHeavyKeysAreNamedAsSuspects() {
+    SiteTest.Harness site = new SiteTest.Harness();
+    for (int key = 0; key < 100; key++) {
+      site.append(site.entry(null, SiteTest.call(site.nowMs, "heavy" + key, 0.9)));
+      site.append(site.entry(null, SiteTest.call(site.nowMs, "light" + key, 0.0001)));
+    }
+    site.pass(2_000);
+
+    assertThat(scan(site, new SplittableRandom(1), Scan.Scope.SUSPECTS, Shards.ALL, 0))
+        .hasSize(100)
+        .allMatch(named -> named.key().startsWith("heavy"));
+  }
+
+  @Example
   void aLookupOfABusyKeyLeavesItsOlderWindowToBeFetched() {
     SiteTest.Harness site = new SiteTest.Harness();
     long endMs = site.nowMs + 100_000;

@@ -14,6 +14,14 @@ final class BulkWindow {
   /** The delay that bulk work may add to a live report. */
   private static final long TARGET_DELAY_MS = 40;
 
+  private static final long CLOSING_DELAY_MS = 60;
+  private static final long MOST_CLOSED_MS = 1_000;
+
+  /** A queue is short if it delays by no more than this, and is gone within so many steps. */
+  private static final long SHORT_DELAY_MS = 200;
+
+  private static final int SHORT_STEPS = 3;
+
   private static final long STEP_MS = 100;
   private static final int MOST_SAMPLES = 1024;
 
@@ -26,9 +34,31 @@ final class BulkWindow {
   private int bytes = LEAST_BYTES;
   private long steppedMs;
   private boolean wasFull;
+  private boolean overdue;
+  private int queuedSteps;
+  private long openMs;
 
   int bytes() {
     return bytes;
+  }
+
+  /**
+   * Whether more may be asked for now. Even the least window is too much while the shards are far
+   * behind, so bulk work then moves only once a second.
+   */
+  boolean isOpen(long shardDelayMs, long nowMs) {
+    boolean open = shardDelayMs <= CLOSING_DELAY_MS || Math.abs(nowMs - openMs) >= MOST_CLOSED_MS;
+    openMs = open ? nowMs : openMs;
+    return open;
+  }
+
+  /**
+   * Says whether alerts are overdue that only a replay will find. Each beat's live work makes a
+   * short queue that is gone before the next. Such a queue then shrinks the window only once, or it
+   * would stay at its floor.
+   */
+  void setOverdue(boolean isOverdue) {
+    overdue = isOverdue;
   }
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
@@ -54,8 +84,11 @@ final class BulkWindow {
       return;
     }
 
-    if (shardDelayMs.getAsLong() + sharedLinkDelayMs() > TARGET_DELAY_MS) {
-      bytes = Math.max(LEAST_BYTES, bytes * 2 / 3);
+    long delayMs = shardDelayMs.getAsLong() + sharedLinkDelayMs();
+    queuedSteps = delayMs > TARGET_DELAY_MS ? queuedSteps + 1 : 0;
+    if (queuedSteps > 0) {
+      boolean isShort = delayMs <= SHORT_DELAY_MS && queuedSteps <= SHORT_STEPS;
+      bytes = overdue && isShort && queuedSteps > 1 ? bytes : Math.max(LEAST_BYTES, bytes * 2 / 3);
     } else if (wasFull && !linkDelaysMs.isEmpty()) {
       bytes = Math.min(MOST_BYTES, bytes * 4 / 3);
     }

@@ -28,6 +28,9 @@ public final class Checkpointer {
    */
   private static final int LAG_BEATS = 4;
 
+  /** A shard's checkpoint is set back by less than this, to be written together with others. */
+  private static final long ALIKE_BEATS = 20;
+
   private final Topology topology;
   private final AlertProposer proposer;
   private final SiteStreams streams;
@@ -39,7 +42,12 @@ public final class Checkpointer {
   /** The shards whose parts are yet to come. */
   private long awaited;
 
-  private @Nullable Checkpoint gathered;
+  /**
+   * The parts so far, by how far they are behind. Those that differ much are kept apart, so that
+   * the next owner need not replay the shards again that this one has finished.
+   */
+  private final Map<Long, Checkpoint> gathered = new TreeMap<>();
+
   private AlertProposer.@Nullable Ticket ticket;
 
   public Checkpointer(
@@ -63,16 +71,20 @@ public final class Checkpointer {
     begunMs = nowMs;
     statementsBefore = dispatcher.statements();
     awaited = dispatcher.owned();
-    gathered = null;
-    Checkpoint received = received(topology.beatOf(nowMs) - LAG_BEATS);
-    Shards.forEach(awaited, shard -> dispatcher.shard(shard).checkpoint(number, received));
+    gathered.clear();
+    long latestBeat = topology.beatOf(nowMs) - LAG_BEATS;
+    Shards.forEach(
+        awaited, shard -> dispatcher.shard(shard).checkpoint(number, received(shard, latestBeat)));
   }
 
   public void take(ShardOutput.Checkpointed answer) {
     if (answer.number() == number) {
-      gathered = gathered == null ? answer.part() : gathered.and(answer.part());
+      long beatsBehind = topology.beatOf(begunMs) - answer.part().beat();
+      gathered.merge(beatsBehind / ALIKE_BEATS, answer.part(), Checkpoint::and);
       awaited &= ~answer.part().shards();
-      ticket = awaited == Shards.NONE ? proposer.propose(gathered) : ticket;
+      if (awaited == Shards.NONE) {
+        gathered.values().forEach(checkpoint -> ticket = proposer.propose(checkpoint));
+      }
     }
   }
 
@@ -82,17 +94,17 @@ public final class Checkpointer {
     awaited = Shards.NONE;
   }
 
-  private Checkpoint received(long latestBeat) {
+  private Checkpoint received(int shard, long latestBeat) {
     long beat = latestBeat;
     Map<String, Long> laggards = new TreeMap<>();
     for (SiteStream stream : streams.all()) {
       if (stream.heard) {
-        beat = Math.min(beat, stream.receivedBeat());
+        beat = Math.min(beat, stream.receivedBeat(shard));
       } else {
-        laggards.put(stream.site.name(), stream.receivedBeat());
+        laggards.put(stream.site.name(), stream.receivedBeat(shard));
       }
     }
     return new Checkpoint(
-        dispatcher.owned(), beat, laggards, List.of(), topology.roster().seats().size());
+        Shards.only(shard), beat, laggards, List.of(), topology.roster().seats().size());
   }
 }

@@ -64,6 +64,27 @@ final class LookupQueue {
     withWaiting |= Shards.only(Slots.shardOf(slot));
   }
 
+  /** Returns whether the slot was waiting. */
+  boolean remove(int slot) {
+    IntSortedSet queue = waiting.get(Slots.shardOf(slot));
+    boolean waited = queue.remove(slot);
+    withWaiting &= queue.isEmpty() ? ~Shards.only(Slots.shardOf(slot)) : Shards.ALL;
+    return waited;
+  }
+
+  int waitingSlots() {
+    return waiting.stream().mapToInt(IntSortedSet::size).sum();
+  }
+
+  int slotsInFlight() {
+    return slotsInFlight.size();
+  }
+
+  /** Whether enough time has passed for further rounds to begin. */
+  boolean mayBegin(long nowMs) {
+    return Math.abs(nowMs - begunMs) >= gatherMs;
+  }
+
   /** Forgets the shards that are no longer owned, as their answers are no longer taken. */
   void retain(long owned) {
     withWaiting &= owned;
@@ -82,7 +103,7 @@ final class LookupQueue {
 
   /** Begins rounds for the slots that wait, as far as the window has room. */
   void beginRounds(List<SiteStream> streams, int windowPerShard, long nowMs) {
-    if (Math.abs(nowMs - begunMs) < gatherMs) {
+    if (!mayBegin(nowMs)) {
       return;
     }
     for (long left = withWaiting; left != Shards.NONE; ) {

@@ -5,10 +5,13 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,13 +30,14 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>Each site names the keys of its last few beats, whose alerts can still be on time.
  *   <li>A key is <em>looked up</em> at all sites when it is first to be evaluated.
- *   <li>Each site <em>replays</em> its mentions since the checkpoint.
+ *   <li>Each site names its <em>suspects</em>: the heavy ones among the keys that it has mentioned
+ *       since the checkpoint. They are looked up first, the heaviest at all sites together first.
+ *   <li>Each site <em>replays</em> all its mentions since the checkpoint.
  *   <li>Each site sends a <em>snapshot</em> of all its keys, which ends the need for lookups there.
  * </ol>
  *
  * <p>Verdicts wait only for the first two, which grow with the live traffic and not with the number
- * of keys. The other two are asked for a few kilobytes at a time, while the shards have time for
- * them.
+ * of keys. The others are asked for a few kilobytes at a time, while the shards have time for them.
  */
 public final class RecoveryScheduler {
   /**
@@ -55,16 +60,34 @@ public final class RecoveryScheduler {
    */
   private static final int PART_BYTES = 24 << 10;
 
+  private static final int LEAST_PART_BYTES = 128;
+
   /** Between two parts of a replay or a snapshot. They then take at most half of a site's line. */
   private static final long PAUSE_MS = 100;
 
   /** What all sites' answers for one slot count for in the {@link BulkWindow}. */
   private static final int BYTES_PER_SLOT = 128;
 
-  /** Replays come before snapshots, and among either the site that has waited longest. */
-  private static final Comparator<SiteStream> TURNS =
-      Comparator.comparing((SiteStream site) -> site.replay.isDone())
-          .thenComparingLong(site -> site.bulk().askedMs());
+  /** Fewer at once would take too many round trips for the matches of a minute. */
+  private static final int LEAST_SUSPECT_SLOTS = 48;
+
+  /** The matches that an outage has held back are due so long after it. */
+  private static final long CATCH_UP_MS = 5_000;
+
+  /** An ordinary takeover replays less than this. */
+  private static final long LONG_REPLAY_MS = 30_000;
+
+  /** A lighter suspect is seldom a match, and is looked up like any other key. */
+  private static final double LEAST_SUSPECT_WEIGHT = 0.5;
+
+  /** The bulk scan that a site is to go on with. */
+  private record Turn(SiteStream site, ScanCursor scan, long rank, int shard) {}
+
+  /** Among equals, the site that has waited longest is first. */
+  private static final Comparator<Turn> TURNS =
+      Comparator.comparingLong(Turn::rank)
+          .thenComparingInt(Turn::shard)
+          .thenComparingLong(turn -> turn.scan().askedMs());
 
   private final Topology topology;
   private final ScanIds ids;
@@ -73,10 +96,26 @@ public final class RecoveryScheduler {
   private final ShardDispatcher dispatcher;
   private final LookupQueue urgentLookups = new LookupQueue(URGENT_GATHER_MS);
   private final LookupQueue slowLookups = new LookupQueue(PAUSE_MS);
-  private final BulkWindow window = new BulkWindow();
+  private final LookupQueue suspectLookups = new LookupQueue(PAUSE_MS);
+  private final List<LookupQueue> lookups = List.of(urgentLookups, suspectLookups, slowLookups);
+  private final SuspectLookups suspects = new SuspectLookups();
+  private final BulkWindow scanWindow = new BulkWindow();
+
+  /** Lookups that prove cheap show nothing of what a scan costs, so each has its own. */
+  private final BulkWindow lookupWindow = new BulkWindow();
+
+  private final List<BulkWindow> windows = List.of(scanWindow, lookupWindow);
+
+  /** By shard, the beats of the replays that the next poll begins. */
+  private final Map<Integer, Long> dueReplays = new TreeMap<>();
+
+  private long replayBegunMs = Time.MIN_TIME;
 
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
   private long replayBeat;
+
+  /** The window grows only on a part that has come and was cut short by it. */
+  private boolean scanWindowTried;
 
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
@@ -109,18 +148,23 @@ public final class RecoveryScheduler {
     for (SiteStream stream : streams.all()) {
       stream.scans().forEach(cursor -> cursor.retain(owned));
     }
-    urgentLookups.retain(owned);
-    slowLookups.retain(owned);
+    lookups.forEach(queue -> queue.retain(owned));
+    suspects.retain(owned);
+    dueReplays.keySet().removeIf(shard -> !Shards.contains(owned, shard));
     List<Command.Checkpoint> starts = new ArrayList<>();
     long acquired = owned & ~dispatcher.owned();
     Shards.forEach(acquired, shard -> starts.add(alertLog.checkpointOf(shard)));
     starts.forEach(start -> replay(start.shards(), replayBeatOf(start)));
+    Map<Integer, Long> beats = new TreeMap<>(dueReplays);
+    beats.keySet().removeIf(shard -> !Shards.contains(acquired, shard));
+    beginReplays(nowMs);
     for (SiteStream stream : streams.all()) {
       stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs - RECENT_MS));
-      stream.snapshot.add(acquired, Scan.Scope.SNAPSHOT, 0);
+      // The beats only give it the same order of shards as the replay has.
+      stream.snapshot.queue(beats);
     }
     if (acquired != Shards.NONE) {
-      window.restart();
+      windows.forEach(BulkWindow::restart);
     }
     dispatcher.acquire(starts, nowMs);
   }
@@ -143,22 +187,64 @@ public final class RecoveryScheduler {
     replayBeat = loading == Shards.NONE ? sinceBeat : Math.min(replayBeat, sinceBeat);
     loading |= shards;
 
-    streams.all().forEach(stream -> stream.replay.add(shards, Scan.Scope.MENTIONS, sinceBeat));
+    Shards.forEach(shards, shard -> dueReplays.merge(shard, sinceBeat, Math::min));
+  }
+
+  private void beginReplays(long nowMs) {
+    if (dueReplays.isEmpty()) {
+      return;
+    }
+    for (SiteStream stream : streams.all()) {
+      stream.suspects.queue(dueReplays);
+      stream.replay.queue(dueReplays);
+    }
+    suspects.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
+    dueReplays.clear();
+    replayBegunMs = nowMs;
   }
 
   public void lookUp(int slot, boolean urgent) {
-    if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
-      (urgent ? urgentLookups : slowLookups).add(slot);
+    if (!Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
+      return;
     }
+    if (urgent) {
+      suspects.remove(slot);
+      slowLookups.remove(slot);
+      urgentLookups.add(slot);
+    } else if (suspects.isSuspect(slot)) {
+      suspects.add(slot);
+    } else {
+      slowLookups.add(slot);
+    }
+  }
+
+  /** Notes the weights in a page of suspects, and returns their mere mentions. */
+  List<Statement> onSuspects(List<Statement> page) {
+    List<Statement> mentions = new ArrayList<>(page.size());
+    for (Statement statement : page) {
+      if (statement instanceof Statement.Claim claim) {
+        int slot = Slots.of(claim.key());
+        suspects.weigh(slot, claim.level());
+        if (slowLookups.remove(slot)) {
+          suspects.add(slot);
+        }
+        mentions.add(
+            new Statement.Claim(
+                claim.lane(), claim.key(), Statement.ALL_RULES, claim.fromMs(), Level.NONE));
+      }
+    }
+    return mentions;
   }
 
   /** Tells the shards which keys have become complete. */
   public void passOnProgress() {
     urgentLookups.endRounds(slot -> dispatcher.onLookedUp(slot, true));
+    suspectLookups.endRounds(slot -> dispatcher.onLookedUp(slot, false));
     slowLookups.endRounds(slot -> dispatcher.onLookedUp(slot, false));
     long stillLoading = dispatcher.owned() == Shards.NONE ? Shards.NONE : streams.loading();
     if (stillLoading != loading) {
       loading = stillLoading;
+      suspects.retain(loading);
       dispatcher.onChanged();
     }
   }
@@ -166,6 +252,7 @@ public final class RecoveryScheduler {
   /** Sends the requests that are due, the most urgent first. */
   public void poll(BiConsumer<SiteId, Message> send, long clusterMs) {
     nowMs = clusterMs;
+    beginReplays(nowMs);
     if (dispatcher.owned() == Shards.NONE) {
       return;
     }
@@ -180,33 +267,114 @@ public final class RecoveryScheduler {
     }
   }
 
-  private void askForBulk(List<SiteStream> sites, BiConsumer<SiteId, Message> send) {
-    window.poll(() -> dispatcher.delayMs(nowMs), nowMs);
+  private void askForBulk(List<SiteStream> unfinished, BiConsumer<SiteId, Message> send) {
+    List<SiteStream> sites =
+        unfinished.stream().filter(site -> site.heard && site.isComplete()).toList();
+    long delayMs = dispatcher.delayMs(nowMs);
+    boolean longReplay =
+        sites.stream()
+            .anyMatch(
+                site -> site.replay.sinceBeat() < topology.beatOf(replayBegunMs - LONG_REPLAY_MS));
+    for (BulkWindow window : windows) {
+      window.setOverdue(longReplay);
+      window.poll(() -> delayMs, nowMs);
+    }
+    boolean open = scanWindow.isOpen(delayMs, nowMs);
+    boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone());
+    boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
+    if (open) {
+      // Until all sites have named their suspects, a light one may yet turn out to be heavy.
+      lookUpSuspects(naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT);
+    }
+    boolean onlySuspects = catchingUp && (naming || suspects.hasWaiting(1));
+    if (open && !onlySuspects && !suspects.hasWaiting(LEAST_SUSPECT_WEIGHT)) {
+      while (!naming && suspects.hasWaiting(0)) {
+        slowLookups.add(suspects.takeHeaviest());
+      }
+      lookUpOthers();
+    }
+    suspectLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, PART_BYTES, send));
+    slowLookups.forEachCursor(
+        (stream, cursor) -> askIfHeard(stream, cursor, partBytes(lookupWindow), send));
+    scan(sites, longReplay, site -> open && !(onlySuspects && site.suspects.isDone()), send);
+  }
+
+  private int partBytes(BulkWindow window) {
     int shards = Long.bitCount(dispatcher.owned());
-    int partBytes =
-        Math.min(limits.bytes(window.bytes()), PART_BYTES * Math.max(8, shards) / Shards.COUNT);
-    int slotsPerShard = window.bytes() / BYTES_PER_SLOT / shards;
+    return Math.min(limits.bytes(window.bytes()), PART_BYTES * Math.max(8, shards) / Shards.COUNT);
+  }
+
+  private void lookUpSuspects(double leastWeight) {
+    if (!suspectLookups.mayBegin(nowMs)) {
+      return;
+    }
+    int most = limits.items(SLOW_SLOTS_PER_SHARD) * Long.bitCount(dispatcher.owned());
+    int slots = Math.min(most, LEAST_SUSPECT_SLOTS + lookupWindow.bytes() / BYTES_PER_SLOT);
+    for (int room = slots - suspectLookups.slotsInFlight();
+        room > 0 && suspects.hasWaiting(leastWeight);
+        room--) {
+      suspectLookups.add(suspects.takeHeaviest());
+    }
+    suspectLookups.beginRounds(streams.all(), slots, nowMs);
+    if (suspects.hasWaiting(leastWeight) && slots < most) {
+      lookupWindow.onFull();
+    }
+  }
+
+  private void lookUpOthers() {
+    int slotsPerShard = lookupWindow.bytes() / BYTES_PER_SLOT / Long.bitCount(dispatcher.owned());
     slowLookups.beginRounds(
         streams.all(), Math.min(limits.items(SLOW_SLOTS_PER_SHARD), 1 + slotsPerShard), nowMs);
-    slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, partBytes, send));
     if (slowLookups.hasWaiting() && slotsPerShard < SLOW_SLOTS_PER_SHARD) {
-      window.onFull();
+      lookupWindow.onFull();
     }
+  }
 
+  /** Asks for the next parts that there is room for, and again for those that may be lost. */
+  private void scan(
+      List<SiteStream> sites,
+      boolean longReplay,
+      Predicate<SiteStream> mayGoOn,
+      BiConsumer<SiteId, Message> send) {
+    boolean lookupsWait = slowLookups.waitingSlots() > lookupWindow.bytes() / BYTES_PER_SLOT;
+    List<Turn> turns =
+        sites.stream().map(site -> turnOf(site, longReplay, lookupsWait)).sorted(TURNS).toList();
+    int partBytes = partBytes(scanWindow);
+    int firstPartBytes = Math.max(LEAST_PART_BYTES, partBytes / Math.max(1, sites.size()));
     long room =
-        window.bytes() - sites.stream().mapToLong(site -> site.bulk().bytesUnderWay()).sum();
-    for (SiteStream stream :
-        sites.stream().filter(site -> site.heard && site.isComplete()).sorted(TURNS).toList()) {
-      ScanCursor cursor = stream.bulk();
-      if (cursor.wantsMore(PAUSE_MS, nowMs)) {
-        room -= partBytes;
-        if (room < 0) {
-          window.onFull();
-          continue;
+        scanWindow.bytes() - turns.stream().mapToLong(it -> it.scan().bytesUnderWay()).sum();
+    for (Turn turn : turns) {
+      ScanCursor scan = turn.scan();
+      if (scan.isAsked()) {
+        ask(turn.site(), scan, scan.bytesUnderWay(), send);
+      } else if (scan.wantsMore(PAUSE_MS, nowMs) && mayGoOn.test(turn.site())) {
+        // Most scans of a calm cluster end within a small first part, so those wait for no room.
+        int bytes = scan.hasAdvanced() ? partBytes : firstPartBytes;
+        room -= bytes;
+        if (room >= 0 || !scan.hasAdvanced()) {
+          ask(turn.site(), scan, bytes, send);
+        } else if (scanWindowTried || scan == turn.site().suspects) {
+          scanWindow.onFull();
+          scanWindowTried = false;
         }
       }
-      ask(stream, cursor, partBytes, send);
     }
+  }
+
+  /**
+   * Suspects come first, and snapshots last. But a long replay whose lookups fall behind goes shard
+   * by shard, each after its snapshots. That needs no lookups, and a finished shard's checkpoint
+   * spares the next owner that work.
+   */
+  private Turn turnOf(SiteStream site, boolean longReplay, boolean lookupsWait) {
+    boolean waits = lookupsWait && Shards.contains(loading, site.replay.firstShard());
+    ScanCursor scan = site.bulk(waits && longReplay);
+    if (scan == site.suspects) {
+      return new Turn(site, scan, Long.MIN_VALUE, 0);
+    }
+    return longReplay
+        ? new Turn(site, scan, scan.sinceBeat(), scan.firstShard())
+        : new Turn(site, scan, scan == site.replay ? 0 : 1, 0);
   }
 
   private void askIfHeard(
@@ -228,7 +396,7 @@ public final class RecoveryScheduler {
         switch (cursor.scope()) {
           // A site that was away for long must not hold itself up with all that it has said since.
           case MENTIONS -> cursor == stream.recent ? recentBeat : cursor.sinceBeat();
-          case MISSED -> cursor.sinceBeat();
+          case MISSED, SUSPECTS -> cursor.sinceBeat();
           case LOOKUP -> replayBeat;
           case SNAPSHOT -> recentBeat;
         };
@@ -252,7 +420,11 @@ public final class RecoveryScheduler {
   /** Notes that a site has begun to answer a request, so long after it was sent. */
   void onAnswer(SiteStream stream, long tookMs) {
     stream.leastRoundTripMs = Math.min(stream.leastRoundTripMs, tookMs);
-    window.onAnswer(tookMs - stream.leastRoundTripMs);
+    windows.forEach(window -> window.onAnswer(tookMs - stream.leastRoundTripMs));
+  }
+
+  void onBulkPage(ScanCursor scan, Scan.Page page) {
+    scanWindowTried |= page.last() && !scan.isDone();
   }
 
   void onLookupPage(SiteStream stream, ScanCursor scan) {
@@ -261,9 +433,8 @@ public final class RecoveryScheduler {
 
   /** The scan that a page belongs to, unless that has ended. */
   Optional<ScanCursor> cursorOf(SiteStream stream, Scan.Page page) {
-    return Stream.of(
-            stream.scans().stream(), urgentLookups.cursorsOf(stream), slowLookups.cursorsOf(stream))
-        .flatMap(cursors -> cursors)
+    return Stream.concat(
+            stream.scans().stream(), lookups.stream().flatMap(queue -> queue.cursorsOf(stream)))
         .filter(cursor -> cursor.isFor(page))
         .findAny();
   }

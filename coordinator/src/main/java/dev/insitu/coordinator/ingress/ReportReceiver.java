@@ -300,9 +300,17 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     if (scan.scope() == Scan.Scope.LOOKUP) {
       recovery.onLookupPage(stream, scan);
+    } else if (!recent) {
+      recovery.onBulkPage(scan, page);
     }
     if (scan.scope() == Scan.Scope.LOOKUP || scan.scope() == Scan.Scope.SNAPSHOT) {
       dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.LOADED);
+    } else if (scan.scope() == Scan.Scope.SUSPECTS) {
+      dispatch(
+          stream.site,
+          recovery.onSuspects(restated.statements()),
+          sinceBeat,
+          ShardBatch.Kind.REPLAYED);
     } else {
       dispatch(
           stream.site,

@@ -7,8 +7,10 @@ import dev.insitu.protocol.SlotSet;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,14 +20,21 @@ import java.util.function.LongSupplier;
 final class ScanCursor {
   private static final int MOST_DOUBLINGS = 2;
 
+  /** Queued shards whose beats are so close are scanned together. */
+  private static final long ALIKE_BEATS = 60;
+
   private final SiteStream stream;
 
   /** For a lookup, the wanted slots by shard. */
   private final Map<Integer, SlotSet> slots;
 
+  /** By shard, the beats that further passes go back to. It is empty if no pass is running. */
+  private final Map<Integer, Long> queued = new TreeMap<>();
+
+  private long queuedShards;
   private Scan.Scope scope;
 
-  /** The shards that are not finished. */
+  /** The shards that the running pass has not finished. */
   private long shards;
 
   private int nextSlot;
@@ -61,17 +70,56 @@ final class ScanCursor {
     return scope;
   }
 
+  /** The shards that are not finished, in this pass or a later one. */
   long shards() {
-    return shards;
+    return shards | queuedShards;
+  }
+
+  /** The shard that the running pass has reached, or {@link Shards#COUNT}. */
+  int firstShard() {
+    return Long.numberOfTrailingZeros(shards);
   }
 
   boolean isDone() {
     return shards == Shards.NONE;
   }
 
-  /** The beat that an unfinished scan goes back to. */
+  /** The beat that the running pass goes back to. */
   long sinceBeat() {
     return isDone() ? Long.MAX_VALUE : sinceBeat;
+  }
+
+  /** The beat from which a shard has yet to be scanned, in this pass or a later one. */
+  long sinceBeat(int shard) {
+    return Shards.contains(shards, shard) ? sinceBeat : queued.getOrDefault(shard, Long.MAX_VALUE);
+  }
+
+  /**
+   * Has each of these shards scanned from its own beat. Those that the running pass has left behind
+   * wait for its end, so the last shards get their turn however often the first are added again.
+   */
+  void queue(Map<Integer, Long> beats) {
+    beats.forEach(
+        (shard, beat) -> {
+          if (Shards.contains(shards, shard)) {
+            add(Shards.only(shard), scope, beat);
+          } else {
+            queued.merge(shard, beat, Math::min);
+          }
+        });
+    beginNextPass();
+  }
+
+  /** The shards that are furthest behind go first, and no others are made to reach back so far. */
+  private void beginNextPass() {
+    if (isDone() && !queued.isEmpty()) {
+      long latestBeat = Collections.min(queued.values()) + ALIKE_BEATS;
+      queued.forEach(
+          (shard, beat) -> add(beat <= latestBeat ? Shards.only(shard) : Shards.NONE, scope, beat));
+      queued.keySet().removeIf(shard -> Shards.contains(shards, shard));
+    }
+    queuedShards =
+        queued.isEmpty() ? Shards.NONE : queued.keySet().stream().mapToLong(Shards::only).sum();
   }
 
   /** Has these shards scanned from their start, and the unfinished ones in the same way. */
@@ -88,8 +136,14 @@ final class ScanCursor {
   }
 
   void retain(long kept) {
+    queued.keySet().removeIf(shard -> !Shards.contains(kept, shard));
+    narrowPass(kept);
+  }
+
+  private void narrowPass(long kept) {
     shards &= kept;
     asked &= !isDone();
+    beginNextPass();
   }
 
   /** What its site may still be expected to send. */
@@ -100,6 +154,11 @@ final class ScanCursor {
   /** Whether the scan has had to start again before it was finished. */
   boolean wasSetBack() {
     return setBack;
+  }
+
+  /** Whether the running pass has had a page. */
+  boolean hasAdvanced() {
+    return nextSlot > 0;
   }
 
   boolean isAsked() {
@@ -179,7 +238,7 @@ final class ScanCursor {
       // A second answer may follow, and must not be taken for a very quick one to the next request.
       askAnew();
     }
-    retain(Slots.shardsFrom(nextSlot));
+    narrowPass(Slots.shardsFrom(nextSlot));
     return true;
   }
 

@@ -23,6 +23,7 @@ final class SiteStream {
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
+  final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
   final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
   final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
 
@@ -51,23 +52,36 @@ final class SiteStream {
   }
 
   List<ScanCursor> scans() {
-    return List.of(recent, replay, snapshot);
+    return List.of(recent, suspects, replay, snapshot);
   }
 
   boolean hasUnfinishedScans() {
-    return (recent.shards() | replay.shards() | snapshot.shards()) != Shards.NONE;
+    return (recent.shards() | suspects.shards() | replay.shards() | snapshot.shards())
+        != Shards.NONE;
+  }
+
+  ScanCursor bulk() {
+    return bulk(false);
   }
 
   /**
-   * The bulk scan that is to go on. The replay comes first, unless it has been set back. A site
-   * that keeps coming and going sets it back until its snapshot is in, so the two then take turns.
+   * The bulk scan that is to go on. The suspects and the replay come first, unless they have been
+   * set back. A site that keeps coming and going sets them back until its snapshot is in, so they
+   * then take turns with that.
+   *
+   * @param replayWaits whether the snapshot is to pass the replay
    */
-  ScanCursor bulk() {
-    if (replay.isDone() || snapshot.isDone() || !replay.wasSetBack()) {
-      return replay.isDone() ? snapshot : replay;
+  ScanCursor bulk(boolean replayWaits) {
+    for (ScanCursor cursor : List.of(suspects, replay, snapshot)) {
+      if (cursor.isAsked()) {
+        return cursor;
+      }
     }
-    boolean snapshotsTurn = snapshot.isAsked() || snapshot.askedMs() < replay.askedMs();
-    return snapshotsTurn && !replay.isAsked() ? snapshot : replay;
+    ScanCursor mentions = suspects.isDone() ? replay : suspects;
+    boolean snapshotsTurn =
+        mentions == replay && replayWaits
+            || mentions.wasSetBack() && snapshot.askedMs() < mentions.askedMs();
+    return mentions.isDone() || snapshotsTurn && !snapshot.isDone() ? snapshot : mentions;
   }
 
   boolean hasStarted() {
@@ -83,9 +97,9 @@ final class SiteStream {
     return closedBeat >= nowBeat - 2;
   }
 
-  /** Every key that the site has mentioned before this beat has been passed to its shard. */
-  long receivedBeat() {
-    long beat = Math.min(recent.sinceBeat(), replay.sinceBeat());
+  /** Every key of the shard that the site has mentioned before this beat has been passed to it. */
+  long receivedBeat(int shard) {
+    long beat = Math.min(recent.sinceBeat(), replay.sinceBeat(shard));
     return hasStarted() ? Math.min(beat, closedBeat) : beat;
   }
 

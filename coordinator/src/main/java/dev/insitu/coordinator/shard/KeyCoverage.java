@@ -25,6 +25,10 @@ final class KeyCoverage {
   private final Consumer<ShardOutput> output;
   private Map<Integer, Lookup> underWay = new LinkedHashMap<>();
   private IntSet lookedUp = new IntOpenHashSet();
+
+  /** Those of the looked-up slots that an absent site has been left out of. */
+  private IntSet lackingASite = new IntOpenHashSet();
+
   private boolean loading = true;
 
   KeyCoverage(Consumer<ShardOutput> output) {
@@ -67,6 +71,14 @@ final class KeyCoverage {
     Objects.requireNonNull(underWay.get(Slots.of(key))).waiters.add(waiter);
   }
 
+  /** For a lookup that some absent site may not have answered. */
+  void onLookedUpInPart(int slot) {
+    if (!lookedUp.contains(slot)) {
+      lackingASite.add(slot);
+    }
+    onLookedUp(slot);
+  }
+
   void onLookedUp(int slot) {
     lookedUp.add(slot);
     Lookup lookup = underWay.remove(slot);
@@ -82,11 +94,21 @@ final class KeyCoverage {
     }
   }
 
-  /** The lookups so far are of no more use, or have left out a site that is now heard. */
+  /**
+   * An absent site is heard again. The lookups that it answered before it left still hold, as its
+   * snapshot would, and it must answer those that are under way.
+   */
+  void forgetPartialLookups() {
+    lackingASite.forEach((int slot) -> lookedUp.remove(slot));
+    lackingASite = new IntOpenHashSet();
+  }
+
+  /** The lookups so far are of no more use. */
   void forgetLookups() {
     Collection<Lookup> ended = underWay.values();
     underWay = new LinkedHashMap<>();
     lookedUp = new IntOpenHashSet();
+    lackingASite = new IntOpenHashSet();
     ended.forEach(lookup -> lookup.waiters.forEach(Runnable::run));
   }
 }

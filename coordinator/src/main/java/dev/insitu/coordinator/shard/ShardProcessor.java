@@ -105,14 +105,18 @@ final class ShardProcessor {
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
     if (returned) {
-      coverage.forgetLookups();
+      coverage.forgetPartialLookups();
       coverage.setLoading(true);
     }
     batch.statements().forEach(this::apply);
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
-    batch.lookedUp().forEach((int slot) -> coverage.onLookedUp(slot));
+    if (returned || progress.hasAbsentSite()) {
+      batch.lookedUp().forEach((int slot) -> coverage.onLookedUpInPart(slot));
+    } else {
+      batch.lookedUp().forEach((int slot) -> coverage.onLookedUp(slot));
+    }
     if (returned) {
-      coverage.forgetLookups();
+      coverage.forgetPartialLookups();
     }
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
     progress.onOpened(rescans.sinceBeat());

@@ -75,6 +75,10 @@ final class ShardProgress {
     return !absent.containsAll(before);
   }
 
+  boolean hasAbsentSite() {
+    return !absent.isEmpty();
+  }
+
   /** Notes that windows are to be evaluated which a replay from this beat would reopen. */
   void onOpened(long sinceBeat) {
     if (sinceBeat != OpenKey.NO_BEAT) {

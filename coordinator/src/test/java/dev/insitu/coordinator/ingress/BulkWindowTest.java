@@ -53,6 +53,24 @@ class BulkWindowTest {
     assertThat(window.bytes()).isEqualTo(first);
   }
 
+  @Test
+  void theQueueOfEachBeatDoesNotKeepItAtItsFloorWhileAlertsAreOverdue() {
+    window.setOverdue(true);
+    for (int beat = 0; beat < 20; beat++) {
+      step(3, 150, 0);
+      step(2, 0, 0);
+    }
+
+    assertThat(window.bytes()).isGreaterThan(10 * first);
+  }
+
+  @Test
+  void itClosesWhileTheShardsAreFarBehindButOpensOnceASecond() {
+    assertThat(window.isOpen(0, 5_000)).isTrue();
+    assertThat(window.isOpen(500, 5_900)).isFalse();
+    assertThat(window.isOpen(500, 6_000)).isTrue();
+  }
+
   private void step(int steps, long shardDelayMs, long linkDelayMs) {
     for (int step = 0; step < steps; step++) {
       window.onFull();

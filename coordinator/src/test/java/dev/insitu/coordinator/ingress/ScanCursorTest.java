@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Message.Scan;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ScanCursorTest {
@@ -33,6 +35,45 @@ class ScanCursorTest {
         .startsWith(Scan.Scope.MENTIONS)
         .filteredOn(Scan.Scope.SNAPSHOT::equals)
         .hasSize(3);
+  }
+
+  @Test
+  void shardsThatAreReplayedAgainWaitForThoseThatTheRunningPassHasYetToReach() {
+    Map<Integer, Long> beats = new TreeMap<>();
+    Shards.forEach(Shards.ALL, shard -> beats.put(shard, 100L));
+    ScanCursor cursor = stream.replay;
+    cursor.queue(beats);
+    answer(cursor, Slots.firstOf(40));
+
+    cursor.queue(beats);
+
+    assertThat(answer(cursor, Slots.END).shards()).isEqualTo(Shards.ALL << 40);
+    assertThat(cursor.sinceBeat(39)).isEqualTo(100);
+    assertThat(cursor.sinceBeat(40)).isEqualTo(Long.MAX_VALUE);
+    assertThat(answer(cursor, Slots.END).shards()).isEqualTo(~(Shards.ALL << 40));
+    assertThat(cursor.isDone()).isTrue();
+  }
+
+  @Test
+  void aShardThatIsFarBehindGoesFirstAndSetsNoOtherBack() {
+    ScanCursor cursor = stream.replay;
+    cursor.queue(Map.of(0, 100L, 1, 900L, 2, 890L));
+
+    assertThat(answer(cursor, Slots.END))
+        .extracting(Scan::shards, Scan::sinceBeat)
+        .containsExactly(0b001L, 100L);
+    assertThat(answer(cursor, Slots.END))
+        .extracting(Scan::shards, Scan::sinceBeat)
+        .containsExactly(0b110L, 890L);
+  }
+
+  private static Scan answer(ScanCursor cursor, int nextSlot) {
+    Scan scan = cursor.request(() -> 1, cursor.sinceBeat(), 0, 1_000, 0);
+    cursor.receive(
+        new Scan.Page(1, scan.shards(), scan.fromSlot(), nextSlot, true, 0, Time.MAX_TIME),
+        true,
+        0);
+    return scan;
   }
 
   @Test

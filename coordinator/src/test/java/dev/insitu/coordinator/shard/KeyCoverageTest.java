@@ -54,6 +54,18 @@ class KeyCoverageTest {
     assertThat(output).hasSize(2);
   }
 
+  @Test
+  void onlyTheLookupsThatASiteHasMissedStartAnewWhenItReturns() {
+    coverage.onLookedUp(Slots.of("before"));
+    coverage.onLookedUpInPart(Slots.of("before"));
+    coverage.onLookedUpInPart(Slots.of("during"));
+
+    coverage.forgetPartialLookups();
+
+    assertThat(coverage.isComplete("before")).isTrue();
+    assertThat(coverage.isComplete("during")).isFalse();
+  }
+
   private void awaitLookup() {
     assertThat(coverage.require("k", true)).isFalse();
     coverage.await("k", () -> woken.add("k"));

@@ -146,6 +146,10 @@ public final class RecoveryRun {
     }
   }
 
+  World world() {
+    return world;
+  }
+
   /** Tells of each step as soon as it is over. The threads change only how long the run takes. */
   public RecoveryReport run(int threads, Consumer<RecoveryReport.Step> progress) {
     long endMs = settings.spec().spanMs() + AFTERMATH_MS;

@@ -47,9 +47,6 @@ class LateAlertsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A returning site's replay is paced as bulk work.",
-      withExceptions = AssertionError.class)
   void matchesThatWaitedForASiteComeWithinFiveSecondsOfItsReturnAfterATakeover()
       throws IOException {
     assertOnTime(
@@ -59,9 +56,6 @@ class LateAlertsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replay is paced as bulk work, and that pace stays at its floor.",
-      withExceptions = AssertionError.class)
   void theMatchesOfALongOutageOfAllCoordinatorsComeSoonAfterIt() throws IOException {
     assertOnTime(120_000, new PlannedFault(Action.KILL, "all-coordinators", 15_000, 55_000));
   }

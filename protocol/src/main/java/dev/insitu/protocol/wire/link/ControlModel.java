@@ -73,7 +73,7 @@ final class ControlModel {
   ControlModel(Coder coder) {
     this.numbers = new NumberModel(coder, last.length);
     this.counts = new NumberModel(coder, 1);
-    this.constants = new SymbolModel(coder, 2, PLAN + 1);
+    this.constants = new SymbolModel(coder, 3, PLAN + 1);
 
     this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
