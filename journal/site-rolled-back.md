@@ -35,5 +35,5 @@ Members that have just started hold batches for up to 2 s, until the answer has 
 
 ## Cost
 
-A site that restarts while no coordinator can be reached saves 2 s later, and any restarted member waits for the next beat. Each gateway adds an entry to the alert log in every beat, with a few bytes for each site. A subscription grows by one number. A member that sends false reports
-while its site has no leader for over 1.5 s, or restarts, can make it wait for `force-vote`.
+A site that restarts while no coordinator can be reached saves 2 s later, and any restarted member waits for the next beat. Each gateway adds an entry to the alert log in every beat, with a few bytes for each site. A subscription grows by one number. A member that sent false reports
+during an outage could make its site wait for `force-vote`, so [a second member must now confirm them](false-rollback.md).

@@ -490,6 +490,8 @@ public final class Coordinator {
       if (isActive()) {
         gaps.onWaiting(owed.site(), owed.fromMs(), nowMs);
       }
+    } else if (output instanceof ShardOutput.Unanswered owed) {
+      receiver.onUnanswered(owed.site(), owed.sinceMs());
     } else if (output instanceof ShardOutput.Alerted alerted) {
       alertLatencies.accept(alerted.latencyMs());
     } else if (output instanceof ShardOutput.LookUp lookup) {

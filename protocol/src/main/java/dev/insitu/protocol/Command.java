@@ -206,7 +206,13 @@ public sealed interface Command {
   record ListSites(SiteList list, long atMs) implements Command {}
 
   /** By site, a beat that it has reported on. A log that is rolled back ends before that. */
-  record Heard(Map<String, Long> beats) implements Command {}
+  record Heard(Map<String, Long> beats) implements Command {
+    /**
+     * In place of a beat: the site's reports rest on one member's word. Until the next beat is
+     * logged for it, its events in an alert show nothing either.
+     */
+    public static final long DOUBTED = Message.Subscribe.NEVER;
+  }
 
   /** An event of an unreachable site that keeps some of a key's windows pending. */
   record Known(int lane, String key, Event event, Projection columns) implements Command {

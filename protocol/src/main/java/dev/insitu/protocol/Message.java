@@ -41,6 +41,9 @@ public sealed interface Message {
     }
   }
 
+  /** Answers a {@link ClosedBeatRequest}: the last beat that is closed in the sender's log. */
+  record ClosedBeat(long beat) implements Message {}
+
   /** The site has no memory to prepare this version of a rule, which must therefore be refused. */
   record NoRoom(String rule, int version) implements Message {}
 
@@ -326,6 +329,9 @@ public sealed interface Message {
    * Asks any member of a site for its {@link Incarnation}, because one of them has named another.
    */
   record IncarnationRequest() implements Message {}
+
+  /** Asks any member of a site how far its log has come, because another has begun to report. */
+  record ClosedBeatRequest() implements Message {}
 
   /**
    * To every member of a site: a coordinator is behind or short of memory, so admit fewer events

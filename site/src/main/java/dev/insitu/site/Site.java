@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -424,6 +425,8 @@ public final class Site {
         new Feeds.Path(message instanceof Message.Relay relay ? relay.from() : from, from);
     if (content instanceof Message.IncarnationRequest) {
       feeds.send(path, state.incarnation());
+    } else if (content instanceof Message.ClosedBeatRequest && !leading) {
+      feeds.send(path, new Message.ClosedBeat(state.closedBeat()));
     }
     if (!leading) {
       return;
@@ -449,6 +452,11 @@ public final class Site {
       feeds.send(path, state.catalog());
     }
     advance();
+  }
+
+  /** The last beat that is closed in this member's log, if that has begun. */
+  public OptionalLong closedBeat() {
+    return state == null ? OptionalLong.empty() : OptionalLong.of(state.closedBeat());
   }
 
   /** After a message, the follower that should lead because only it reaches the coordinators. */

@@ -74,6 +74,7 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Checkpoint> checkpoints =
       map("checkpoints", Command.Checkpoint.class);
   private final CommandMap<Command.Heard> heard = map("heard", Command.Heard.class);
+  private final CommandMap<Command.Heard> doubted = map("doubted", Command.Heard.class);
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Secret> secret = map("secret", Command.Secret.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
@@ -245,6 +246,11 @@ public final class AlertLogStateMachine {
         : last.beats().getOrDefault(site, Message.Subscribe.NEVER);
   }
 
+  /** See {@link Command.Heard#DOUBTED}. */
+  public boolean doubtsReportsOf(String site) {
+    return doubted.get(site) != null;
+  }
+
   /** Where the next owner of a shard starts. */
   public Command.Checkpoint checkpointOf(int shard) {
     return Objects.requireNonNullElseGet(
@@ -407,7 +413,7 @@ public final class AlertLogStateMachine {
     } else if (command instanceof Command.ListSites file) {
       listSites(batch, file);
     } else if (command instanceof Command.Heard witnessed) {
-      witnessed.beats().forEach((site, beat) -> noteHeard(batch, site, beat));
+      witnessed.beats().forEach((site, beat) -> noteWitnessed(batch, site, beat));
     } else if (command instanceof Command.Known known) {
       knownEvents.add(batch, known);
     } else if (command instanceof Command.Checkpoint checkpoint) {
@@ -647,8 +653,17 @@ public final class AlertLogStateMachine {
     }
   }
 
+  private void noteWitnessed(Batch batch, String site, long beat) {
+    if (beat == Command.Heard.DOUBTED) {
+      doubted.put(batch, site, new Command.Heard(Map.of(site, beat)));
+    } else {
+      doubted.remove(batch, site);
+      noteHeard(batch, site, beat);
+    }
+  }
+
   private void noteHeard(Batch batch, String site, long beat) {
-    if (beat > heardBeat(site)) {
+    if (beat > heardBeat(site) && !doubtsReportsOf(site)) {
       heard.put(batch, site, new Command.Heard(Map.of(site, beat)));
     }
   }

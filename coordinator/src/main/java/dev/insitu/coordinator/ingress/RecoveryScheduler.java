@@ -342,11 +342,11 @@ public final class RecoveryScheduler {
     int partBytes = partBytes(scanWindow);
     int firstPartBytes = Math.max(LEAST_PART_BYTES, partBytes / Math.max(1, sites.size()));
     long room =
-        scanWindow.bytes() - turns.stream().mapToLong(it -> it.scan().bytesUnderWay()).sum();
+        scanWindow.bytes() - turns.stream().mapToLong(it -> it.scan().bytesUnderWay(nowMs)).sum();
     for (Turn turn : turns) {
       ScanCursor scan = turn.scan();
       if (scan.isAsked()) {
-        ask(turn.site(), scan, scan.bytesUnderWay(), send);
+        ask(turn.site(), scan, scan.askedBytes(), send);
       } else if (scan.wantsMore(PAUSE_MS, nowMs) && mayGoOn.test(turn.site())) {
         // Most scans of a calm cluster end within a small first part, so those wait for no room.
         int bytes = scan.hasAdvanced() ? partBytes : firstPartBytes;
@@ -425,6 +425,12 @@ public final class RecoveryScheduler {
 
   void onBulkPage(ScanCursor scan, Scan.Page page) {
     scanWindowTried |= page.last() && !scan.isDone();
+  }
+
+  void forEachLookup(BiConsumer<SiteStream, ScanCursor> action) {
+    urgentLookups.forEachCursor(action);
+    suspectLookups.forEachCursor(action);
+    slowLookups.forEachCursor(action);
   }
 
   void onLookupPage(SiteStream stream, ScanCursor scan) {

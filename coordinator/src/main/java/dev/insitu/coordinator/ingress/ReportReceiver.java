@@ -42,6 +42,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final Set<SiteStream> busy = new LinkedHashSet<>();
 
   private final StalledSites stalled = new StalledSites();
+  private final UnansweringSites unanswering = new UnansweringSites();
 
   private long nowMs;
   private long judgedBeat;
@@ -134,6 +135,21 @@ public final class ReportReceiver implements SiteGateway.Owner {
         streams.setHeard(stream, false, nowMs);
         dispatcher.onChanged();
       }
+      unanswering.poll(streams.all(), dispatcher.delayMs(nowMs), beat, nowMs);
+      recovery.forEachLookup(
+          (stream, scan) -> onUnanswered(stream, scan.owedSinceMs(), scan.answeredMs()));
+    }
+  }
+
+  /** A verdict has waited for the site's answer to a pull since this instant. */
+  public void onUnanswered(SiteId site, long sinceMs) {
+    onUnanswered(streams.of(site), sinceMs, sinceMs);
+  }
+
+  private void onUnanswered(SiteStream stream, long askedMs, long progressMs) {
+    if (unanswering.judge(stream, askedMs, progressMs, nowMs)) {
+      streams.setHeard(stream, false, nowMs);
+      dispatcher.onChanged();
     }
   }
 
@@ -152,7 +168,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       boolean heard =
           !unreachable.contains(stream.site.name())
               && (owner
-                  ? stream.heard || hasCaughtUp(stream)
+                  ? stream.heard || hasCaughtUp(stream) && unanswering.mayReturn(stream, nowMs)
                   : !unheardByOwners.contains(stream.site.name()));
       if (heard && !stream.heard) {
         dispatcher.onReturned(stream.site, stream.changedMs);

@@ -56,6 +56,14 @@ final class ScanCursor {
   /** When its site last answered a request that it may be queued behind. */
   private long queuedMs = Time.MIN_TIME;
 
+  /** When it was first asked, and when it last moved on. Neither is set back by a repeat. */
+  private long owedSinceMs = Time.MAX_TIME;
+
+  private long answeredMs = Time.MIN_TIME;
+
+  /** When it was first asked for a part that has not ended yet. */
+  private long unansweredSinceMs = Time.MAX_TIME;
+
   private int reconnections;
   private int tries;
   private int askedBytes;
@@ -143,12 +151,34 @@ final class ScanCursor {
   private void narrowPass(long kept) {
     shards &= kept;
     asked &= !isDone();
+    if (isDone()) {
+      owedSinceMs = Time.MAX_TIME;
+      unansweredSinceMs = Time.MAX_TIME;
+    }
     beginNextPass();
   }
 
-  /** What its site may still be expected to send. */
-  int bytesUnderWay() {
-    return asked && stream.heard ? askedBytes : 0;
+  /**
+   * What its site may still be expected to send. One that is idle and sends nothing keeps no room.
+   */
+  int bytesUnderWay(long nowMs) {
+    long idleSinceMs = Math.max(unansweredSinceMs, stream.busyMs);
+    return asked && stream.heard && nowMs - idleSinceMs < Timeouts.ALERT_DEADLINE_MS
+        ? askedBytes
+        : 0;
+  }
+
+  int askedBytes() {
+    return askedBytes;
+  }
+
+  /** {@link Time#MAX_TIME} until it is asked. */
+  long owedSinceMs() {
+    return owedSinceMs;
+  }
+
+  long answeredMs() {
+    return answeredMs;
   }
 
   /** Whether the scan has had to start again before it was finished. */
@@ -194,6 +224,8 @@ final class ScanCursor {
   Scan request(LongSupplier ids, long askedBeat, long settledBeat, int mostBytes, long nowMs) {
     tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
     id = id == 0 ? ids.getAsLong() : id;
+    owedSinceMs = Math.min(owedSinceMs, nowMs);
+    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
     repeated = asked;
     asked = true;
     askedBytes = mostBytes;
@@ -233,6 +265,8 @@ final class ScanCursor {
     nextSlot = page.nextSlot();
     nextPart = page.nextPart();
     progressMs = nowMs;
+    answeredMs = nowMs;
+    unansweredSinceMs = page.last() ? Time.MAX_TIME : unansweredSinceMs;
     asked &= !page.last();
     if (repeated && page.last()) {
       // A second answer may follow, and must not be taken for a very quick one to the next request.

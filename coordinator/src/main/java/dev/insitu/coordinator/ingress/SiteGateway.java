@@ -160,13 +160,17 @@ public final class SiteGateway {
       return;
     } else if (message instanceof Message.Reports claimed && isBeat(claimed.closedBeat())) {
       Message.Reports reports = claimed.closingBy(lastCredibleBeat(nowMs));
+      witness.onReports(
+          topology.sites().get(subscription.position), member, topology.beatOf(nowMs));
       long sinceBeatMs = nowMs - topology.timeOf(reports.closedBeat());
       Message.Reports next =
           subscription.receive(
               member, via, reports, sinceBeatMs, topology.beatMs(), clock.awakeMs());
       if (next != null) {
         subscription.sharedMs = clock.awakeMs();
-        witness.note(site.name(), Math.min(next.closedBeat(), topology.beatOf(nowMs)));
+        if (witness.note(site.name(), Math.min(next.closedBeat(), topology.beatOf(nowMs)))) {
+          subscription.sendToAll(via, new Message.ClosedBeatRequest());
+        }
         if (next.closedBeat() < topology.beatOf(nowMs) - 2) {
           tellOfBusyLine(site, member, next.statements());
         }
@@ -175,6 +179,8 @@ public final class SiteGateway {
       }
     } else if (message instanceof Message.Announcement large) {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
+    } else if (message instanceof Message.ClosedBeat closed) {
+      witness.onClosedBeat(site.name(), member, closed.beat());
     } else if (message instanceof Message.NoRoom declined) {
       bootstrap.refuse(site.name(), declined, nowMs);
     } else if (message instanceof Message.Catalog catalog) {

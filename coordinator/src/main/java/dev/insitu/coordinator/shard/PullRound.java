@@ -51,6 +51,8 @@ final class PullRound {
   /** How many rounds were answered before this one without settling the matter. */
   private final int round;
 
+  private final OwedPulls owed;
+
   /** Sends the pulls. The last round counts only if it was urgent. */
   PullRound(
       KeyState state,
@@ -63,9 +65,15 @@ final class PullRound {
     this.plan = plan;
     this.round = follows ? answeredRounds(last) : 0;
     int tries = last != null && follows ? last.requests.tries() : 0;
-    this.requests =
-        new RequestRound(
-            pulls(state, rule, context), plan.urgent(), tries, context.nowMs(), output);
+    Map<SiteId, Request.Pull> pulls = pulls(state, rule, context);
+    this.requests = new RequestRound(pulls, plan.urgent(), tries, context.nowMs(), output);
+    // A rule in its first hour may lag, and its pulls with it.
+    boolean due = plan.urgent() && !rule.isPreparing() && !rule.mayLag(context.nowMs()) && context.keepsUp(rule);
+    this.owed = last != null && follows && due ? last.owed : new OwedPulls();
+    if (last != null && due) {
+      owed.settle(last.requests, state, rule, context);
+      owed.onAsked(pulls.keySet(), plan, state, context.nowMs(), output);
+    }
     // A site that has yet to open the rule drops its pulls.
     if (context.lags(rule) && !context.isOpening(rule)) {
       requests.expectQueueing();

@@ -85,6 +85,10 @@ final class RequestRound {
     unanswered.remove(site);
   }
 
+  boolean awaits(SiteId site) {
+    return unanswered.contains(site);
+  }
+
   boolean isAnswered() {
     return unanswered.isEmpty();
   }

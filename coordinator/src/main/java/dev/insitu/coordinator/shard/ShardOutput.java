@@ -20,6 +20,9 @@ public sealed interface ShardOutput {
   /** A site is back without which the keys that were mentioned since this beat were evaluated. */
   record Replay(int shard, long sinceBeat) implements ShardOutput {}
 
+  /** A site has been asked again and again since this instant, and a verdict still waits for it. */
+  record Unanswered(SiteId site, long sinceMs) implements ShardOutput {}
+
   /** An alert has reached the log, at most so long after the last of its events was saved. */
   record Alerted(long latencyMs) implements ShardOutput {}
 

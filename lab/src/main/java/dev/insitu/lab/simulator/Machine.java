@@ -187,9 +187,8 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
 
   @Override
   public void send(String node, Message message) {
-    Machine other = world.machine(node);
-    if (mayLink(node) && other.mayLink(name)) {
-      world.fabric.send(this, other, message);
+    if (mayLink(node) && world.machine(node).mayLink(name)) {
+      world.fabric.send(this, world.machine(node), message);
     }
   }
 

@@ -95,10 +95,13 @@ final class SiteMachine extends Machine {
   @Override
   void handle(String from, Message message) {
     poll();
+    // If only the first member follows the log here, the others would know what it knows.
+    Site first = Objects.requireNonNull(world.sites.get(location)).get(0).site;
     if (message instanceof Message.IncarnationRequest && !world.replays.test(location)) {
-      // Only the first member follows the log here, and the others would know what it knows.
-      Site first = Objects.requireNonNull(world.sites.get(location)).get(0).site;
       first.incarnation().ifPresent(known -> send(from, known));
+      return;
+    } else if (message instanceof Message.ClosedBeatRequest && !world.replays.test(location)) {
+      first.closedBeat().ifPresent(beat -> send(from, new Message.ClosedBeat(beat)));
       return;
     }
     site.receive(from, message);

@@ -9,18 +9,22 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower of s0 says whatever it likes. That may harm only its own site, and only meanwhile. */
 class StolenMemberTest {
@@ -66,6 +70,88 @@ class StolenMemberTest {
     assertThat(catalog()).isEqualTo(before);
     assertThat(stage.gaps()).isEmpty();
     assertOwnSiteWorks();
+  }
+
+  /** The false reports begin before the outage, or well into it, and lead to an alert. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "100, false", "100, true"})
+  void reportsDuringAnOutageDoNotMakeTheSiteLookRolledBack(int firstTurn, boolean takeover) {
+    stage.pass(2_000);
+    lieThroughAnOutage(stolen(), firstTurn, takeover);
+  }
+
+  @Test
+  void aFormerLeadersReportsDoNotMakeTheSiteLookRolledBack() {
+    stage.pass(2_000);
+    lieThroughAnOutage(leader(), 100, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader's word is taken for as long as its reports do not break off",
+      withExceptions = AssertionError.class)
+  void aLeaderThatReportsOnIntoAnOutageDoesNotMakeTheSiteLookRolledBack() {
+    stage.pass(2_000);
+    lieThroughAnOutage(leader(), 40, false);
+  }
+
+  private void lieThroughAnOutage(SiteMachine liar, int firstTurn, boolean takeover) {
+    List<SiteMachine> others =
+        stage.world.sites.get("s0").stream().filter(it -> it != liar).toList();
+    List<Message.Scan> scans = new ArrayList<>();
+    long[] next = {FAR_REPORT};
+    stage.world.fabric.lose(
+        (to, message) ->
+            to.equals(liar.name)
+                && !others.get(0).isUp()
+                && (message instanceof Message.Scan scan
+                    ? scans.add(scan)
+                    : !(message instanceof Message.Pong)));
+    repeat(
+        200,
+        turn -> {
+          if (turn == 40) {
+            others.forEach(Machine::kill);
+          } else if (turn == 80 && takeover) {
+            stage.restartCoordinators();
+            stage.pass(2_500);
+          }
+          if (turn >= firstTurn) {
+            Statement[] pushes =
+                turn == 160 ? new Statement[] {push("+9"), push("+9")} : new Statement[0];
+            boolean greeting = turn % 10 == 0 && turn < 150;
+            next[0] += greeting ? 10 : 0;
+            send(liar, reports(greeting, next[0]++, beat() + (greeting ? 1 : -1), pushes));
+            scans.forEach(scan -> send(liar, emptyAnswerTo(scan, next[0])));
+            scans.clear();
+          }
+        });
+    stage.world.fabric.lose((to, message) -> false);
+    others.forEach(Machine::start);
+    stage.pass(10_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+9");
+    assertThat(others.get(0).site().entryToAcceptLoss()).isEmpty();
+    assertOwnSiteWorks();
+  }
+
+  private Message emptyAnswerTo(Message.Scan scan, long next) {
+    var page =
+        new Message.Scan.Page(
+            scan.id(), scan.shards(), scan.fromSlot(), Slots.END, true, 0, Time.MAX_TIME);
+    Statement opening = new Statement.Allowance(lane(), 0, Steps.NONE);
+    return new Message.Restatements(next, beat() - 1, catalog().version(), page, List.of(opening));
+  }
+
+  private SiteMachine leader() {
+    return stage.world.sites.get("s0").stream()
+        .filter(it -> it.site().probeAck(nowMs()).state() != Message.ProbeAck.State.FOLLOWING)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void send(SiteMachine liar, Message message) {
+    stage.world.coordinators.forEach(coordinator -> liar.send(coordinator.name, message));
   }
 
   @ParameterizedTest

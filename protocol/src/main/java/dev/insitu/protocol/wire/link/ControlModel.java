@@ -4,6 +4,7 @@ import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message.Announcement;
 import dev.insitu.protocol.Message.Catalog;
 import dev.insitu.protocol.Message.CatalogConfirmation;
+import dev.insitu.protocol.Message.ClosedBeat;
 import dev.insitu.protocol.Message.Incarnation;
 import dev.insitu.protocol.Message.NoRoom;
 import dev.insitu.protocol.Message.Ping;
@@ -107,6 +108,10 @@ final class ControlModel {
 
   Incarnation code(Incarnation given) {
     return new Incarnation(number(Field.INCARNATION, given.sinceMs()), bound(given.lostFromMs()));
+  }
+
+  ClosedBeat code(ClosedBeat given) {
+    return new ClosedBeat(number(Field.HEARD_BEAT, given.beat()));
   }
 
   NoRoom code(NoRoom given) {

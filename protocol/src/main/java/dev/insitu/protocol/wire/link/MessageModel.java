@@ -36,6 +36,8 @@ final class MessageModel {
           new Message.CatalogRequest(),
           new Message.Incarnation(0, 0),
           new Message.IncarnationRequest(),
+          new Message.ClosedBeat(0),
+          new Message.ClosedBeatRequest(),
           new Message.NoRoom("", 0),
           BLANK,
           new Message.Relay("", "", BLANK),
@@ -137,6 +139,8 @@ final class MessageModel {
       return control.get().code(confirmation);
     } else if (given instanceof Message.Incarnation incarnation) {
       return control.get().code(incarnation);
+    } else if (given instanceof Message.ClosedBeat closed) {
+      return control.get().code(closed);
     } else if (given instanceof Message.NoRoom declined) {
       return control.get().code(declined);
     } else if (given instanceof Message.ForPeople shown) {
@@ -152,6 +156,7 @@ final class MessageModel {
     } else if (given instanceof Message.Hello
         || given instanceof Message.Probe
         || given instanceof Message.IncarnationRequest
+        || given instanceof Message.ClosedBeatRequest
         || given instanceof Message.CatalogRequest) {
       return given;
     }
