@@ -20,8 +20,7 @@ models, the restater and the router. Nothing that two nodes must agree on depend
 Two hashes must be the same on all nodes: the terms of the alert log's index, and the sources that admission charges. They now take 64 bits of
 SipHash without a secret, so it is out of reach to make many of them equal, or to match another's.
 
-The hash into shards and slots is public too, and no secret could be kept from callers there without a way to share it. Keys that are chosen
-to fall into one shard are evaluated by one thread, and their source is slowed down as under any overload. Those that share a slot
+The hash into shards and slots stayed public at first, and [got a shared secret later](chosen-shards.md). Keys that share a slot
 are [scanned in parts](oversized-messages.md). A coordinator's sets of slots keep a public hash, as a shard has too few slots to crowd them for long.
 
 ## Test

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.insitu.protocol.ShardSecret;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -44,14 +45,32 @@ final class DataFormat {
     } else if (Files.exists(folder.resolve("log"))) {
       require(folder, UNMARKED);
     } else {
-      Path draft = Files.createDirectories(folder).resolve("format.new");
-      Files.writeString(draft, CURRENT + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-      Files.move(draft, marker, ATOMIC_MOVE);
-      try (FileChannel entries = FileChannel.open(folder, READ)) {
-        entries.force(true);
-      }
+      mark(folder, "format", CURRENT);
     }
     closeToOthers(folder);
+  }
+
+  /** The alert log files keys by their shards, so it is of no use under another secret. */
+  static void claimSharding(Path folder, ShardSecret secret) throws IOException {
+    Path marker = folder.resolve("sharding");
+    String own = Long.toHexString(secret.fingerprint());
+    if (!Files.exists(marker)) {
+      mark(folder, "sharding", own);
+    } else if (!Files.readString(marker, StandardCharsets.ISO_8859_1).strip().equals(own)) {
+      throw new IOException(
+          folder
+              + " was written under another shardSecret than the deployment file has now."
+              + " Put that one back, or move the folder away to start empty.");
+    }
+  }
+
+  private static void mark(Path folder, String name, String content) throws IOException {
+    Path draft = Files.createDirectories(folder).resolve(name + ".new");
+    Files.writeString(draft, content + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(draft, folder.resolve(name), ATOMIC_MOVE);
+    try (FileChannel entries = FileChannel.open(folder, READ)) {
+      entries.force(true);
+    }
   }
 
   /** The files hold events, so only the node's user may reach them, whatever its umask is. */

@@ -53,6 +53,9 @@ public final class Node implements AutoCloseable {
 
   private synchronized void run() throws IOException {
     DataFormat.claim(config.data());
+    if (config.isCoordinator()) {
+      DataFormat.claimSharding(config.data(), config.shardSecret());
+    }
     Chassis fresh = new Chassis(config, wall);
     try {
       fresh.start(config.isCoordinator() ? new CoordinatorNode(fresh) : new SiteNode(fresh));

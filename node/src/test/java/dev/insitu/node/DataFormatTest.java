@@ -3,6 +3,7 @@ package dev.insitu.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.protocol.ShardSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,5 +40,13 @@ class DataFormatTest {
     Files.writeString(data.resolve("format"), "99\n");
     assertThatThrownBy(() -> DataFormat.claim(data)).hasMessageContaining("data of format 99");
     assertThat(data.resolve("format")).hasContent("99");
+  }
+
+  @Test
+  void aFolderKeepsTheSecretOfItsShards(@TempDir Path data) throws IOException {
+    DataFormat.claimSharding(data, new ShardSecret(1, 2));
+    DataFormat.claimSharding(data, new ShardSecret(1, 2));
+    assertThatThrownBy(() -> DataFormat.claimSharding(data, ShardSecret.NONE))
+        .hasMessageContaining("another shardSecret");
   }
 }

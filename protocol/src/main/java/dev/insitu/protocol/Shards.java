@@ -1,5 +1,6 @@
 package dev.insitu.protocol;
 
+import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntConsumer;
 
@@ -12,7 +13,14 @@ public final class Shards {
   public static final long ALL = -1L;
   public static final long NONE = 0;
 
+  private static ShardSecret secret = ShardSecret.NONE;
+
   private Shards() {}
+
+  /** A node's process calls this once, before it starts any thread that sees a key. */
+  public static void useSecret(ShardSecret clusters) {
+    secret = clusters;
+  }
 
   public static int of(String key) {
     return (int) (hash(key) & COUNT - 1);
@@ -20,6 +28,9 @@ public final class Shards {
 
   /** A hash that every node computes alike. Its lowest bits are the key's shard. */
   public static long hash(String key) {
+    if (!secret.equals(ShardSecret.NONE)) {
+      return KeyedHash.of(key, secret.low(), secret.high());
+    }
     long hash = key.length();
     for (int i = 0; i < key.length(); i++) {
       hash = (hash ^ key.charAt(i)) * 0x100000001B3L;

@@ -67,7 +67,8 @@ public final class KeyedHash {
     return of(text, 0, 0);
   }
 
-  static long of(String text, long low, long high) {
+  /** Under a secret that the caller has. */
+  public static long of(String text, long low, long high) {
     return new KeyedHash(low, high).digest(text.length(), Character.BYTES, text::charAt);
   }
 

@@ -4,6 +4,7 @@ import dev.insitu.node.Node;
 import dev.insitu.node.Redactor;
 import dev.insitu.node.config.ConfigException;
 import dev.insitu.node.config.NodeConfig;
+import dev.insitu.protocol.Shards;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.RuleException;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     drawHashSecret();
     NodeConfig config = NodeConfig.read(file);
+    Shards.useSecret(config.shardSecret());
     System.setErr(Redactor.around(System.err, config.secrets()));
     start(config).end().join();
     return 0;

@@ -5,6 +5,7 @@ import static java.util.Collections.disjoint;
 import dev.insitu.protocol.Membership;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
+import dev.insitu.protocol.ShardSecret;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
@@ -38,7 +39,8 @@ public record Deployment(
     Path authority,
     Topology topology,
     Map<String, Endpoints> addresses,
-    Map<String, Instant> certifiedFrom) {
+    Map<String, Instant> certifiedFrom,
+    ShardSecret shardSecret) {
 
   /** Names go into certificates as DNS labels. */
   static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,62}");
@@ -58,7 +60,8 @@ public record Deployment(
                 "teams",
                 "roster",
                 "membership",
-                "certifiedFrom");
+                "certifiedFrom",
+                "shardSecret");
     Map<String, Endpoints> addresses = new LinkedHashMap<>();
     Set<String> groupNames = new HashSet<>();
     List<Group> sites = groups(root.get("sites"), groupNames, addresses);
@@ -89,7 +92,8 @@ public record Deployment(
         root.get("authority").readableFile(),
         topology,
         addresses,
-        certifiedFrom);
+        certifiedFrom,
+        root.find("shardSecret").map(Secrets::readShardSecret).orElse(ShardSecret.NONE));
   }
 
   public Endpoints endpointsOf(String node) {
@@ -129,11 +133,12 @@ public record Deployment(
   Deployment certifying(String node, Instant from) {
     Map<String, Instant> later = new TreeMap<>(certifiedFrom);
     later.put(node, from);
-    return new Deployment(rules, plan, tokens, authority, topology, addresses, later);
+    return new Deployment(rules, plan, tokens, authority, topology, addresses, later, shardSecret);
   }
 
   Deployment withTokens(Tokens others) {
-    return new Deployment(rules, plan, others, authority, topology, addresses, certifiedFrom);
+    return new Deployment(
+        rules, plan, others, authority, topology, addresses, certifiedFrom, shardSecret);
   }
 
   /** The tokens that a node takes. */
@@ -218,7 +223,8 @@ public record Deployment(
   }
 
   private Deployment having(Topology changed, Map<String, Endpoints> nodes) {
-    return new Deployment(rules, plan, tokens, authority, changed, nodes, certifiedFrom);
+    return new Deployment(
+        rules, plan, tokens, authority, changed, nodes, certifiedFrom, shardSecret);
   }
 
   private static Roster roster(Setting setting, List<Group> sites) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
+import dev.insitu.protocol.ShardSecret;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import dev.insitu.rules.Rule;
@@ -106,6 +107,9 @@ public record DeploymentFolder(Path root) {
   private Deployment write(
       Path rules, Plan plan, Topology topology, Map<String, Endpoints> addresses)
       throws IOException {
+    // A local cluster is written anew at each start, but keeps its data.
+    ShardSecret secret =
+        Files.exists(deploymentFile()) ? earlierShardSecret() : Secrets.newShardSecret();
     vault().newAuthority(root.resolve(AUTHORITY));
     Files.write(root.resolve(RULES), Files.readAllBytes(rules));
     Tokens tokens = vault().newTokens(!isGuarded());
@@ -117,7 +121,8 @@ public record DeploymentFolder(Path root) {
             root.resolve(AUTHORITY),
             topology,
             addresses,
-            Map.of());
+            Map.of(),
+            secret);
     for (String node : addresses.keySet()) {
       enrol(node, deployment);
     }
@@ -126,6 +131,13 @@ public record DeploymentFolder(Path root) {
     }
     save(deployment);
     return deployment;
+  }
+
+  private ShardSecret earlierShardSecret() throws IOException {
+    return Setting.read(deploymentFile())
+        .find("shardSecret")
+        .map(Secrets::readShardSecret)
+        .orElse(ShardSecret.NONE);
   }
 
   /** Gives a site tokens of its own, in place of any that it had. */
@@ -210,6 +222,9 @@ public record DeploymentFolder(Path root) {
         .forEach(
             (node, from) ->
                 settings.withObjectProperty("certifiedFrom").put(node, from.toString()));
+    if (!deployment.shardSecret().equals(ShardSecret.NONE)) {
+      settings.put("shardSecret", Secrets.digitsOf(deployment.shardSecret()));
+    }
     write(deploymentFile(), settings);
   }
 

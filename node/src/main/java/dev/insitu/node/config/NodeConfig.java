@@ -1,6 +1,7 @@
 package dev.insitu.node.config;
 
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.ShardSecret;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
@@ -36,7 +37,38 @@ public record NodeConfig(
     Topology topology,
     AddressBook peers,
     Connections connections,
-    RetentionSettings retention) {
+    RetentionSettings retention,
+    ShardSecret shardSecret) {
+
+  /** For a cluster without a secret for its shards. */
+  public NodeConfig(
+      String name,
+      Path data,
+      Path rules,
+      Plan plan,
+      Tokens tokens,
+      Optional<HttpsFiles> https,
+      TlsFiles tls,
+      Endpoints listen,
+      Topology topology,
+      AddressBook peers,
+      Connections connections,
+      RetentionSettings retention) {
+    this(
+        name,
+        data,
+        rules,
+        plan,
+        tokens,
+        https,
+        tls,
+        listen,
+        topology,
+        peers,
+        connections,
+        retention,
+        ShardSecret.NONE);
+  }
 
   /**
    * Reads a node's file.
@@ -82,7 +114,8 @@ public record NodeConfig(
         Connections.read(root, coordinator),
         root.find("retention")
             .map(kept -> RetentionSettings.read(kept, coordinator))
-            .orElse(RetentionSettings.DEFAULT));
+            .orElse(RetentionSettings.DEFAULT),
+        deployment.shardSecret());
   }
 
   public boolean isCoordinator() {

@@ -1,5 +1,6 @@
 package dev.insitu.node.config;
 
+import dev.insitu.protocol.ShardSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,25 @@ public final class Secrets {
     byte[] bytes = new byte[16];
     new SecureRandom().nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
+  }
+
+  static ShardSecret newShardSecret() {
+    SecureRandom random = new SecureRandom();
+    return new ShardSecret(random.nextLong(), random.nextLong());
+  }
+
+  static ShardSecret readShardSecret(Setting setting) {
+    String digits = setting.text();
+    if (!digits.matches("[0-9a-f]{32}")) {
+      throw setting.mistake("this is not a secret", "write what 'openssl rand -hex 16' prints");
+    }
+    return new ShardSecret(
+        HexFormat.fromHexDigitsToLong(digits, 0, 16),
+        HexFormat.fromHexDigitsToLong(digits, 16, 32));
+  }
+
+  static String digitsOf(ShardSecret secret) {
+    return HexFormat.of().toHexDigits(secret.low()) + HexFormat.of().toHexDigits(secret.high());
   }
 
   /** Replaces a file in one step with one that, like any temporary file, only its owner reads. */

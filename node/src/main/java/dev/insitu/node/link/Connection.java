@@ -3,6 +3,7 @@ package dev.insitu.node.link;
 import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.ShardSecret;
 import dev.insitu.protocol.wire.WireException;
 import dev.insitu.protocol.wire.link.LinkContext;
 import dev.insitu.protocol.wire.link.LinkDecoder;
@@ -48,6 +49,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Inbox inbox;
   private final Datagrams datagrams;
   private final int beatMs;
+  private final long ownSharding;
+
+  /** The fingerprint of the other end's secret for the shards. */
+  private long theirSharding = ShardSecret.NONE.fingerprint();
 
   /**
    * On a distant link this is the one queue, since answers are coded by the requests that went the
@@ -83,7 +88,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Inbox inbox,
       Datagrams datagrams,
       Executor codecThreads,
-      int beatMs) {
+      int beatMs,
+      ShardSecret secret) {
+    this.ownSharding = secret.fingerprint();
     this.codec = new CodecQueue(channel.eventLoop(), this::runAside, this::fail);
     this.incoming = codec;
     this.codecThreads = codecThreads;
@@ -127,6 +134,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void read(String from, byte[] payload) {
+    if (theirSharding != ownSharding) {
+      refuse("its deployment file has another shardSecret, so it would look for keys elsewhere");
+      return;
+    }
     inbox.adjust(payload.length);
     Peer peer = identified();
     incoming.decode(
@@ -175,6 +186,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       transport().receive(greeting);
       peer.onLive(this);
       endDial();
+    } else if (frame instanceof Signal.Sharding sharding) {
+      theirSharding = sharding.fingerprint();
     } else if (frame instanceof Signal.Refusal refusal) {
       removedSites.onTold(peer.name, refusal.removedSites());
       drop();
@@ -224,7 +237,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     transport =
         new OrderedTransport(channel, peer.remoteEnd(), datagrams, payload -> read(name, payload));
-    transport.greet();
+    boolean hasSecret = ownSharding != ShardSecret.NONE.fingerprint();
+    transport.greet(hasSecret ? List.of(new Signal.Sharding(ownSharding)) : List.of());
     Timers.schedule(
         channel.eventLoop(),
         this::requireGreeting,

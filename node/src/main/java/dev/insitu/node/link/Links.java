@@ -253,7 +253,8 @@ public final class Links implements Network, AutoCloseable {
                 inbox,
                 datagrams,
                 codecThreads,
-                config.topology().beatMs());
+                config.topology().beatMs(),
+                config.shardSecret());
         Sockets.watch(channel, dialed != null);
         channel
             .pipeline()

@@ -4,6 +4,7 @@ import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkCounters.Count;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,13 @@ public final class OrderedTransport implements RetransmitSender.Ways {
   }
 
   public void greet() {
+    greet(List.of());
+  }
+
+  /** These signals come before any message, since no datagram is taken before they are. */
+  void greet(List<Signal> first) {
     buffer().writeBytes(Frames.VERSIONS.encode());
+    first.forEach(this::signal);
     path.listen(reorderBuffer::next, this::receiveDatagram, () -> ask(new Signal.Withdrawal()))
         .ifPresent(this::signal);
     flush();

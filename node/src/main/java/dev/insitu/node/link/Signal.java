@@ -28,6 +28,9 @@ public sealed interface Signal {
   /** The sender has stopped reading datagrams for a while, so all must go in the stream. */
   record Withdrawal() implements Signal {}
 
+  /** Comes before the first message, unless the sender has no secret for its shards. */
+  record Sharding(long fingerprint) implements Signal {}
+
   /** The sender refuses the receiver, and these sites have been removed from the cluster. */
   record Refusal(List<String> removedSites) implements Signal {}
 
@@ -49,6 +52,9 @@ public sealed interface Signal {
     } else if (signal instanceof Refusal refusal) {
       out.writeByte('R');
       out.writeList(refusal.removedSites(), out::writeString);
+    } else if (signal instanceof Sharding sharding) {
+      out.writeByte('S');
+      out.writeLong(sharding.fingerprint());
     } else if (signal instanceof Withdrawal) {
       out.writeByte('W');
     } else {
@@ -65,6 +71,7 @@ public sealed interface Signal {
       case 'C' -> new Confirmation(in.readVarLong());
       case 'M' -> new Missing(in.readVarLong());
       case 'R' -> new Refusal(in.readList(in::readString));
+      case 'S' -> new Sharding(in.readLong());
       case 'W' -> new Withdrawal();
       case 'F' -> new Farewell();
       default -> throw new CorruptedFrameException("unknown kind of signal");

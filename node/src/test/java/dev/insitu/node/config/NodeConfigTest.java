@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Roster;
+import dev.insitu.protocol.ShardSecret;
+import dev.insitu.protocol.Shards;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +104,27 @@ class NodeConfigTest {
       assertThat(rightsAt("s1a", own)).isEmpty();
       assertThat(rightsAt("c0", own)).isEmpty();
       assertThat(Files.readString(folder.deploymentFile())).doesNotContain(own);
+    }
+  }
+
+  @Test
+  void keysThatWereChosenToShareAShardAreSpreadByTheClustersSecret() throws IOException {
+    List<String> chosen =
+        IntStream.range(0, 100_000)
+            .mapToObj(n -> "+385" + n)
+            .filter(key -> Shards.of(key) == 0)
+            .toList();
+    ShardSecret secret = NodeConfig.read(folder.nodeFile("s0a")).shardSecret();
+    Deployment first = Deployment.read(folder.deploymentFile());
+    folder.create(first.rules(), first.plan(), first.topology(), first.addresses());
+    folder.save(folder.replace("a", "d").withoutSite("s1"));
+    assertThat(NodeConfig.read(folder.nodeFile("c0")).shardSecret()).isEqualTo(secret);
+
+    Shards.useSecret(secret);
+    try {
+      assertThat(chosen.stream().map(Shards::of).distinct()).hasSizeGreaterThan(Shards.COUNT - 4);
+    } finally {
+      Shards.useSecret(ShardSecret.NONE);
     }
   }
 

@@ -16,6 +16,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Relay;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.ShardSecret;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Topology;
@@ -108,6 +109,26 @@ class LinksTest {
         });
     thief.links().close();
     assertThat(coordinator.received()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void nodesWithDifferentSecretsForTheirShardsExchangeNothing(long other) throws Exception {
+    nodes.shardSecret = new ShardSecret(1, 1);
+    End coordinator = nodes.open("c0");
+    End same = nodes.open("s1a");
+    nodes.shardSecret = new ShardSecret(other, other);
+    End site = nodes.open("s0a");
+    await(
+        () -> {
+          site.links().send("c0", new Ping(0));
+          coordinator.links().send("s0a", new Ping(0));
+          return site.links().distant().get(Count.CONNECTIONS) > 3;
+        });
+    same.links().send("c0", new Ping(1));
+
+    assertThat(coordinator.next()).isEqualTo(new Received("s1a", new Ping(1)));
+    assertThat(site.received()).noneMatch(it -> it.from().equals("c0"));
   }
 
   @Test

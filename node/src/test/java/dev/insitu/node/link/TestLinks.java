@@ -14,6 +14,7 @@ import dev.insitu.node.config.TlsFiles;
 import dev.insitu.node.config.Tokens;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.ShardSecret;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.Topology.Group;
 import java.io.IOException;
@@ -53,6 +54,7 @@ final class TestLinks implements AutoCloseable {
 
   final Map<String, Endpoints> addresses = new ConcurrentHashMap<>();
   final Map<String, Instant> certifiedFrom = new ConcurrentHashMap<>();
+  ShardSecret shardSecret = ShardSecret.NONE;
   Topology topology = TOPOLOGY;
   private final Path folder;
   private final Authority authority;
@@ -95,7 +97,8 @@ final class TestLinks implements AutoCloseable {
             topology,
             new Book(),
             Connections.NONE,
-            RetentionSettings.DEFAULT);
+            RetentionSettings.DEFAULT,
+            shardSecret);
     BlockingQueue<Received> received = new LinkedBlockingQueue<>();
     made.add(
         new Links(
