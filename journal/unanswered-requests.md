@@ -5,6 +5,7 @@ A leader that kept its beats and ignored some requests was never left out. In th
 
 - With an allowance, a site is pulled for every match. If it gave no answer, or one that promised nothing, every key of the rule waited.
 - After a takeover, each key is looked up at every heard site. If one ignored that, no rule raised an alert, not even one that does not cover it.
+- If it told a new owner of no allowance, the rules that cover it never had a watermark.
 - If it only ignored its replay, that request kept the whole `BulkWindow`, and the other sites' replays stopped.
 
 A site's own bug could do the same. Changing each field of each message that a site sends found nothing that throws, and no unsound record in the alert log.
@@ -15,6 +16,7 @@ A site's own bug could do the same. Changing each field of each message that a s
 ## Fix
 A site is left out as `unheard` for 30 s when it has owed a lookup, or a pull for a key of which it has said nothing, for 10 s (`UnansweringSites`, `OwedPulls`). Time in which it
 sends in bulk or is behind, or in which the coordinator is behind, does not count. A site that keeps up with its beats but stays busy gets two minutes.
+One that has not opened a live rule for 10 s is left out for that rule (`StalledRules`).
 A bulk request that an idle site has not answered for 2 s no longer takes room in the window.
 
 ## What is still open
@@ -23,7 +25,7 @@ may then send nothing for minutes, so a deadline would name healthy sites. A mem
 
 ## Test
 `LyingLeaderTest`. Its seeded test changes every field of the real leader's messages, by reflection, and makes up messages of every kind; `-Dseeds=1000` searches further.
-`aSiteThatAnswersNoPullOrAnswersInVainIsLeftOut` and `aSiteThatIgnoresSomeScansHoldsUpNoOtherAfterAnOutage` fail without the fix.
+`aSiteThatAnswersNoPullOrAnswersInVainIsLeftOut`, `aSiteThatOpensNoRuleIsLeftOutForThem` and `aSiteThatIgnoresSomeScansHoldsUpNoOtherAfterAnOutage` fail without the fix.
 `aSiteThatAnswersEachPullWithAClaimIsLeftOut` is expected to fail.
 
 ## Cost

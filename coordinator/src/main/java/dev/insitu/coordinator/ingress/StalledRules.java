@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Topology;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,9 @@ public final class StalledRules {
   /** It is well over what a pause or a change of the site's leader lasts. */
   private static final int IDLE_ROUNDS = 5;
 
+  /** A site opens a rule as soon as it has the catalog, and repeats that to each new owner. */
+  private static final int UNOPENED_ROUNDS = 10;
+
   private record Member(int lane, int rule) {}
 
   private record Backlog(Member member, SiteId site) {}
@@ -31,6 +35,8 @@ public final class StalledRules {
 
   /** Rounds are counted and not time, since this coordinator may have stood still itself. */
   private Map<Backlog, Integer> idleRounds = Map.of();
+
+  private Map<Backlog, Integer> unopenedRounds = Map.of();
 
   /** The rules that have lagged without a break since their first hour. */
   private Set<Member> excused = Set.of();
@@ -71,10 +77,40 @@ public final class StalledRules {
         }
       }
     }
+    leaveOutUnopened(shards, nowMs);
     idleRounds = later;
     excused = stillExcused;
     paused.clear();
     streams.all().forEach(stream -> stream.worked = false);
+  }
+
+  /** A live rule has no watermark at all until every heard site has opened it. */
+  private void leaveOutUnopened(ShardDispatcher shards, long nowMs) {
+    Map<Backlog, Integer> later = new HashMap<>();
+    for (EvaluationContext context :
+        shards.owned() == Shards.NONE ? List.<EvaluationContext>of() : shards.contexts(nowMs)) {
+      for (LaneRule rule : context.lane().members()) {
+        for (SiteId site : rule.isPreparing() ? List.<SiteId>of() : sitesWithout(context, rule)) {
+          Backlog backlog = new Backlog(new Member(context.lane().id(), rule.id()), site);
+          int rounds = unopenedRounds.getOrDefault(backlog, 0) + 1;
+          later.put(backlog, rounds);
+          if (rounds >= UNOPENED_ROUNDS) {
+            shards.leaveOut(context.lane().id(), rule, site);
+          }
+        }
+      }
+    }
+    unopenedRounds = later;
+  }
+
+  private List<SiteId> sitesWithout(EvaluationContext context, LaneRule rule) {
+    long nowBeat = topology.beatOf(context.nowMs());
+    return context.covered().stream()
+        .filter(site -> context.allowances().of(rule, site) == null)
+        .map(streams::of)
+        .filter(stream -> stream.heard && stream.isComplete() && stream.isCurrent(nowBeat))
+        .map(stream -> stream.site)
+        .toList();
   }
 
   private List<SiteId> idleSites(EvaluationContext context, LaneRule rule) {

@@ -174,6 +174,19 @@ class LyingLeaderTest {
     stage.pass(10_000);
   }
 
+  @Test
+  void aSiteThatOpensNoRuleIsLeftOutForThem() {
+    begin(1);
+    lieInStatements(
+        statement -> statement instanceof Statement.Allowance ? List.of() : List.of(statement));
+    stage.restartCoordinators();
+    stage.pass(5_000);
+    saveMatch("+9");
+    stage.pass(15_000);
+
+    assertThat(delayMs("busy", "+9")).isLessThan(15_000);
+  }
+
   /** The matches are found only by the replays of s1 and s2, and must then be looked up. */
   @ParameterizedTest
   @EnumSource(Ignored.class)
