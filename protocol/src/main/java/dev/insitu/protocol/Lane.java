@@ -7,6 +7,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,18 +33,20 @@ public final class Lane {
     this(spec, streams, null);
   }
 
-  /** Takes from an earlier form of the lane the members that have not changed, to spare parsing. */
+  /** Takes from an earlier form of the lane all that is compiled already. */
   public Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier) {
-    this.spec = spec;
+    this(spec, streams, earlier, membersByText(earlier == null ? List.of() : List.of(earlier)));
+  }
 
-    Map<Integer, LaneRule> compiled =
+  Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier, Map<String, LaneRule> byText) {
+    this.spec = spec;
+    Map<Integer, LaneRule> before =
         earlier != null && streams.contains(earlier.stream()) ? earlier.byId : Map.of();
     List<LaneRule> all = new ArrayList<>();
     for (LaneSpec.Member member : spec.members()) {
-      LaneRule rule = compiled.get(member.id());
+      LaneRule rule = before.get(member.id());
       if (rule == null || !rule.spec().equals(member)) {
-        Rule parsed = rule == null ? Script.parseRule(member.text(), streams) : rule.rule();
-        rule = new LaneRule(member, parsed, triedSinceMs(member, parsed, all));
+        rule = compile(member, streams, byText.get(member.text()), all);
       }
       all.add(rule);
       byId.put(member.id(), rule);
@@ -51,6 +54,27 @@ public final class Lane {
     this.members = List.copyOf(all);
     this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
     this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
+  }
+
+  static Map<String, LaneRule> membersByText(Collection<Lane> lanes) {
+    Map<String, LaneRule> byText = new HashMap<>();
+    lanes.forEach(lane -> lane.members.forEach(rule -> byText.put(rule.spec().text(), rule)));
+    return byText;
+  }
+
+  /** A member with the same text, if there was one, spares parsing and compiling. */
+  private static LaneRule compile(
+      LaneSpec.Member member,
+      List<Schema> streams,
+      @Nullable LaneRule twin,
+      List<LaneRule> earlier) {
+    Rule kept = twin == null ? null : twin.rule().onWider(streams).orElse(null);
+    if (twin != null && kept != null) {
+      return new LaneRule(member, kept, twin.compiled(), triedSinceMs(member, kept, earlier));
+    }
+    Rule parsed = Script.parseRule(member.text(), streams);
+    return new LaneRule(
+        member, parsed, new CompiledRule(parsed), triedSinceMs(member, parsed, earlier));
   }
 
   private static long triedSinceMs(LaneSpec.Member member, Rule rule, List<LaneRule> earlier) {

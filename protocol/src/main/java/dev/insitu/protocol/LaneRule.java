@@ -5,7 +5,6 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.probability.PatternEvidence;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -35,27 +34,24 @@ public final class LaneRule {
   private final Rule rule;
   private final long triedSinceMs;
   private final Evaluator evaluator;
-  private final @Nullable PatternEvidence patternEvidence;
+  private final CompiledRule compiled;
   private final List<Filter> filters;
   private final double[] shares;
   private final Projection columns;
   private final boolean certain;
 
-  /** Compiled at its first use. Threads that race for it compile equal ones. */
-  private volatile @Nullable Cost cost;
-
   public LaneRule(LaneSpec.Member spec, Rule rule) {
-    this(spec, rule, spec.fromMs());
+    this(spec, rule, new CompiledRule(rule), spec.fromMs());
   }
 
   /** A member that only changes a filter, or {@link Rule#retunes} a version, counts as no newer. */
-  LaneRule(LaneSpec.Member spec, Rule rule, long triedSinceMs) {
+  LaneRule(LaneSpec.Member spec, Rule rule, CompiledRule compiled, long triedSinceMs) {
     this.triedSinceMs = triedSinceMs;
     this.spec = spec;
     this.rule = rule;
-    this.evaluator = Evaluator.of(rule);
-    this.patternEvidence = PatternEvidence.of(rule, evaluator);
-    this.filters = Filter.of(rule);
+    this.compiled = compiled;
+    this.evaluator = compiled.evaluator;
+    this.filters = compiled.filters;
     this.certain = Filter.isCertain(rule, evaluator);
     this.shares = new double[filters.size()];
     Arrays.fill(shares, SIDE_SHARE);
@@ -77,6 +73,10 @@ public final class LaneRule {
 
   public Rule rule() {
     return rule;
+  }
+
+  CompiledRule compiled() {
+    return compiled;
   }
 
   public int version() {
@@ -122,7 +122,7 @@ public final class LaneRule {
 
   /** Null unless the rule is a pattern. */
   public @Nullable PatternEvidence patternEvidence() {
-    return patternEvidence;
+    return compiled.patternEvidence;
   }
 
   public List<Filter> filters() {
@@ -131,12 +131,7 @@ public final class LaneRule {
 
   /** The most that testing and weighing this event takes of a {@link WorkBudget}. */
   public long units(Event event) {
-    Cost known = cost;
-    if (known == null) {
-      known = Cost.of(rule);
-      cost = known;
-    }
-    return known.units(event);
+    return compiled.cost().units(event);
   }
 
   /** What a pushed event must carry to be known to this rule. */

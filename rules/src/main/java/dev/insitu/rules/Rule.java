@@ -7,6 +7,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -133,6 +134,27 @@ public record Rule(
                                 now.aggregate == old.aggregate
                                     && now.value.equals(old.value)
                                     && now.atLeast >= RETUNED * old.atLeast));
+  }
+
+  /** The same rule on its stream as it is now, unless that has done more than gain columns. */
+  public Optional<Rule> onWider(List<Schema> streams) {
+    List<Schema.Column> columns = stream.columns();
+    return Schema.named(stream.name(), streams)
+        .filter(wider -> wider.columns().size() >= columns.size())
+        .filter(wider -> wider.columns().subList(0, columns.size()).equals(columns))
+        .map(
+            wider ->
+                new Rule(
+                    name,
+                    wider,
+                    sites,
+                    key,
+                    withinMs,
+                    body,
+                    threshold,
+                    quietMs,
+                    waitsForAllSites,
+                    text));
   }
 
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */

@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.CatalogDelta;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneCompiler;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
@@ -39,6 +40,7 @@ final class SiteState {
   private final EventStore store;
   private final Indexer indexer;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
+  private final LaneCompiler compiler = new LaneCompiler();
   private final Map<String, Long> bookmarks;
   private WorkLimits limits = WorkLimits.USUAL;
   private Backlog backlog;
@@ -414,9 +416,10 @@ final class SiteState {
     store.adopt(later.streams());
     indexer.onNewRules();
     lanes.keySet().retainAll(later.lanes().stream().map(LaneSpec::id).toList());
+    Map<Integer, Lane> compiled = compiler.compile(later);
     for (LaneSpec spec : later.lanes()) {
       LaneCache known = lanes.get(spec.id());
-      Lane lane = new Lane(spec, later.streams(), known == null ? null : known.lane());
+      Lane lane = Objects.requireNonNull(compiled.get(spec.id()));
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {

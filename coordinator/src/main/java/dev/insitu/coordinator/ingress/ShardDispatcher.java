@@ -13,6 +13,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.LaneCompiler;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
@@ -69,6 +70,7 @@ public final class ShardDispatcher {
   private final List<Shard> shards;
   private final SiteQuota quota;
   private final Map<Integer, LaneEntry> lanes = new TreeMap<>();
+  private final LaneCompiler compiler = new LaneCompiler();
   private final List<Gathered> gathered = new ArrayList<>();
   private long statements;
 
@@ -215,17 +217,11 @@ public final class ShardDispatcher {
     }
     catalogVersion = catalog.version();
     lanes.keySet().retainAll(catalog.lanes().stream().map(LaneSpec::id).toList());
-    for (LaneSpec spec : catalog.lanes()) {
-      LaneEntry known = lanes.get(spec.id());
-      if (known == null) {
-        lanes.put(
-            spec.id(),
-            new LaneEntry(
-                new Lane(spec, catalog.streams()), environment.sites(), topology.roster()));
-      } else if (!known.lane.spec().equals(spec)
-          || !catalog.streams().contains(known.lane.stream())) {
-        known.lane = new Lane(spec, catalog.streams(), known.lane);
-      }
+    for (Lane lane : compiler.compile(catalog).values()) {
+      lanes.computeIfAbsent(
+                  lane.id(), id -> new LaneEntry(lane, environment.sites(), topology.roster()))
+              .lane =
+          lane;
     }
     onChanged();
   }

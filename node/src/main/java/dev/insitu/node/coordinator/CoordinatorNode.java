@@ -298,6 +298,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   private void noteRules(RuleSet rules) {
     chassis.rulesFileCheck().compareWith(rules.catalog());
+    ruleChanges.note(rules);
     OptionalLong latestLossMs = logService.state().lossFoundMs();
     if (!lossFoundMs.equals(latestLossMs)) {
       lossFoundMs = latestLossMs;

@@ -35,6 +35,7 @@ final class RuleChanges {
 
   private final Chassis chassis;
   private final Supplier<AlertLogStateMachine> alertLog;
+  private final PutPacer pacer = new PutPacer();
 
   /** The alert log is fetched on the core thread, and may be refused with a {@link Problem}. */
   RuleChanges(Chassis chassis, Supplier<AlertLogStateMachine> alertLog) {
@@ -74,6 +75,18 @@ final class RuleChanges {
   /** Answers with the version that has this text. Putting the same text again changes nothing. */
   CompletableFuture<Integer> put(Rule rule) {
     checkSites(rule);
+    long waitMs = pacer.reserve(rule, chassis.monotonicMs());
+    return new CompletableFuture<Rule>()
+        .completeOnTimeout(rule, waitMs, MILLISECONDS)
+        .thenCompose(this::putNow);
+  }
+
+  /** Call it whenever the rules may have changed. */
+  void note(RuleSet rules) {
+    pacer.note(rules.held(), chassis.monotonicMs());
+  }
+
+  private CompletableFuture<Integer> putNow(Rule rule) {
     return readLatest(
             before -> {
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
