@@ -3,6 +3,7 @@
 ## How it showed
 While the two other members of a site were down, a stolen one went on reporting, on beats that the site never closed. When the others returned, their log ended before the last beat that the
 coordinators had heard of. The site took that for [a rollback](site-rolled-back.md), and saved nothing until an operator accepted a loss that had not happened.
+Found by the author of the check for rollbacks.
 
 ## Cause
 A gateway was a witness to whatever any one member reported.

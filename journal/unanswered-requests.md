@@ -9,6 +9,7 @@ A leader that kept its beats and ignored some requests was never left out. In th
 - If it only ignored its replay, that request kept the whole `BulkWindow`, and the other sites' replays stopped.
 
 A site's own bug could do the same. Changing each field of each message that a site sends found nothing that throws, and no unsound record in the alert log.
+Found by a test that lets a site's leader lie, written after the review of the code at the start of the round.
 
 ## Cause
 `StalledSites` judged a site only by its reports. Requests were simply repeated.

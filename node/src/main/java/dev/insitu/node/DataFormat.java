@@ -55,12 +55,16 @@ final class DataFormat {
     Path marker = folder.resolve("sharding");
     String own = Long.toHexString(secret.fingerprint());
     if (!Files.exists(marker)) {
+      boolean used = Files.exists(folder.resolve("log")) || Files.exists(folder.resolve("alerts"));
+      if (used && !secret.equals(ShardSecret.NONE)) {
+        throw new IOException(marker + " is missing, so nothing shows that this data was written under the deployment file's shardSecret. Put back the whole folder.");
+      }
       mark(folder, "sharding", own);
     } else if (!Files.readString(marker, StandardCharsets.ISO_8859_1).strip().equals(own)) {
       throw new IOException(
           folder
               + " was written under another shardSecret than the deployment file has now."
-              + " Put that one back, or move the folder away to start empty.");
+              + " Put the earlier shardSecret back.");
     }
   }
 

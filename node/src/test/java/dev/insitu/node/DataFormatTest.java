@@ -49,4 +49,11 @@ class DataFormatTest {
     assertThatThrownBy(() -> DataFormat.claimSharding(data, ShardSecret.NONE))
         .hasMessageContaining("another shardSecret");
   }
+
+  @Test
+  void aLogThatComesWithoutItsMarkIsNotTakenUnderASecret(@TempDir Path data) throws IOException {
+    Files.createDirectory(data.resolve("log"));
+    assertThatThrownBy(() -> DataFormat.claimSharding(data, new ShardSecret(1, 2)))
+        .hasMessageContaining("sharding is missing");
+  }
 }

@@ -3,6 +3,7 @@ package dev.insitu.node.replication;
 import dev.insitu.node.config.Address;
 import dev.insitu.node.config.AddressBook;
 import dev.insitu.node.config.TlsFiles;
+import dev.insitu.protocol.ShardSecret;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  *     The names must be the same on every member and never change; the addresses may differ, and
  *     are asked for again and again, since a member may move.
  * @param certifiedFrom as {@link AddressBook#certifiedFrom}
+ * @param shardSecret a member with another one is refused, as it would misread what is replicated
  */
 public record LogSettings(
     String self,
@@ -28,7 +30,7 @@ public record LogSettings(
     Map<String, Supplier<Address>> members,
     TlsFiles tls,
     Profile profile,
-    Function<String, Instant> certifiedFrom) {
+    Function<String, Instant> certifiedFrom, ShardSecret shardSecret) {
 
   /** For a group in which no machine has been replaced. */
   public LogSettings(
@@ -38,7 +40,7 @@ public record LogSettings(
       Map<String, Supplier<Address>> members,
       TlsFiles tls,
       Profile profile) {
-    this(self, directory, listen, members, tls, profile, member -> Instant.MIN);
+    this(self, directory, listen, members, tls, profile, member -> Instant.MIN, ShardSecret.NONE);
   }
 
   public LogSettings {

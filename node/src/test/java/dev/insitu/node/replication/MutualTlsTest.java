@@ -13,6 +13,7 @@ import dev.insitu.node.replication.election.MemberStatus;
 import dev.insitu.node.replication.jraft.CompactFrameCodec;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
+import dev.insitu.protocol.ShardSecret;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -92,7 +93,7 @@ class MutualTlsTest {
               own.members(),
               own.tls(),
               own.profile(),
-              member -> certifiedFrom.get());
+              member -> certifiedFrom.get(), ShardSecret.NONE);
       try (Peers m0 = open(settings);
           Peers m1 = open(group.settings("m1"))) {
         Group.await("connections", () -> m0.isConnected("m1") && m1.isConnected("m0"));
@@ -100,6 +101,25 @@ class MutualTlsTest {
 
         Group.await("their end", () -> !m0.isConnected("m1") && !m1.isConnected("m0"));
         assertThat(dialM0(group, group.settings("m1").tls())).isEqualTo(REFUSED_BY_NAME);
+      }
+    }
+  }
+
+  /** It could otherwise copy the alert log to an empty disk, and look for its keys elsewhere. */
+  @Test
+  void aMemberWithAnotherSecretForItsShardsGetsNoAnswer() throws Exception {
+    try (Group group = new Group(root, 2)) {
+      LogSettings own = group.settings("m1");
+      var settings =
+          new LogSettings("m1", own.directory(), own.listen(), own.members(), own.tls(), own.profile(), own.certifiedFrom(), new ShardSecret(1, 2));
+      try (Peers m0 = open(group.settings("m0"));
+          Peers m1 = open(settings)) {
+        for (int turn = 0; turn < 1_000; turn++) {
+          for (var call : List.of(m1.call("m0", Call.STATUS, new byte[0]), m0.call("m1", Call.STATUS, new byte[0]))) {
+            assertThat(call.handle((answer, failure) -> failure).get()).hasMessageContaining("connection");
+          }
+          Thread.sleep(2);
+        }
       }
     }
   }

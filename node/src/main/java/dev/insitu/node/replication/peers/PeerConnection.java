@@ -40,6 +40,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private final Map<Integer, CompletableFuture<byte[]>> pending = new ConcurrentHashMap<>();
   private final Consumer<String> onMismatch;
   private final LongSupplier logId;
+
+  /** The fingerprint of this member's secret for the shards. */
+  private final long sharding;
+
   private final AtomicInteger numbers = new AtomicInteger();
 
   private volatile String peer = "";
@@ -63,7 +67,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
       Peers.Service service,
       BiPredicate<String, PeerConnection> admits,
       Consumer<String> onMismatch,
-      LongSupplier logId) {
+      LongSupplier logId, long sharding) {
+this.sharding = sharding;
     this.logId = logId;
     this.onMismatch = onMismatch;
     this.channel = channel;
@@ -85,20 +90,27 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void hello() {
-    ByteBuffer body = ByteBuffer.allocate(FORMATS_BYTES + Long.BYTES).put(Peers.FORMATS.encode());
-    greeting = call(Call.HELLO, body.putLong(logId.getAsLong()).array());
+    ByteBuffer body = ByteBuffer.allocate(FORMATS_BYTES + 2 * Long.BYTES).put(Peers.FORMATS.encode());
+    greeting = call(Call.HELLO, body.putLong(logId.getAsLong()).putLong(sharding).array());
   }
 
-  private void onHello(int number, VersionRange theirs) {
+  private void onHello(int number, byte[] body) {
+    VersionRange theirs = VersionRange.decode(body);
     OptionalInt common = Peers.FORMATS.agreeWith(theirs);
-    if (common.isPresent()) {
+    if (common.isEmpty()) {
+      refuse(Peers.FORMATS.explainMismatch("log", theirs));
+    } else if (ByteBuffer.wrap(body).getLong(FORMATS_BYTES + Long.BYTES) != sharding) {
+      refuse("its deployment file has another shardSecret");
+    } else {
       commonFormat = common.getAsInt();
       send(new Frame(Frame.ANSWER, number, new byte[0]), false);
-    } else {
-      onMismatch.accept(peer + " is refused: " + Peers.FORMATS.explainMismatch("log", theirs));
-      peer = "";
-      close();
     }
+  }
+
+  private void refuse(String reason) {
+    onMismatch.accept(peer + " is refused: " + reason);
+    peer = "";
+    close();
   }
 
   boolean isOpen() {
@@ -192,7 +204,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     byte[] body = frame.body();
     if (type == Call.HELLO.ordinal()) {
       peerLogId = ByteBuffer.wrap(body).getLong(FORMATS_BYTES);
-      onHello(number, VersionRange.decode(body));
+      onHello(number, body);
       return;
     } else if (frame.isCall()) {
       serve(type, number, body);

@@ -208,7 +208,7 @@ public final class Peers implements AutoCloseable {
                 service,
                 admits,
                 Peers.this::complain,
-                () -> logId);
+                () -> logId, settings.shardSecret().fingerprint());
         channel.pipeline().addLast(connection);
         made.accept(connection);
       }
