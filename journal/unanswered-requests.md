@@ -16,7 +16,7 @@ Found by a test that lets a site's leader lie, written after the review of the c
 
 ## Fix
 A site is left out as `unheard` for 30 s when it has owed a lookup, or a pull for a key of which it has said nothing, for 10 s (`UnansweringSites`, `OwedPulls`). Time in which it
-sends in bulk or is behind, or in which the coordinator is behind, does not count. A site that keeps up with its beats but stays busy gets two minutes.
+sends in bulk or is behind, or in which the coordinator is behind, does not count. A site that keeps up with its beats but stays busy gets two minutes. Pulls for a rule that lags, or is in its first hour and may do so, do not count.
 One that has not opened a live rule for 10 s is left out for that rule (`StalledRules`).
 A bulk request that an idle site has not answered for 2 s no longer takes room in the window.
 

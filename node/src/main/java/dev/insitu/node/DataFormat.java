@@ -57,7 +57,9 @@ final class DataFormat {
     if (!Files.exists(marker)) {
       boolean used = Files.exists(folder.resolve("log")) || Files.exists(folder.resolve("alerts"));
       if (used && !secret.equals(ShardSecret.NONE)) {
-        throw new IOException(marker + " is missing, so nothing shows that this data was written under the deployment file's shardSecret. Put back the whole folder.");
+        throw new IOException(
+            marker
+                + " is missing, so nothing shows that this data was written under the deployment file's shardSecret. Put back the whole folder.");
       }
       mark(folder, "sharding", own);
     } else if (!Files.readString(marker, StandardCharsets.ISO_8859_1).strip().equals(own)) {

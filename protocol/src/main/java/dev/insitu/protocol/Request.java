@@ -46,6 +46,9 @@ public sealed interface Request {
   /**
    * A coordinator is overloaded, and this rule is to give way: do no work for it for a moment, and
    * then go on more slowly. It is repeated while the overload lasts.
+   *
+   * @param onlyIfLagging it is meant for the site's backlog, and is void if that has ended
+   *     meanwhile
    */
-  record Pause(int lane, int rule) implements Request {}
+  record Pause(int lane, int rule, boolean onlyIfLagging) implements Request {}
 }

@@ -316,7 +316,7 @@ final class LaneFilter {
         Objects.requireNonNull(enforcedRule(tally.rule()))
             .recordTally(tally.pulls(), state.closedBeat(), state.closedMs());
       } else if (request instanceof Request.Pause pause && enforcedRule(pause.rule()) != null) {
-        Objects.requireNonNull(enforcedRule(pause.rule())).pause();
+        Objects.requireNonNull(enforcedRule(pause.rule())).pause(pause.onlyIfLagging());
       }
     }
     for (Map.Entry<RuleFilter, Integer> stray : strays.entrySet()) {

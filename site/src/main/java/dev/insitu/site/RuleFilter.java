@@ -208,9 +208,11 @@ final class RuleFilter {
     return backlog == null;
   }
 
-  void pause() {
-    throttle.pause(account);
-    fallBehind();
+  void pause(boolean onlyIfLagging) {
+    if (backlog != null || !onlyIfLagging) {
+      throttle.pause(account);
+      fallBehind();
+    }
   }
 
   void fallBehind() {

@@ -79,9 +79,9 @@ public final class RulePauser {
                 || overload.behind()
                     && (own.queuedKeys() >= meanQueued / 2 || roundsBehind >= LASTING_ROUNDS);
         if (lags && manyOpen && !behind && !proposer.isFull(name)) {
-          pause(context, rule, sitesAhead(context, rule), send);
+          pause(context, rule, sitesAhead(context, rule), false, send);
         } else if (isCause && (lags || rule.mayLag(nowMs) && rule.untilMs() > nowMs)) {
-          pause(context, rule, context.covered().stream(), send);
+          pause(context, rule, context.covered().stream(), false, send);
         } else if (lags) {
           Collection<SiteId> sites =
               behind || shortOfMemory ? context.covered() : overload.lateSites();
@@ -89,6 +89,7 @@ public final class RulePauser {
               context,
               rule,
               sites.stream().filter(site -> context.allowances().watermarkOf(rule, site).lags()),
+              true,
               send);
         }
       }
@@ -106,8 +107,9 @@ public final class RulePauser {
       EvaluationContext context,
       LaneRule rule,
       Stream<SiteId> sites,
+      boolean onlyIfLagging,
       BiConsumer<SiteId, Request> send) {
-    Request pause = new Request.Pause(context.lane().id(), rule.id());
+    Request pause = new Request.Pause(context.lane().id(), rule.id(), onlyIfLagging);
     sites.filter(context::hears).forEach(site -> send.accept(site, pause));
   }
 

@@ -68,7 +68,11 @@ final class PullRound {
     Map<SiteId, Request.Pull> pulls = pulls(state, rule, context);
     this.requests = new RequestRound(pulls, plan.urgent(), tries, context.nowMs(), output);
     // A rule in its first hour may lag, and its pulls with it.
-    boolean due = plan.urgent() && !rule.isPreparing() && !rule.mayLag(context.nowMs()) && context.keepsUp(rule);
+    boolean due =
+        plan.urgent()
+            && !rule.isPreparing()
+            && !rule.mayLag(context.nowMs())
+            && context.keepsUp(rule);
     this.owed = last != null && follows && due ? last.owed : new OwedPulls();
     if (last != null && due) {
       owed.settle(last.requests, state, rule, context);

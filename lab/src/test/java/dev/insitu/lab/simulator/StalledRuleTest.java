@@ -3,6 +3,8 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Request;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +45,22 @@ class StalledRuleTest {
 
     assertThat(stage.world.sites.get("s0").get(0).site().laggingRules()).contains("busy");
     assertThat(stage.alerts()).allMatch(alert -> alert.unheard().isEmpty());
+  }
+
+  @Test
+  void aPauseForABacklogThatHasEndedDoesNotMakeTheRuleLagAgain() {
+    stage = new Stage(Stage.RULES, 1);
+    stage.pass(2_000);
+
+    assertThat(lagsAfter(new Request.Pause(0, 0, true))).isFalse();
+    assertThat(lagsAfter(new Request.Pause(0, 0, false))).isTrue();
+  }
+
+  private boolean lagsAfter(Request pause) {
+    List<SiteMachine> members = stage.world.sites.get("s0");
+    members.forEach(it -> stage.active().send(it.name, new Message.Requests(true, List.of(pause))));
+    stage.pass(500);
+    return !members.get(0).site().laggingRules().isEmpty();
   }
 
   private void changeFilter() {

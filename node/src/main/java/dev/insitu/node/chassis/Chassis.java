@@ -175,7 +175,8 @@ public final class Chassis implements AutoCloseable {
             .collect(toMap(name -> name, name -> () -> config.peers().of(name).replication())),
         config.tls(),
         wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL,
-        config.peers()::certifiedFrom, config.shardSecret());
+        config.peers()::certifiedFrom,
+        config.shardSecret());
   }
 
   private void receive(String from, Message message) {

@@ -30,7 +30,8 @@ public record LogSettings(
     Map<String, Supplier<Address>> members,
     TlsFiles tls,
     Profile profile,
-    Function<String, Instant> certifiedFrom, ShardSecret shardSecret) {
+    Function<String, Instant> certifiedFrom,
+    ShardSecret shardSecret) {
 
   /** For a group in which no machine has been replaced. */
   public LogSettings(

@@ -93,7 +93,8 @@ class MutualTlsTest {
               own.members(),
               own.tls(),
               own.profile(),
-              member -> certifiedFrom.get(), ShardSecret.NONE);
+              member -> certifiedFrom.get(),
+              ShardSecret.NONE);
       try (Peers m0 = open(settings);
           Peers m1 = open(group.settings("m1"))) {
         Group.await("connections", () -> m0.isConnected("m1") && m1.isConnected("m0"));
@@ -111,12 +112,24 @@ class MutualTlsTest {
     try (Group group = new Group(root, 2)) {
       LogSettings own = group.settings("m1");
       var settings =
-          new LogSettings("m1", own.directory(), own.listen(), own.members(), own.tls(), own.profile(), own.certifiedFrom(), new ShardSecret(1, 2));
+          new LogSettings(
+              "m1",
+              own.directory(),
+              own.listen(),
+              own.members(),
+              own.tls(),
+              own.profile(),
+              own.certifiedFrom(),
+              new ShardSecret(1, 2));
       try (Peers m0 = open(group.settings("m0"));
           Peers m1 = open(settings)) {
         for (int turn = 0; turn < 1_000; turn++) {
-          for (var call : List.of(m1.call("m0", Call.STATUS, new byte[0]), m0.call("m1", Call.STATUS, new byte[0]))) {
-            assertThat(call.handle((answer, failure) -> failure).get()).hasMessageContaining("connection");
+          for (var call :
+              List.of(
+                  m1.call("m0", Call.STATUS, new byte[0]),
+                  m0.call("m1", Call.STATUS, new byte[0]))) {
+            assertThat(call.handle((answer, failure) -> failure).get())
+                .hasMessageContaining("connection");
           }
           Thread.sleep(2);
         }

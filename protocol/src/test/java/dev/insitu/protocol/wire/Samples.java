@@ -256,7 +256,9 @@ final class Samples {
               ? new Request.Rest(lane(), text(), lane(), time(), time())
               : new Request.Exhibit(lane(), text(), lane(), time());
       default ->
-          flag() ? new Request.Tally(lane(), lane(), integer()) : new Request.Pause(lane(), lane());
+          flag()
+              ? new Request.Tally(lane(), lane(), integer())
+              : new Request.Pause(lane(), lane(), flag());
     };
   }
 

@@ -67,8 +67,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
       Peers.Service service,
       BiPredicate<String, PeerConnection> admits,
       Consumer<String> onMismatch,
-      LongSupplier logId, long sharding) {
-this.sharding = sharding;
+      LongSupplier logId,
+      long sharding) {
+    this.sharding = sharding;
     this.logId = logId;
     this.onMismatch = onMismatch;
     this.channel = channel;
@@ -90,7 +91,8 @@ this.sharding = sharding;
   }
 
   void hello() {
-    ByteBuffer body = ByteBuffer.allocate(FORMATS_BYTES + 2 * Long.BYTES).put(Peers.FORMATS.encode());
+    ByteBuffer body =
+        ByteBuffer.allocate(FORMATS_BYTES + 2 * Long.BYTES).put(Peers.FORMATS.encode());
     greeting = call(Call.HELLO, body.putLong(logId.getAsLong()).putLong(sharding).array());
   }
 

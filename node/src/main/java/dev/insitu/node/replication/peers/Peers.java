@@ -208,7 +208,8 @@ public final class Peers implements AutoCloseable {
                 service,
                 admits,
                 Peers.this::complain,
-                () -> logId, settings.shardSecret().fingerprint());
+                () -> logId,
+                settings.shardSecret().fingerprint());
         channel.pipeline().addLast(connection);
         made.accept(connection);
       }

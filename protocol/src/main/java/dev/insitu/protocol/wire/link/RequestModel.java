@@ -24,7 +24,8 @@ final class RequestModel extends BatchModel<Request> {
           new Rest(0, "", 0, 0, 0),
           new Request.Fetch(0, "", 0, 0, false),
           new Request.Exhibit(0, "", 0, 0));
-  private static final List<Request> UNKEYED = List.of(new Tally(0, 0, 0), new Request.Pause(0, 0));
+  private static final List<Request> UNKEYED =
+      List.of(new Tally(0, 0, 0), new Request.Pause(0, 0, false));
 
   private static final int PULL = 0;
   private static final int SHRINK = 1;
@@ -53,7 +54,7 @@ final class RequestModel extends BatchModel<Request> {
     this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, CONTEXTS);
     this.rules = new NumberModel(coder, 2 * CONTEXTS * LANE_CONTEXTS);
     this.quotas = new SteadyModel(coder, 1);
-    this.urgency = new FlagModel(coder, 1);
+    this.urgency = new FlagModel(coder, 2);
     this.tallies = new NumberModel(coder, 1);
   }
 
@@ -113,7 +114,8 @@ final class RequestModel extends BatchModel<Request> {
       return new Request.Exhibit(
           lane, key, rule(REST, lane, -1, exhibit.rule()), start(REST, exhibit.timeMs()));
     } else if (given instanceof Request.Pause pause) {
-      return new Request.Pause(lane, rule(TALLY, lane, -1, pause.rule()));
+      return new Request.Pause(
+          lane, rule(TALLY, lane, -1, pause.rule()), urgency.code(1, pause.onlyIfLagging()));
     }
     Tally tally = (Tally) given;
     return new Tally(
