@@ -39,9 +39,10 @@ public final class Evidence {
       return fitting(weightiest(rule, exhibits));
     }
     int most = Math.max(MOST_EVENTS, pattern.steps());
-    return fitting(
-        pattern.matchAmongFirst(most, exhibits, Command.Exhibit::event, work).stream().limit(most),
-        pattern.steps());
+    // Only the first events are sure to fit, so the match must be among those.
+    List<Command.Exhibit> ranked =
+        pattern.matchAmongFirst(pattern.steps(), exhibits, Command.Exhibit::event, work);
+    return fitting(ranked.stream().limit(most), pattern.steps());
   }
 
   /** It holds only those that it returns, since the exhibits may be paged. */

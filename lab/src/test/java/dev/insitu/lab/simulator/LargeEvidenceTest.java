@@ -33,6 +33,29 @@ class LargeEvidenceTest {
         .isEqualTo(match);
   }
 
+  /** The tests are so costly that the quick search gives up, and only three events fit. */
+  @Test
+  void theEventsThatFitHoldTheMatch() {
+    String costly =
+        IntStream.range(0, 60)
+            .mapToObj("note%d NOT LIKE '%%y%%'"::formatted)
+            .collect(Collectors.joining(" AND "));
+    Stage stage =
+        stage(
+            60,
+            "PATTERN (a b c) DEFINE a AS step >= 0 AND %s, b AS b.step > a.step, c AS c.step < b.step"
+                .formatted(costly));
+    IntStream.of(9, 8, 1, 2, 7, 3).forEach(step -> save(stage, "s0", step, 60));
+
+    assertThat(stage.alerts()).hasSize(1);
+    List<Long> steps =
+        stage.alerts().get(0).evidence().stream()
+            .map(exhibit -> ((Value.Int) exhibit.event().values().get(0)).number())
+            .toList();
+    assertThat(steps).hasSize(3);
+    assertThat(steps.get(1)).isGreaterThan(steps.get(0)).isGreaterThan(steps.get(2));
+  }
+
   @Test
   void anAggregateShowsAnEvent() {
     Stage stage = stage(16, "HAVING COUNT(*) >= 3");
