@@ -3,6 +3,7 @@ package dev.insitu.coordinator.evaluation;
 import dev.insitu.coordinator.alertlog.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
@@ -105,14 +106,19 @@ public record EvaluationContext(
     return allowances.laggingBeat(rule, unheard) < Long.MAX_VALUE;
   }
 
-  /** Whether some site, heard or not, has a backlog for a rule that raises alerts. */
-  public boolean hasLaggingRule() {
+  /**
+   * Those of these ends that a rule answers for which has a backlog at some site, heard or not.
+   * Null if there are none.
+   */
+  public @Nullable Span endsOfLaggingRules(Span ends) {
+    Span all = null;
     for (LaneRule rule : lane.members()) {
       if (allowances.laggingBeat(rule, Set.of()) < Long.MAX_VALUE && !rule.isPreparing()) {
-        return true;
+        Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
+        all = own.isEmpty() ? all : own.hull(all);
       }
     }
-    return false;
+    return all;
   }
 
   /** Whether the rule has the lane's watermark. */

@@ -131,6 +131,25 @@ class LaggingRuleFaultsTest {
             gap -> gap.site().equals("s1") && gap.fromMs() <= timeMs && timeMs < gap.untilMs());
   }
 
+  @Test
+  void aWindowFromBeforeTheRuleGetsAGapOnlyForTheSiteThatItWaitsFor() {
+    long timeMs = nowMs() - Time.LATEST_MS + 120_000;
+    stage.call("s2", 1, 0.9, timeMs);
+    stage.pass(2_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    stage.call("s1", 1, 0.9, timeMs + 1);
+    install(SLIP);
+    throttle(1);
+    stage.save("s0", phones(1_200), 0, nowMs());
+    stage.pass(700_000);
+    stage.heal("s2");
+    stage.pass(30_000);
+
+    assertThat(keysOf("busy")).isEmpty();
+    assertThat(stage.gaps()).extracting(Command.Gap::site).containsOnly("s2");
+  }
+
   /** The match is 58 minutes old, and at a site that keeps up. A negative delay means never. */
   @ParameterizedTest
   @ValueSource(longs = {-1, 330_000, 900_000})
