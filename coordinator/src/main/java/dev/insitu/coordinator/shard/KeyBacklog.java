@@ -219,14 +219,20 @@ final class KeyBacklog {
     int rule = input.key().rule().id();
     PullPlan plan = decision.pull();
     Span ends = decision.waiting();
-    if (plan == null || ends == null || !plan.urgent()) {
+    Span pulled = plan != null && plan.urgent() ? plan.events() : null;
+    // The first end may only wait for a beat, while those behind it still wait for the flood.
+    boolean goesOn = decision.needsBeat() && delays.containsKey(rule);
+    if (ends == null || pulled == null && !goesOn) {
       delays.remove(rule);
       return;
     }
     boolean large = environment.memory().isLarge(state);
     long fromMs = ends.events(input.key().rule().withinMs()).firstMs();
     // The pull of a paused key may be for later ends than the first that waits.
-    Span wanted = isPaused() ? new Span(fromMs, plan.events().lastMs()) : plan.events();
+    Span wanted =
+        pulled == null
+            ? new Span(fromMs, Math.min(ends.lastMs(), context.nowMs()))
+            : isPaused() ? new Span(fromMs, pulled.lastMs()) : pulled;
     List<SiteId> holders =
         sitesAbove(
             large ? Level.NONE : Level.UNLIMITED - 1, input.key().ceilings(), wanted, context);

@@ -8,6 +8,7 @@ import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -15,6 +16,7 @@ import dev.insitu.site.FloodLimits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,30 @@ class FloodingKeyTest {
     stage.pass(Time.KEPT_MS);
 
     assertThat(stage.alerts()).hasSize(1);
+  }
+
+  @Test
+  void aFloodStaysListedWhileItsWindowsAreAlertedInTurn() {
+    Stage stage =
+        new Stage(
+            COUNT_RULE.formatted(2, "2 MILLISECONDS"),
+            1,
+            world -> world.floodLimits = new FloodLimits(16, 600));
+    long startMs = stage.active().nowMs();
+    for (int call = 0; call < 4_000; call++) {
+      stage.call("s0", 1, 1, startMs - 8_000 + 2 * call);
+    }
+    stage.pass(2_000);
+
+    for (int asked = 0; asked < 25; asked++) {
+      CoordinatorMachine reader = stage.active();
+      CompletableFuture<List<PendingWindow>> page =
+          reader.coordinator().pending("", PendingWindow.Cursor.START, 10, reader.nowMs());
+      stage.pass(130);
+      assertThat(page).isCompleted();
+      assertThat(page.join()).anyMatch(PendingWindow::evaluating);
+    }
+    assertThat(stage.alerts()).hasSizeBetween(1_000, 3_900);
   }
 
   @Test
