@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class EventStore {
   private static final int ROWS_PER_READ = 256;
 
+  /** By {@link #bytesOf}, a call record takes less. */
+  private static final int ORDINARY_BYTES = 128;
+
   // By bytesOf. Decoded events take up to twenty times as much.
   private static final int BYTES_PER_READ = 128 << 10;
   private static final int BYTES_PER_PAGE = 1 << 20;
@@ -259,6 +262,11 @@ final class EventStore {
         ? stored.mostEventBytes()
         : stored.version().fixedBytes()
             + stored.layout().restBytes(bodyOf(stored), (int) (seq - stored.firstSeq()));
+  }
+
+  /** How much more than a call record the event takes. */
+  int excessBytesOf(long seq) {
+    return Math.max(0, bytesOf(seq) - ORDINARY_BYTES);
   }
 
   /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */

@@ -29,9 +29,6 @@ final class KeyEvents {
   /** Only for a key with no more events than this is work done that no rule has asked for yet. */
   private static final int MOST_SUMMED_AHEAD = 1_024;
 
-  /** By {@link EventStore#bytesOf}, a call record takes less. */
-  private static final int ORDINARY_BYTES = 128;
-
   private final LaneCache cache;
   private final String key;
   private final long nowMs;
@@ -112,7 +109,7 @@ final class KeyEvents {
       if (fromSeq < decodedFromSeq) {
         List<SavedEvent> earlier = cache.read(key, fromSeq, decodedFromSeq);
         for (SavedEvent saved : earlier) {
-          excessBytes += Math.max(0, cache.store().bytesOf(saved.seq()) - ORDINARY_BYTES);
+          excessBytes += cache.store().excessBytesOf(saved.seq());
         }
         earlier.addAll(decoded);
         earlier.sort(Comparator.comparingLong(saved -> saved.event().time()));

@@ -33,6 +33,9 @@ final class KeyRestatement {
   private static final int FETCHED_BYTES = 2 * SCANNED_BYTES;
   private static final int INSTANT_BYTES = 2 * FETCHED_BYTES;
 
+  /** By {@link EventStore#excessBytesOf}. A page of a scan is no larger. */
+  private static final int SCANNED_EXCESS_BYTES = 8 << 10;
+
   private KeyRestatement() {}
 
   /** With the pushed events from an instant on. It replaces all that the reader has of the key. */
@@ -45,7 +48,7 @@ final class KeyRestatement {
     } else {
       seqs = between(state, seqs, firstMs, Time.MAX_TIME);
     }
-    if (state.store().exceed(LongList.of(seqs), SCANNED_BYTES)) {
+    if (exceed(state, LongList.of(seqs), SCANNED_BYTES, SCANNED_EXCESS_BYTES)) {
       firstMs = history.newestSentMs + 1;
       seqs = new long[0];
     }
@@ -77,7 +80,8 @@ final class KeyRestatement {
                     : history.sentByTime.latestBefore(fetch.untilMs(), MOST_FETCHED),
                 firstMs,
                 fetch.untilMs());
-    if (seqs.length > MOST_FETCHED || state.store().exceed(LongList.of(seqs), FETCHED_BYTES)) {
+    if (seqs.length > MOST_FETCHED
+        || exceed(state, LongList.of(seqs), FETCHED_BYTES, Responder.MOST_EXCESS_BYTES)) {
       NavigableMap<Long, LongList> byTime = byTime(state, seqs);
       firstMs = firstThatFits(state, byTime);
       if (firstMs == Time.MAX_TIME) {
@@ -107,10 +111,12 @@ final class KeyRestatement {
     long firstMs = Time.MAX_TIME;
     long events = 0;
     long bytes = 0;
+    long excessBytes = 0;
     for (Map.Entry<Long, LongList> instant : byTime.descendingMap().entrySet()) {
       LongList seqs = instant.getValue();
       if (events >= MOST_FETCHED
           || bytes >= FETCHED_BYTES
+          || excessBytes >= Responder.MOST_EXCESS_BYTES
           || seqs.size() > MOST_IN_INSTANT
           || state.store().exceed(seqs, INSTANT_BYTES)) {
         break;
@@ -118,8 +124,18 @@ final class KeyRestatement {
       firstMs = instant.getKey();
       events += seqs.size();
       bytes += seqs.longStream().map(state.store()::bytesOf).sum();
+      excessBytes += excessBytesOf(state, seqs);
     }
     return firstMs;
+  }
+
+  private static boolean exceed(SiteState state, LongList seqs, int bytes, int excessBytes) {
+    return state.store().exceed(seqs, bytes)
+        || state.store().exceed(seqs, excessBytes) && excessBytesOf(state, seqs) > excessBytes;
+  }
+
+  private static long excessBytesOf(SiteState state, LongList seqs) {
+    return seqs.longStream().map(state.store()::excessBytesOf).sum();
   }
 
   private static List<Statement> write(SiteState state, Statement.Resend head, long[] seqs) {

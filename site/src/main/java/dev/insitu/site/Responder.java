@@ -33,6 +33,12 @@ final class Responder {
   /** All other keys wait behind an answer, so a large key is sent in several rounds. */
   private static final int MOST_PER_ANSWER = 8_192;
 
+  /**
+   * The same by {@link EventStore#excessBytesOf}. Long values may not compress at all, and a site's
+   * line can take a quarter of a second for this much.
+   */
+  static final int MOST_EXCESS_BYTES = 32 << 10;
+
   private final LaneCache cache;
   private final List<RuleFilter> rules;
   private final KeyFilter filter;
@@ -115,9 +121,11 @@ final class Responder {
   private long withinQuota(Request.Pull pull, UnsentEvents unsent) {
     int quota = pull.quota() > 0 ? Math.min(pull.quota(), MOST_PER_ANSWER) : MOST_PER_ANSWER;
     long bytes = 0;
+    long excessBytes = 0;
     for (int i = unsent.indexOf(pull.fromMs()); i < unsent.size(); i++) {
       bytes += cache.store().bytesOf(unsent.get(i).seq());
-      if (--quota == 0 || bytes >= Reporter.BYTES_PER_REPORT) {
+      excessBytes += cache.store().excessBytesOf(unsent.get(i).seq());
+      if (--quota == 0 || bytes >= Reporter.BYTES_PER_REPORT || excessBytes >= MOST_EXCESS_BYTES) {
         return Math.min(pull.untilMs(), unsent.timeMs(i) + 1);
       }
     }

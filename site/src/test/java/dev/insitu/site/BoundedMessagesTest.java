@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a site has saved, it can say and say again in messages that a link carries. */
 class BoundedMessagesTest {
@@ -42,6 +44,7 @@ class BoundedMessagesTest {
   private Terms terms = Terms.SILENT;
   private long knownFromMs = Time.MIN_TIME;
   private final LinkEncoder link = new LinkEncoder(500);
+  private int mostBytes = MOST_BYTES;
 
   @Test
   void wideEventsAreRestatedInParts() {
@@ -54,6 +57,22 @@ class BoundedMessagesTest {
     fetchAll();
 
     assertThat(times.size()).isEqualTo(300);
+  }
+
+  /** The reports on all other keys wait behind a message, on a line of 125 bytes a millisecond. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 40})
+  void noAnswerOnAWideKeyTakesHalfASecondOfTheLine(int count) {
+    saveWide(LongStream.range(0, count));
+    mostBytes = 125 * 500;
+    pullAll();
+    times.clear();
+
+    site.harness.tell(snapshot(Scan.URGENT));
+    listen();
+    fetchAll();
+
+    assertThat(times.size()).isEqualTo(count);
   }
 
   @Test
@@ -155,7 +174,7 @@ class BoundedMessagesTest {
 
   private void listen() {
     site.harness.sent.forEach(
-        message -> assertThat(link.encode(message).length).isLessThan(MOST_BYTES));
+        message -> assertThat(link.encode(message).length).isLessThan(mostBytes));
     for (Statement statement : site.harness.said) {
       if (statement instanceof Statement.Push push && push.replaces() == null) {
         times.add(push.timeMs());

@@ -502,7 +502,8 @@ final class LaneEvaluator {
     // A site that comes and goes makes the same ends pending for a while, but they still need the
     // rule that lags.
     Span blocked =
-        Span.hull(key.pending == null ? null : context.endsOfLaggingRules(key.pending), key.waiting);
+        Span.hull(
+            key.pending == null ? null : context.endsOfLaggingRules(key.pending), key.waiting);
     key.unblockedMs = blocked == null ? context.nowMs() : key.unblockedMs;
     // A wait for young ends loses nothing, and must not count against old ones that join it.
     if (blocked == null || blocked.firstMs() >= context.nowMs() - Time.EVALUATED_MS) {
