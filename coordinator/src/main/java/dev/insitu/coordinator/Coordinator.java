@@ -457,7 +457,7 @@ public final class Coordinator {
     }
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =
-        alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
+        proposer.marks().areMany() || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
     memory.update(dispatcher.stats());
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);

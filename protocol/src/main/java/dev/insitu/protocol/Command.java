@@ -1,5 +1,7 @@
 package dev.insitu.protocol;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
@@ -219,6 +221,55 @@ public sealed interface Command {
     @Override
     public int hashCode() {
       return Objects.hash(lane, KeyedHash.of(key), event, columns);
+    }
+  }
+
+  /** What sites have sent to an owner, which noted the last of it in this beat. */
+  record Sent(long beat, List<Mark> marks) implements Command {}
+
+  /**
+   * A site has sent relevant events of a key, so close together that every window which meets this
+   * span holds one. Both ends are included.
+   */
+  record Mark(Relevance relevance, String key, String site, long firstMs, long lastMs) {
+    private static final Comparator<Mark> ORDER =
+        Comparator.comparing(Mark::site)
+            .thenComparingLong(mark -> mark.relevance.digest())
+            .thenComparingInt(mark -> mark.relevance.gapMs())
+            .thenComparingLong(Mark::firstMs);
+
+    /** As few marks as say the same as these, which are all of one key. */
+    public static List<Mark> joined(List<Mark> marks) {
+      List<Mark> joined = new ArrayList<>(1);
+      for (Mark mark : marks.stream().sorted(ORDER).toList()) {
+        int last = joined.size() - 1;
+        if (last >= 0 && joined.get(last).reaches(mark)) {
+          Mark before = joined.get(last);
+          joined.set(last, before.spanning(before.firstMs, Math.max(before.lastMs, mark.lastMs)));
+        } else {
+          joined.add(mark);
+        }
+      }
+      return joined;
+    }
+
+    public boolean meets(long earliestMs, long latestMs) {
+      return firstMs <= latestMs && earliestMs <= lastMs;
+    }
+
+    /** The part of it in a span that it meets. */
+    public Mark within(long earliestMs, long latestMs) {
+      return spanning(Math.max(firstMs, earliestMs), Math.min(lastMs, latestMs));
+    }
+
+    private boolean reaches(Mark later) {
+      return site.equals(later.site)
+          && relevance.equals(later.relevance)
+          && later.firstMs - lastMs <= relevance.gapMs();
+    }
+
+    private Mark spanning(long newFirstMs, long newLastMs) {
+      return new Mark(relevance, key, site, newFirstMs, newLastMs);
     }
   }
 

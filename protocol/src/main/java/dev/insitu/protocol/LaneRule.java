@@ -39,6 +39,7 @@ public final class LaneRule {
   private final double[] shares;
   private final Projection columns;
   private final boolean certain;
+  private final Relevance relevance;
 
   public LaneRule(LaneSpec.Member spec, Rule rule) {
     this(spec, rule, new CompiledRule(rule), spec.fromMs());
@@ -61,6 +62,7 @@ public final class LaneRule {
             ? Math.min(1, JUST_UNDER * Level.weight(Lane.STANDARD_CLAIM) / inUse().heaviest())
             : 1;
     this.columns = new Projection(rule.key().toSend(evaluator.columns()));
+    this.relevance = Relevance.of(rule);
   }
 
   public LaneSpec.Member spec() {
@@ -118,6 +120,10 @@ public final class LaneRule {
 
   public Evaluator evaluator() {
     return evaluator;
+  }
+
+  public Relevance relevance() {
+    return relevance;
   }
 
   /** Null unless the rule is a pattern. */

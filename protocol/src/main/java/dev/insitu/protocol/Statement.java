@@ -34,6 +34,20 @@ public sealed interface Statement {
     }
   }
 
+  /** Raises a ceiling, and may name the event for which it does so. */
+  sealed interface Raise extends OfKey {
+    /** In place of the time of an event. */
+    long NO_VIOLATION = Time.MAX_TIME;
+
+    int rule();
+
+    /**
+     * The time of an event that is relevant to the rule, broke its ceiling, and stays at the site.
+     * Like a pushed one, it holds its windows back while the site is unheard.
+     */
+    long violationMs();
+  }
+
   /**
    * An event, with only the columns that the rules in doubt read. An exhibit has its number and
    * every column but the key, for people to read in an alert.
@@ -86,7 +100,12 @@ public sealed interface Statement {
   }
 
   /** The site takes this level from now on, for one rule or for all. It needs no reply. */
-  record Claim(int lane, String key, int rule, long fromMs, int level) implements OfKey {}
+  record Claim(int lane, String key, int rule, long fromMs, int level, long violationMs)
+      implements Raise {
+    public Claim(int lane, String key, int rule, long fromMs, int level) {
+      this(lane, key, rule, fromMs, level, NO_VIOLATION);
+    }
+  }
 
   /** The site has cut its claim to this level, and will not pass it before {@code untilMs}. */
   record Limit(int lane, String key, int rule, long fromMs, long untilMs, int level)
@@ -104,7 +123,12 @@ public sealed interface Statement {
   record RuleLevel(int rule, int level) {}
 
   /** In this span the site is free of all limits. */
-  record Lift(int lane, String key, int rule, long fromMs, long untilMs) implements OfKey {}
+  record Lift(int lane, String key, int rule, long fromMs, long untilMs, long violationMs)
+      implements Raise {
+    public Lift(int lane, String key, int rule, long fromMs, long untilMs) {
+      this(lane, key, rule, fromMs, untilMs, NO_VIOLATION);
+    }
+  }
 
   /** The whole terms, for a reader who missed how they came about. */
   record Restate(int lane, String key, Terms terms) implements OfKey {}

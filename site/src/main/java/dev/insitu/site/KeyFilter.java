@@ -178,9 +178,8 @@ final class KeyFilter {
     Steps spans = deferred.getOrDefault(rule, Steps.NONE);
     for (int step = 0; step < spans.size(); step++) {
       if (spans.level(step) > Level.NONE && !isFree(rule, spans.start(step), spans.end(step) - 1)) {
-        say(
-            new Statement.Lift(
-                lane.id(), history.key, rule.id(), spans.start(step), spans.end(step)));
+        long eventMs = spans.start(step);
+        say(new Statement.Lift(lane.id(), history.key, rule.id(), eventMs, spans.end(step), eventMs));
       }
     }
   }
@@ -355,7 +354,7 @@ final class KeyFilter {
       say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
-      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level));
+      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, timeMs));
     }
     addClaimant(rule, window.weight());
   }

@@ -64,6 +64,7 @@ public final class AlertLogStateMachine {
   private final RecentEvidence evidence;
   private final TimeLeaps leaps;
   private final KnownEvents knownEvents;
+  private final SentMarks marks;
 
   private final List<CommandMap<?>> maps = new ArrayList<>();
   private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
@@ -102,6 +103,7 @@ public final class AlertLogStateMachine {
     this.evidence = new RecentEvidence(records);
     this.leaps = new TimeLeaps(store);
     this.knownEvents = new KnownEvents(store);
+    this.marks = new SentMarks(store);
     load();
   }
 
@@ -202,7 +204,8 @@ public final class AlertLogStateMachine {
     Rule rule = ruleOf(alert).orElse(null);
     if (rule == null
         || ruleSet.isSuperseded(alert)
-        || evidence.contradicts(alert, rule.withinMs())) {
+        || evidence.contradicts(alert, rule.withinMs())
+        || marks.contradicts(alert, rule)) {
       return false;
     }
     Long near = ends.higher(alert.endMs() - rule.quietMs());
@@ -211,6 +214,10 @@ public final class AlertLogStateMachine {
 
   public KnownEvents knownEvents() {
     return knownEvents;
+  }
+
+  public SentMarks marks() {
+    return marks;
   }
 
   public UnrevisedAlerts unrevised() {
@@ -326,6 +333,7 @@ public final class AlertLogStateMachine {
     evidence.load();
     leaps.load();
     knownEvents.load();
+    marks.load();
     rulebook = new Rulebook(store);
     votes.values().forEach(rulebook::found);
     ruleSet = rulebook.ruleSet();
@@ -416,6 +424,8 @@ public final class AlertLogStateMachine {
       witnessed.beats().forEach((site, beat) -> noteWitnessed(batch, site, beat));
     } else if (command instanceof Command.Known known) {
       knownEvents.add(batch, known);
+    } else if (command instanceof Command.Sent sent) {
+      marks.add(batch, sent);
     } else if (command instanceof Command.Checkpoint checkpoint) {
       noteCheckpoint(batch, checkpoint);
     } else if (command instanceof Command.Posted progress) {
@@ -609,6 +619,7 @@ public final class AlertLogStateMachine {
     changeRules(batch, later);
     counted.expire(batch, horizonMs());
     unrevised.expire(batch, horizonMs());
+    marks.expire(batch, horizonMs() - longestHeldWindowMs());
     ruleGaps.removeIf(batch, gap -> gap.untilMs() < horizonMs());
     sweep(batch, IDLE_SWEEP_ROWS);
   }
@@ -616,6 +627,11 @@ public final class AlertLogStateMachine {
   /** No coordinator evaluates a window that ends before this instant. */
   private long horizonMs() {
     return settledMs() - Time.KEPT_MS;
+  }
+
+  /** Among the rules that still answer for some window, the retired ones included. */
+  private long longestHeldWindowMs() {
+    return ruleSet.held().all().stream().mapToLong(it -> it.rule().withinMs()).max().orElse(0);
   }
 
   private void sweep(Batch batch, int rows) {

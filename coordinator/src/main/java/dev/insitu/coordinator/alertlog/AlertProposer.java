@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.alertlog;
 
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.ArrayDeque;
@@ -25,6 +28,10 @@ import java.util.function.Predicate;
  *
  * <p>Nothing is retried and nothing times out. Whoever proposed a command looks at the state again
  * once its {@link Ticket} is done, and proposes what is then still due.
+ *
+ * <p>Marks are the exception: they are {@linkplain UnloggedMarks sent until the log has them}, in a
+ * small window of their own. An alert shows its key's events, so its entry also has those of the
+ * key's marks that are not logged yet.
  */
 public final class AlertProposer {
   /**
@@ -38,6 +45,15 @@ public final class AlertProposer {
 
   /** A window is many entries, so that sending, syncing and applying overlap. */
   private static final int ENTRY_BYTES = WINDOW_BYTES / 16;
+
+  /** The window for marks is so many times smaller. It carries about 30,000 of them a second. */
+  private static final int MARK_WINDOW_DIVISOR = 8;
+
+  /** An entry of marks stays small enough to be compressed on its way. */
+  private static final int MARK_ENTRY_BYTES = 4 << 10;
+
+  /** While appends fail, marks are tried again after ever more flushes, up to so many. */
+  private static final int LONGEST_PAUSE = 32;
 
   /** Follows one command. */
   public static final class Ticket {
@@ -60,7 +76,7 @@ public final class AlertProposer {
 
   private record Proposal(Flow flow, Command command, int bytes, Ticket ticket) {}
 
-  private record Entry(byte[] bytes, List<Proposal> proposals) {}
+  private record Entry(byte[] bytes, List<Proposal> proposals, UnloggedMarks.Taken marks) {}
 
   private final Function<byte[], CompletableFuture<?>> log;
   private final int windowBytes;
@@ -69,6 +85,11 @@ public final class AlertProposer {
   private final Map<Object, Flow> flows = new LinkedHashMap<>();
 
   private final List<Entry> inFlight = new ArrayList<>();
+  private final UnloggedMarks marks = new UnloggedMarks();
+
+  // In flushes: the last pause of the marks, and what is left of it.
+  private int pause;
+  private int pauseLeft;
 
   /** For a coordinator that evaluates alone. */
   public AlertProposer(Function<byte[], CompletableFuture<?>> log) {
@@ -82,6 +103,10 @@ public final class AlertProposer {
   public AlertProposer(Function<byte[], CompletableFuture<?>> log, int proposers) {
     this.log = log;
     this.windowBytes = WINDOW_BYTES / proposers;
+  }
+
+  public UnloggedMarks marks() {
+    return marks;
   }
 
   /** Queues a command, even if its flow is full. */
@@ -119,19 +144,47 @@ public final class AlertProposer {
   /** Appends what the flows' shares allow. Call it every few milliseconds. */
   public void flush() {
     for (List<Proposal> proposals : takeSendable()) {
-      byte[] bytes = CommandCodec.encode(proposals.stream().map(Proposal::command).toList());
-      Entry entry = new Entry(bytes, proposals);
-      synchronized (this) {
-        inFlight.add(entry);
+      Set<String> shownKeys = new LinkedHashSet<>();
+      for (Proposal proposal : proposals) {
+        if (proposal.command() instanceof Command.Alert alert) {
+          shownKeys.add(alert.key());
+        }
       }
-      log.apply(bytes)
-          .whenComplete(
-              (result, failure) -> {
-                if (failure != null) {
-                  finish(sent -> sent == entry);
-                }
-              });
+      append(proposals, marks.takeAll(shownKeys));
     }
+    if (!pausesMarks()) {
+      takeSendableMarks().forEach(taken -> append(List.of(), taken));
+    }
+  }
+
+  private void append(
+List<Proposal> proposals, UnloggedMarks.Taken taken) {
+    byte[] bytes =
+        CommandCodec.encode(
+            Stream.concat(taken.command().stream(), proposals.stream().map(Proposal::command))
+                .toList());
+    Entry entry = new Entry(bytes, proposals, taken);
+    synchronized (this) {
+      inFlight.add(entry);
+    }
+    log.apply(bytes)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                finish(sent -> sent == entry, false);
+              }
+            });
+  }
+
+  private synchronized boolean pausesMarks() {
+    pauseLeft = Math.max(0, pauseLeft - 1);
+    return pauseLeft > 0;
+  }
+
+  private List<UnloggedMarks.Taken> takeSendableMarks() {
+    return Stream.generate(() -> marks.takeNext(MARK_ENTRY_BYTES, windowBytes / MARK_WINDOW_DIVISOR))
+        .takeWhile(taken -> taken.command().isPresent())
+        .toList();
   }
 
   /**
@@ -139,12 +192,12 @@ public final class AlertProposer {
    * which saves sending an id between coordinators.
    */
   public void onApplied(byte[] entry) {
-    finish(sent -> Arrays.equals(sent.bytes, entry));
+    finish(sent -> Arrays.equals(sent.bytes, entry), true);
   }
 
   /** Call it after the state machine has loaded a snapshot, which may cover entries in flight. */
   public void onSnapshotLoaded() {
-    finish(sent -> true);
+    finish(sent -> true, false);
   }
 
   /** The commands to send now, entry by entry. The shortest queues go first. */
@@ -175,11 +228,16 @@ public final class AlertProposer {
     return entries;
   }
 
-  private synchronized void finish(Predicate<Entry> isOver) {
+  private synchronized void finish(Predicate<Entry> isOver, boolean applied) {
     for (var entries = inFlight.iterator(); entries.hasNext(); ) {
       Entry entry = entries.next();
       if (isOver.test(entry)) {
         entries.remove();
+        marks.finish(entry.marks, applied);
+        if (applied || pauseLeft == 0) {
+          pause = applied ? 0 : Math.min(LONGEST_PAUSE, 2 * pause + 2);
+          pauseLeft = pause;
+        }
         for (Proposal proposal : entry.proposals) {
           proposal.flow.bytesInFlight -= proposal.bytes;
           proposal.ticket.done = true;

@@ -24,7 +24,9 @@ public interface KeyValueStore {
     /** The history of the rules, and everything that is also kept on the heap. */
     STATE,
     /** The latest entries of the replicated log, from which mirrors catch up. */
-    ENTRIES
+    ENTRIES,
+    /** When the events happened that the sites have sent, by period, site and key. */
+    MARKS
   }
 
   sealed interface Write {}

@@ -183,6 +183,12 @@ public record EvaluationContext(
     return unheard.isEmpty() || !unheard.contains(site);
   }
 
+  /** Whether the site has yet to restate what the key's shard has missed of its reports. */
+  public boolean lacksReports(SiteId site, String key) {
+    SitePosition position = positionOf(site);
+    return Shards.contains(position.recovering() | position.loading(), Shards.of(key));
+  }
+
   public boolean hasWatermark() {
     return asOfBeat != NOT_YET;
   }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import java.util.stream.Stream;
 import dev.insitu.coordinator.alertlog.AlertedEnds;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -59,7 +60,7 @@ public final class KeyEvaluation {
   private final Windows all;
   private final Windows heard;
   private final PullPlanner planner;
-  private final List<PushedEvent> atUnheard;
+  private final HeldEnds heldEnds;
   private final NavigableSet<Long> raised;
   private final List<Decision.Raised> alerts = new ArrayList<>(0);
 
@@ -80,10 +81,15 @@ public final class KeyEvaluation {
     this.heard = all.amongHeard();
     this.planner = new PullPlanner(input, heard);
     this.raised = new TreeSet<>(input.proposed());
-    this.atUnheard =
-        context.unheard().isEmpty()
-            ? List.of()
-            : PagedList.filter(all.known(), event -> !context.hears(event.site()));
+    this.heldEnds = new HeldEnds(rule.withinMs());
+    if (!context.unheard().isEmpty()) {
+      input.key().marks().forEach(mark -> heldEnds.hold(mark.firstMs(), mark.lastMs()));
+      for (PushedEvent event : all.known()) {
+        if (!context.hears(event.site())) {
+          heldEnds.hold(event.timeMs(), event.timeMs());
+        }
+      }
+    }
   }
 
   /**
@@ -181,7 +187,7 @@ public final class KeyEvaluation {
   private @Nullable Span pending() {
     // Most keys have nothing to do with the unheard sites, and are wholly decided by now.
     boolean decided =
-        waiting == null && all == heard && atUnheard.isEmpty() && !rule.waitsForAllSites();
+        waiting == null && all == heard && heldEnds.hull() == null && !rule.waitsForAllSites();
     Span found = decided || context.unheard().isEmpty() ? null : nextOpen(all, input.ends(), false);
     return found == null ? null : new Span(found.firstMs(), input.ends().lastMs());
   }
@@ -193,10 +199,9 @@ public final class KeyEvaluation {
   private void pullHeld(Span pending) {
     long newestMs = context.nowMs() + Time.EARLIEST_MS + rule.withinMs();
     Span ends = pending.within(Time.MIN_TIME, newestMs);
-    Span held = null;
-    if (!atUnheard.isEmpty()) {
-      long lastMs = atUnheard.get(atUnheard.size() - 1).timeMs() + rule.withinMs() - 1;
-      held = openSpan(all, ends.within(atUnheard.get(0).timeMs(), lastMs));
+    Span held = heldEnds.hull();
+    if (held != null) {
+      held = openSpan(all, ends.within(held.firstMs(), held.lastMs()));
     }
     if (rule.waitsForAllSites()) {
       held = Span.hull(held, openSpan(heard, ends));
@@ -259,13 +264,16 @@ public final class KeyEvaluation {
     if (rule.waitsForAllSites()) {
       return context.unheardNames();
     }
-    List<String> holders =
+    Stream<String> known =
         window.stream()
             .map(PushedEvent::site)
             .filter(site -> !context.hears(site))
-            .map(SiteId::name)
-            .distinct()
-            .toList();
+            .map(SiteId::name);
+    Stream<String> marked =
+        input.key().marks().stream()
+            .filter(mark -> mark.meets(endMs - rule.withinMs() + 1, endMs))
+            .map(Command.Mark::site);
+    List<String> holders = Stream.concat(known, marked).distinct().toList();
     // What the heard sites may yet prove by themselves is waiting for nobody.
     return holders.isEmpty() && heard.firstOpen(new Span(endMs, endMs)) == null
         ? context.unheardNames()
@@ -284,20 +292,19 @@ public final class KeyEvaluation {
 
   /** Searches the stretches that no alert stands for, and that are not held for an unheard site. */
   private @Nullable Span nextOpen(Windows windows, Span ends, boolean skipHeld) {
-    List<PushedEvent> missing = skipHeld ? atUnheard : List.of();
+    HeldEnds skipped = skipHeld ? heldEnds : new HeldEnds(rule.withinMs());
     for (long fromMs = quietUntil(ends.firstMs());
         fromMs <= ends.lastMs();
         fromMs = quietUntil(fromMs)) {
       work.charge(Windows.UNITS_PER_EVENT);
-      int next = PushedEvent.indexOf(missing, fromMs + 1);
-      if (next > 0 && missing.get(next - 1).timeMs() + rule.withinMs() > fromMs) {
-        fromMs = missing.get(next - 1).timeMs() + rule.withinMs();
+      if (skipped.freeFrom(fromMs) > fromMs) {
+        fromMs = skipped.freeFrom(fromMs);
         continue;
       }
       Long alertMs = alertAfter(fromMs);
       long lastMs =
           Math.min(ends.lastMs(), alertMs == null ? Time.MAX_TIME : alertMs - rule.quietMs());
-      lastMs = next < missing.size() ? Math.min(lastMs, missing.get(next).timeMs() - 1) : lastMs;
+      lastMs = Math.min(lastMs, skipped.freeUntil(fromMs));
       Span found = windows.firstOpen(new Span(fromMs, lastMs));
       if (found != null) {
         return found;

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import dev.insitu.protocol.Command.Mark;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -18,13 +19,15 @@ import java.util.Objects;
  *
  * @param events the pushed events, whichever rules they count for, in time order
  * @param ceilings of the sites that may hold unseen events in the span
+ * @param marks those of the unheard sites that meet the span
  */
 public record KeySnapshot(
     String key,
     LaneRule rule,
     EvaluationContext context,
     List<PushedEvent> events,
-    Map<SiteId, Steps> ceilings) {
+    Map<SiteId, Steps> ceilings,
+    List<Mark> marks) {
 
   /** The recovered events are those of unheard sites that only the alert log tells of. */
   public static KeySnapshot of(
@@ -37,7 +40,31 @@ public record KeySnapshot(
         PushedEvent.merged(
             PushedEvent.between(state.events(), span.firstMs(), span.lastMs()), recovered);
     return new KeySnapshot(
-        state.key, rule, context.forRule(rule), events, ceilings(state, rule, span, context));
+        state.key, rule, context.forRule(rule), events, ceilings(state, rule, span, context), List.of());
+  }
+
+  /** Where only a mark tells of a site's events, they may weigh anything. */
+  public KeySnapshot withMarks(List<Mark> ofUnheard) {
+    if (ofUnheard.isEmpty()) {
+      return this;
+    }
+    Map<SiteId, Steps> raised = new LinkedHashMap<>(ceilings);
+    for (SiteId site : context.unheard()) {
+      for (Mark mark : ofUnheard) {
+        if (mark.site().equals(site.name())
+            && context.lacksReports(site, key)
+            && !(hasEvent(site, mark.firstMs()) && hasEvent(site, mark.lastMs()))) {
+          Steps ceiling = raised.getOrDefault(site, Steps.NONE);
+          raised.put(site, ceiling.set(mark.firstMs(), mark.lastMs() + 1, Level.UNLIMITED));
+        }
+      }
+    }
+    return new KeySnapshot(key, rule, context, events, raised, ofUnheard);
+  }
+
+  private boolean hasEvent(SiteId site, long timeMs) {
+    return PushedEvent.between(events, timeMs, timeMs).stream()
+        .anyMatch(event -> event.site().equals(site));
   }
 
   /**

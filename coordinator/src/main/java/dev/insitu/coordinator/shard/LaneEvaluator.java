@@ -362,7 +362,7 @@ final class LaneEvaluator {
             .toList(),
         pull == null ? null : pull.plan,
         PullRound.answeredRounds(pull),
-        mayRaise,
+        state.marker().catchUp(key.state.key, member) && mayRaise,
         key.mayAwaitExhibits(member, state.context().nowMs()));
   }
 

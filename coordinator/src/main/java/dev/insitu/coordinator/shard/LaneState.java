@@ -38,6 +38,7 @@ final class LaneState {
 
   private final DueKeys due = new DueKeys();
   private final LeftoverEvictor leftovers;
+  private final EventMarker marker;
 
   private EvaluationContext context;
 
@@ -56,6 +57,7 @@ final class LaneState {
     this.recovered = recovered;
     this.coverage = coverage;
     this.leftovers = new LeftoverEvictor(this, store);
+    this.marker = recovered.newMarker(this);
   }
 
   int id() {
@@ -75,11 +77,16 @@ final class LaneState {
     context = later;
     if (before != later.lane()) {
       leftovers.onChanged(before);
+      marker.onLaneChanged();
     }
   }
 
   LeftoverEvictor leftovers() {
     return leftovers;
+  }
+
+  EventMarker marker() {
+    return marker;
   }
 
   KeyCoverage coverage() {
@@ -108,6 +115,7 @@ final class LaneState {
 
   void addHeldBytes(long[] bySeat) {
     store.addHeldBytes(bySeat);
+    marker.addHeldBytes(bySeat);
   }
 
   /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
@@ -180,6 +188,9 @@ final class LaneState {
 
   /** Takes those of a site's statements that are on one key. */
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    OpenKey key = open.get(own.get(0).key());
+    marker.take(
+        from.site(), own, key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
     if (from.kind() != ShardBatch.Kind.LOADED) {
       own.forEach(statement -> apply(from, statement));
     } else if (!coverage.wasLookedUp(own.get(0).key())) {
@@ -303,7 +314,13 @@ final class LaneState {
   /** The same under a context that may leave out further sites. */
   KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends, EvaluationContext under) {
     Span span = ends.events(rule.withinMs());
-    return KeySnapshot.of(state, rule, span, recovered.of(context, state, span), under);
+    return KeySnapshot.of(state, rule, span, recovered.of(context, state, span), under)
+        .withMarks(recovered.marksOf(under, rule, state.key, span));
+  }
+
+  /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
+  boolean isMarked(String key, LaneRule rule, Span span) {
+    return !recovered.marksOf(context, rule, key, span).isEmpty();
   }
 
   /**
@@ -332,11 +349,18 @@ final class LaneState {
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
-          && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule)) || told)) {
+          && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule))
+              || told
+              || isAnyAbsent(state.key) && isMarked(state.key, rule, own.events(rule.withinMs())))) {
         doubted.add(rule);
       }
     }
     return doubted;
+  }
+
+  /** Whether some unheard site may have said things of the key that never came here. */
+  private boolean isAnyAbsent(String key) {
+    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, key));
   }
 
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */
@@ -382,13 +406,11 @@ final class LaneState {
 
   /**
    * A pull reaches back a window, its answer may hold events of the window before, and their own
-   * windows go back a third. Older events are kept as far as late ones have lately needed them, and
-   * while any site can't be asked again.
+   * windows go back a third. Older events are kept as far as late ones have lately needed them. If
+   * their site can't be asked again, its marks hold their windows back.
    */
   long evictBeforeMs() {
-    return context.unheard().isEmpty()
-        ? context.nowMs() - 3 * lane().withinMs() - 2 * (latenessMs() + Time.EARLIEST_MS)
-        : Time.MIN_TIME;
+    return context.nowMs() - 3 * lane().withinMs() - 2 * (latenessMs() + Time.EARLIEST_MS);
   }
 
   private void noteLateness(long lateMs) {

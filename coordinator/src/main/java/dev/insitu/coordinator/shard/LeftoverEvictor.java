@@ -47,7 +47,7 @@ final class LeftoverEvictor {
     }
   }
 
-  /** Call it about once a second. What an unheard site has sent can't be fetched, so all stays. */
+  /** Call it about once a second. */
   void evictSome() {
     long withinMs = lane.lane().withinMs();
     long ripeMs = lane.context().nowMs() - withinMs;
@@ -58,7 +58,6 @@ final class LeftoverEvictor {
       scan = new KeyScan(KeyStateStore.Selection.WITH_EVENTS);
     }
     if (scan != null
-        && lane.context().unheard().isEmpty()
         && scan.advance(
             Map.of(lane.id(), lane), 1 + store.size() / TICKS, (unused, key) -> evict(key))) {
       scan = null;

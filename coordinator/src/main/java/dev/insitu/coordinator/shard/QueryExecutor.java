@@ -146,6 +146,7 @@ final class QueryExecutor {
     boolean match =
         window.reachesThreshold(finding)
             && !finding.missesKnownEvent()
+            && (allHeard || !window.isMarked())
             && (allHeard || !window.member.rule().waitsForAllSites());
     return new KeyStatus(
         match

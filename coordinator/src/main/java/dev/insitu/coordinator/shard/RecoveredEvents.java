@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The events of unheard sites that a shard knows only from the alert log. An owner that takes over
  * during a cut can't ask the site for what the last owner was sent, yet must hold the same windows
- * back. So an alert's evidence counts as known, and an owner writes a lost site's recent events,
- * and those that keep a window pending, to the log.
+ * back. The site's marks say which those are.
+ *
+ * <p>Marks have no values, which the probability known so far needs. So an alert's evidence counts
+ * as known too, and an owner writes a lost site's recent events, and those that keep a window
+ * pending, to the log.
  */
 final class RecoveredEvents {
   /** Beyond so many events of a key, one in every few seconds will do to hold its windows back. */
@@ -64,6 +67,28 @@ final class RecoveredEvents {
   RecoveredEvents(ShardEnvironment environment) {
     this.environment = environment;
     this.alertLog = environment.alertLog();
+  }
+
+  EventMarker newMarker(LaneState lane) {
+    return new EventMarker(lane, environment);
+  }
+
+  /** The marks of unheard sites on the key that meet a span, whether or not they are logged yet. */
+  List<Command.Mark> marksOf(EvaluationContext context, LaneRule rule, String key, Span span) {
+    if (context.unheard().isEmpty()) {
+      return List.of();
+    }
+    List<Command.Mark> marks = new ArrayList<>(environment.proposer().marks().of(key));
+    marks.removeIf(
+        mark ->
+            !mark.relevance().equals(rule.relevance())
+                || !mark.meets(span.firstMs(), span.lastMs())
+                || !context.unheardNames().contains(mark.site()));
+    for (SiteId site : context.unheard()) {
+      marks.addAll(
+          alertLog.marks().of(rule.relevance(), key, site.name(), span.firstMs(), span.lastMs()));
+    }
+    return marks;
   }
 
   /** Call it when the unheard sites change. */

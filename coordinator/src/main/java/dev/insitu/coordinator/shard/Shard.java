@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.alertlog.UnloggedMarks;
+import java.util.function.Function;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
@@ -149,7 +151,7 @@ public final class Shard {
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key, long askedMs) {
     CompletableFuture<KeyStatus> answer = new CompletableFuture<>();
     whileOwned(owned -> owned.queries().ask(rule, key, askedMs, answer));
-    return answer;
+    return onceMarked(answer, status -> List.of(key));
   }
 
   /** The shard's first pending windows after a cursor; of one key, unless that is empty. */
@@ -157,7 +159,21 @@ public final class Shard {
       String key, PendingWindow.Cursor after, int limit) {
     CompletableFuture<List<PendingWindow>> answer = new CompletableFuture<>();
     whileOwned(owned -> owned.queries().ask(new PendingWindowScan.Page(key, after, limit), answer));
-    return answer;
+    return onceMarked(answer, page -> page.stream().map(PendingWindow::key).distinct().toList());
+  }
+
+  /**
+   * An answer tells of its keys' events, so it waits until the log has their marks. Else it could
+   * be all that is left of an event, and a later alert would pass over what a client has seen.
+   */
+  private <T> CompletableFuture<T> onceMarked(
+      CompletableFuture<T> found, Function<T, List<String>> keysOf) {
+    UnloggedMarks marks = environment.proposer().marks();
+    CompletableFuture<T> shown =
+        found.thenCompose(it -> marks.whenLogged(keysOf.apply(it)).thenApply(logged -> it));
+    // The question is dropped if its asker gives up.
+    shown.whenComplete((answer, failure) -> found.cancel(false));
+    return shown;
   }
 
   private void whileOwned(Consumer<ShardProcessor> action) {

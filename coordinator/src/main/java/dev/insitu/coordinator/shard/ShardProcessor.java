@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
@@ -83,7 +84,7 @@ final class ShardProcessor {
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recovered = new RecoveredEvents(environment);
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
-    this.knownScan = new KnownEventScan(id, lanes, environment.alertLog().knownEvents(), coverage);
+    this.knownScan = new KnownEventScan(id, lanes, environment.alertLog(), coverage, start);
     this.queries =
         new QueryExecutor(lanes.values(), evaluators.values(), knownScan, environment, mailbox);
     this.spiller = new KeySpiller(id, environment, lanes);
@@ -102,13 +103,18 @@ final class ShardProcessor {
   }
 
   void apply(ShardBatch batch) {
+    Set<String> unheardBefore = unheard;
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
+    if (!unheardBefore.containsAll(unheard)) {
+      knownScan.restart(unheard, progress.absent());
+    }
     if (returned) {
       coverage.forgetPartialLookups();
       coverage.setLoading(true);
     }
     batch.statements().forEach(this::apply);
+    mark(BackgroundWork.INLINE_UNITS);
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
     if (returned || progress.hasAbsentSite()) {
       batch.lookedUp().forEach((int slot) -> coverage.onLookedUpInPart(slot));
@@ -168,6 +174,7 @@ final class ShardProcessor {
   boolean work() {
     long units = -earnedUnits;
     earnedUnits = 0;
+    boolean marking = mark(turnUnits());
     for (boolean due = true; due; ) {
       due = false;
       for (LaneEvaluator lane : evaluators.values()) {
@@ -184,7 +191,16 @@ final class ShardProcessor {
     for (int step = 0; step < items(STEPS_PER_TURN) && queries.hasDue(); step++) {
       queries.advanceNext();
     }
-    return scan() | knownScan.advance(environment.limits()) | revisions.hasDue() | queries.hasDue();
+    return marking | scan() | knownScan.advance(environment.limits()) | revisions.hasDue() | queries.hasDue();
+  }
+
+  /** Gives each lane so much work for its marks, and returns whether one has more. */
+  private boolean mark(long units) {
+    boolean more = false;
+    for (LaneState lane : lanes.values()) {
+      more |= lane.marker().advance(units);
+    }
+    return more;
   }
 
   boolean hasPostponed() {
@@ -224,7 +240,12 @@ final class ShardProcessor {
   }
 
   Command.Checkpoint checkpoint(Command.Checkpoint received) {
-    return progress.checkpoint(received, rescans.sinceBeat());
+    // If this owner fails, the next must be told again of the events whose marks are lost with it.
+    long unmarkedSinceBeat =
+        lanes.values().stream()
+            .mapToLong(lane -> lane.marker().sinceBeat())
+            .reduce(environment.proposer().marks().sinceBeat(), Math::min);
+    return progress.checkpoint(received, Math.min(rescans.sinceBeat(), unmarkedSinceBeat));
   }
 
   long urgentSinceMs() {
@@ -263,6 +284,7 @@ final class ShardProcessor {
         }
       }
     }
+    addUnloggedMarks(heldBytes);
     if (workByRule.size()
         > lanes.values().stream().mapToInt(lane -> lane.lane().members().size()).sum()) {
       workByRule.keySet().retainAll(environment.alertLog().ruleSet().held().names());
@@ -277,6 +299,21 @@ final class ShardProcessor {
         delayMs,
         postponed,
         waits);
+  }
+
+  /** Marks that wait for the log count as their events do, so that they can't fill the heap. */
+  private void addUnloggedMarks(long[] bytesBySeat) {
+    environment
+        .proposer()
+        .marks()
+        .countBySite(
+            id,
+            (name, count) -> {
+              SiteId site = environment.sites().named(name);
+              if (site != null) {
+                bytesBySeat[site.seat()] += (long) KeyStateStore.OBJECT_BYTES * count;
+              }
+            });
   }
 
   private long turnUnits() {
@@ -339,9 +376,6 @@ final class ShardProcessor {
         lost
             ? new KeyScan(KeyStateStore.Selection.WITH_EVENTS)
             : unheard.isEmpty() ? null : lostSiteScan;
-    if (lost) {
-      knownScan.restart(unheard);
-    }
   }
 
   /** Goes on with the scans, and returns whether one could go further at once. */

@@ -79,6 +79,10 @@ final class ShardProgress {
     return !absent.isEmpty();
   }
 
+  List<SiteId> absent() {
+    return absent;
+  }
+
   /** Notes that windows are to be evaluated which a replay from this beat would reopen. */
   void onOpened(long sinceBeat) {
     if (sinceBeat != OpenKey.NO_BEAT) {
@@ -90,7 +94,7 @@ final class ShardProgress {
    * The shard's checkpoint.
    *
    * @param received what would hold if all that the shard has been given were decided
-   * @param rescanSinceBeat the beat of the allowance that calls for a rescan, if one is unfinished
+   * @param rescanSinceBeat the beat that calls for a rescan or for marks, if those are unfinished
    */
   Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat) {
     long beat =

@@ -194,10 +194,14 @@ final class WindowFetch {
     }
   }
 
+  /** Whether a mark shows that an unheard site has sent an event of the window. */
+  boolean isMarked() {
+    return lane.isMarked(key, member, span);
+  }
+
   /** Whether the site has sent every event of the window that it had saved by its last report. */
   boolean hasAllOf(SiteId site) {
-    SitePosition position = lane.context().positionOf(site);
-    return !Shards.contains(position.recovering() | position.loading(), Shards.of(key))
+    return !lane.context().lacksReports(site, key)
         && lane.context().allowances().of(member, site) != null
         && !lane.context().allowances().watermarkOf(member, site).lags()
         && !ceilings().containsKey(site);
@@ -284,7 +288,7 @@ final class WindowFetch {
     if (background != null && pull != null && lane.peek(key).isPaged() && mayGather(urgent)) {
       pullOn(pull);
     }
-    if (background != null || !prefetch(urgent)) {
+    if (background != null || !prefetch(urgent) || !lane.marker().catchUp(key, member)) {
       return null;
     }
     Set<SiteId> unseen = ceilings().keySet();

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.state;
 
+import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
@@ -22,6 +24,11 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
 
   /** An alert that has this many exhibits needs no more. */
   private static final int ENOUGH_EXHIBITS = 4;
+
+  public static PushedEvent of(Lane lane, SiteId site, Statement.Push push) {
+    Event event = lane.restore(site.name(), push.key(), push);
+    return new PushedEvent(event, site, push.savedBeat(), push.seq(), push.columns());
+  }
 
   /** Whether it carries the columns that the rule reads, and is relevant to it. */
   public boolean countsFor(LaneRule rule, WorkBudget work) {

@@ -52,6 +52,7 @@ class PreparingMemberTest implements Workers {
       new AlertProposer(
           entry -> {
             proposed.addAll(CommandCodec.decode(entry));
+            proposed.removeIf(Command.Sent.class::isInstance);
             return new CompletableFuture<>();
           });
   private final Shard shard =

@@ -1,5 +1,6 @@
 package dev.insitu.lab.history;
 
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
@@ -39,6 +40,9 @@ public final class History {
     }
   }
 
+  /** The rule is any of the lane in which the event was pushed. */
+  record Received(String site, Rule ofLane, Statement.Push push, long atMs) {}
+
   record Sighting(String coordinator, long offset, Command.Published record, long seenAtMs) {}
 
   record RuleAnswer(
@@ -62,6 +66,9 @@ public final class History {
 
   /** Fingerprints by seq, which spares a second copy of every event. */
   final Map<Source, Long2LongMap> served = new HashMap<>();
+
+  /** By key. Only a simulation can tell of them. */
+  final Map<String, List<Received>> received = new HashMap<>();
 
   final List<Sighting> sightings = new ArrayList<>();
   final Map<String, Long> logEnds = new LinkedHashMap<>();
@@ -133,6 +140,13 @@ public final class History {
     Long2LongMap prints =
         served.computeIfAbsent(new Source(stream, site), unused -> new Long2LongOpenHashMap());
     page.forEach(event -> prints.put(event.seq(), fingerprint(event)));
+  }
+
+  /** An event has reached a coordinator, for the lane that has this rule. */
+  public synchronized void received(String site, Rule ofLane, Statement.Push push, long atMs) {
+    received
+        .computeIfAbsent(push.key(), unused -> new ArrayList<>())
+        .add(new Received(site, ofLane, push, atMs));
   }
 
   /** A record of the alert log as one coordinator served it. */

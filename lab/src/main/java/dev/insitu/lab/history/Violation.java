@@ -10,7 +10,7 @@ public record Violation(Kind kind, String detail) {
     MISSED,
     LATE,
     FALSE_ALERT,
-    /** An alert leaves out a site that had no fault. */
+    /** An alert leaves out a site that had no fault, or that had sent an event of its window. */
     UNHEARD,
     /** A match is alerted twice, or within its key's QUIET. */
     REPEATED,

@@ -79,6 +79,7 @@ final class CoordinatorMachine extends Machine implements Workers {
     if (LivenessTracker.handles(message)) {
       coordinator.liveness().receive(from, message);
     } else if (clock().isUsable()) {
+      world.listener.received(this, from, message);
       coordinator.receive(from, message, nowMs());
     }
   }

@@ -1,5 +1,7 @@
 package dev.insitu.lab.simulator;
 
+import java.util.function.ToIntFunction;
+import java.util.ArrayList;
 import dev.insitu.node.replication.LogSettings;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
@@ -28,7 +30,7 @@ final class LogTrafficModel {
     private final WireCostModel wireCost = new WireCostModel(timeline);
 
     void sendFields() {
-      send(0, 0, 0);
+      send(0, List.of());
     }
 
     void send(Entry entry) {
@@ -40,12 +42,17 @@ final class LogTrafficModel {
         throw new IllegalStateException("an entry has changed on its way");
       }
       decoder.finish();
-      send(coded.length, entry.records, (int) Math.round(coded.length * entry.recordShare));
+      send(coded.length, entry.parts);
     }
 
-    void send(int codedBytes, int records, int recordBytes) {
-      if (records > 0) {
-        meter.now().addKind("Alert", records, recordBytes);
+    void send(int codedBytes, List<Part> parts) {
+      int records = 0;
+      int recordBytes = 0;
+      for (Part part : parts) {
+        int bytes = (int) Math.min(codedBytes - recordBytes, Math.round(codedBytes * part.share()));
+        meter.now().addKind(part.kind(), part.records(), bytes);
+        records += part.records();
+        recordBytes += bytes;
       }
       int wireBytes = wireCost.wireBytes(true, new byte[FIELD_BYTES + codedBytes]);
       meter.count(1, wireBytes, records, recordBytes, true);
@@ -63,18 +70,26 @@ final class LogTrafficModel {
     }
   }
 
+  /** The records of one kind in an entry, and their share of its bytes. */
+  private record Part(String kind, int records, double share) {}
+
   private static final class Entry {
     final byte[] bytes;
-    final int records;
-    final double recordShare;
+    final List<Part> parts = new ArrayList<>(1);
 
     Entry(byte[] bytes) {
-      List<Command> published =
-          CommandCodec.decode(bytes).stream().filter(Command.Published.class::isInstance).toList();
       this.bytes = bytes;
-      this.records = published.size();
-      this.recordShare =
-          published.isEmpty() ? 0 : (double) CommandCodec.encode(published).length / bytes.length;
+      List<Command> commands = CommandCodec.decode(bytes);
+      add("Alert", commands, command -> command instanceof Command.Published ? 1 : 0);
+      add("Mark", commands, command -> command instanceof Command.Sent sent ? sent.marks().size() : 0);
+    }
+
+    private void add(String kind, List<Command> commands, ToIntFunction<Command> recordsOf) {
+      List<Command> own = commands.stream().filter(it -> recordsOf.applyAsInt(it) > 0).toList();
+      if (!own.isEmpty()) {
+        double share = (double) CommandCodec.encode(own).length / bytes.length;
+        parts.add(new Part(kind, own.stream().mapToInt(recordsOf).sum(), share));
+      }
     }
   }
 
@@ -108,7 +123,7 @@ final class LogTrafficModel {
           if (follower == voter) {
             // It forwards the entry, is told which one to append, and gets an answer.
             connection.toLeader.send(entry);
-            connection.toFollower.send(0, entry.records, 0);
+            connection.toFollower.send(0, entry.parts);
             connection.toFollower.sendFields();
           } else {
             connection.toFollower.send(entry);

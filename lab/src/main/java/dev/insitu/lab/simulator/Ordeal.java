@@ -138,6 +138,7 @@ public final class Ordeal {
     this.history = new History(List.of());
     keyFloods.limit(world, history);
     world.breaches = history::breached;
+    world.listener = new ReceivedPushes(world, history, this::nowMs);
     this.fullSites = isFull ? new FullSites(forRange.split(), world, this.diary) : null;
     if (seed >= FIRST_CRAMPED_COORDINATOR_SEED) {
       world.pieceLimits = smallPieces(forRange);

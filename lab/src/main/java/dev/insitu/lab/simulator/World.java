@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.PageStore;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
@@ -29,6 +30,11 @@ final class World {
   /** Reads the alert log of every coordinator, as it grows. */
   interface Reader {
     void read(String coordinator, long offset, Command.Published record);
+  }
+
+  /** Sees every message that a coordinator takes in, but for those about who is alive. */
+  interface Listener {
+    void received(CoordinatorMachine to, String from, Message message);
   }
 
   final Topology topology;
@@ -82,6 +88,7 @@ final class World {
   boolean wallClocksAreRight;
 
   Reader reader = (coordinator, offset, record) -> {};
+  Listener listener = (to, from, message) -> {};
   private final Map<String, Machine> machines = new LinkedHashMap<>();
 
   World(Topology topology, Script script, Plan plan, boolean replays, long seed) {

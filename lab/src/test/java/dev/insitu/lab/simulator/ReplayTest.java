@@ -147,8 +147,11 @@ class ReplayTest {
         .all()
         .forEachRemaining(event -> estimate.add(List.of(new SavedEvent(0, event.time(), event))));
 
-    assertThat((double) usage.records).isBetween(1.0 * usage.events, 1.01 * usage.events);
-    assertThat((double) usage.recordBytes / estimate.flush()).isBetween(0.9, 1.15);
+    // The marks pass among the coordinators, and no site sends them.
+    Usage.Part marks = usage.kinds.get("Mark");
+    assertThat((double) usage.records - marks.records())
+        .isBetween(1.0 * usage.events, 1.01 * usage.events);
+    assertThat((usage.recordBytes - marks.bytes()) / estimate.flush()).isBetween(0.9, 1.15);
   }
 
   @Test

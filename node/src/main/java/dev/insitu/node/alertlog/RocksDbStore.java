@@ -108,7 +108,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   private ColumnFamilyDescriptor describe(Table table, LRUCache cache) {
     BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(cache);
-    if (table == Table.ALERTED_ENDS || table == Table.UNREVISED) {
+    if (table == Table.ALERTED_ENDS || table == Table.UNREVISED || table == Table.MARKS) {
       format.setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)));
     } else {
       format.setBlockSize(16 << 10);

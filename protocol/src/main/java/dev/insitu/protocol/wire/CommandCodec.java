@@ -1,5 +1,6 @@
 package dev.insitu.protocol.wire;
 
+import dev.insitu.protocol.Relevance;
 import static dev.insitu.protocol.wire.WireException.require;
 
 import dev.insitu.protocol.Command;
@@ -50,6 +51,7 @@ public final class CommandCodec {
   private static final int RESTORED = 40;
   private static final int SECRET = 41;
   private static final int WITNESSED = 42;
+  private static final int SENT = 50;
   private static final int COUNTED = 60;
 
   private CommandCodec() {}
@@ -77,6 +79,8 @@ public final class CommandCodec {
   private static final class Writer {
     private final ByteWriter out = new ByteWriter();
     private final Map<String, Integer> names = new HashMap<>();
+    private final Map<Relevance, Integer> relevances = new HashMap<>();
+    private String markedKey = "";
     private long lastMs;
     private long lastBeat;
 
@@ -186,6 +190,10 @@ public final class CommandCodec {
         out.writeKey(known.key());
         event(known.event(), new Value.Text(known.key()));
         Plain.writeProjection(out, known.columns());
+      } else if (command instanceof Command.Sent sent) {
+        out.writeByte(SENT);
+        out.writeSignedLong(sent.beat());
+        out.writeList(sent.marks(), this::mark);
       } else if (command instanceof Command.Posted posted) {
         out.writeByte(POSTED);
         out.writeVarLong(posted.count());
@@ -250,6 +258,24 @@ public final class CommandCodec {
       out.writeSignedLong(keyColumn);
     }
 
+    /** A relevance is spelled once, as a name is, and a key once for each run of its marks. */
+    private void mark(Command.Mark mark) {
+      Integer known = relevances.putIfAbsent(mark.relevance(), relevances.size());
+      out.writeVarLong(relevances.get(mark.relevance()));
+      if (known == null) {
+        out.writeLong(mark.relevance().digest());
+        out.writeVarLong(mark.relevance().gapMs());
+      }
+      out.writeBoolean(mark.key().equals(markedKey));
+      if (!mark.key().equals(markedKey)) {
+        out.writeKey(mark.key());
+        markedKey = mark.key();
+      }
+      name(mark.site());
+      time(mark.firstMs());
+      time(mark.lastMs());
+    }
+
     private void group(Topology.Group group) {
       name(group.name());
       out.writeList(group.members(), out::writeString);
@@ -296,6 +322,8 @@ public final class CommandCodec {
   private static final class Reader {
     private final ByteReader in;
     private final List<String> names = new ArrayList<>();
+    private final List<Relevance> relevances = new ArrayList<>();
+    private String markedKey = "";
     private long lastMs;
     private long lastBeat;
 
@@ -344,6 +372,7 @@ public final class CommandCodec {
             new Command.ListSites(
                 new SiteList(in.readList(this::group), in.readList(this::name)), time());
         case KNOWN -> known();
+        case SENT -> new Command.Sent(in.readSignedLong(), in.readList(this::mark));
         default -> throw new WireException("unknown kind of command");
       };
     }
@@ -397,6 +426,16 @@ public final class CommandCodec {
       int lane = in.readVarInt();
       String key = in.readKey();
       return new Command.Known(lane, key, event(new Value.Text(key)), Plain.readProjection(in));
+    }
+
+    private Command.Mark mark() {
+      int number = in.readVarInt();
+      require(number >= 0 && number <= relevances.size(), "unknown relevance");
+      if (number == relevances.size()) {
+        relevances.add(new Relevance(in.readLong(), in.readVarInt()));
+      }
+      markedKey = in.readBoolean() ? markedKey : in.readKey();
+      return new Command.Mark(relevances.get(number), markedKey, name(), time(), time());
     }
 
     private Event event(Value key) {

@@ -56,6 +56,7 @@ public final class Plain {
       out.writeSignedLong(claim.rule());
       out.writeSignedLong(claim.fromMs());
       out.writeByte(claim.level());
+      writeViolation(out, claim);
     } else if (statement instanceof Statement.Limit limit) {
       writeHead(out, LIMIT, limit, before);
       out.writeVarLong(limit.rule());
@@ -77,6 +78,7 @@ public final class Plain {
       out.writeVarLong(lift.rule());
       out.writeSignedLong(lift.fromMs());
       out.writeSignedLong(lift.untilMs());
+      writeViolation(out, lift);
     } else if (statement instanceof Statement.Restate restate) {
       writeHead(out, RESTATE, restate, before);
       writeTerms(out, restate.terms());
@@ -101,6 +103,17 @@ public final class Plain {
     }
   }
 
+  private static void writeViolation(ByteWriter out, Statement.Raise raise) {
+    out.writeBoolean(raise.violationMs() != Statement.Raise.NO_VIOLATION);
+    if (raise.violationMs() != Statement.Raise.NO_VIOLATION) {
+      out.writeSignedLong(raise.violationMs());
+    }
+  }
+
+  private static long readViolation(ByteReader in) {
+    return in.readBoolean() ? in.readSignedLong() : Statement.Raise.NO_VIOLATION;
+  }
+
   public static Statement readStatement(ByteReader in) {
     return readStatement(in, null);
   }
@@ -123,7 +136,7 @@ public final class Plain {
               readReplaced(in));
       case CLAIM ->
           new Statement.Claim(
-              lane, key, (int) in.readSignedLong(), in.readSignedLong(), readLevel(in));
+              lane, key, (int) in.readSignedLong(), in.readSignedLong(), readLevel(in), readViolation(in));
       case LIMIT ->
           new Statement.Limit(
               lane, key, in.readVarInt(), in.readSignedLong(), in.readSignedLong(), readLevel(in));
@@ -135,7 +148,7 @@ public final class Plain {
               readLevel(in),
               in.readList(() -> new Statement.RuleLevel(in.readVarInt(), readLevel(in))));
       case LIFT ->
-          new Statement.Lift(lane, key, in.readVarInt(), in.readSignedLong(), in.readSignedLong());
+          new Statement.Lift(lane, key, in.readVarInt(), in.readSignedLong(), in.readSignedLong(), readViolation(in));
       case RESTATE -> new Statement.Restate(lane, key, readTerms(in));
       case RESEND ->
           new Statement.Resend(

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.wire;
 
+import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.LaneSpec;
@@ -206,12 +207,12 @@ final class Samples {
 
   Statement statement() {
     return switch (random.nextInt(10)) {
-      case 0 -> new Statement.Claim(lane(), text(), lane() - 1, time(), level());
+      case 0 -> new Statement.Claim(lane(), text(), lane() - 1, time(), level(), violation());
       case 1 -> new Statement.Limit(lane(), text(), lane(), time(), time(), level());
       case 2 ->
           new Statement.Release(
               lane(), text(), time(), level(), few(() -> new Statement.RuleLevel(lane(), level())));
-      case 3 -> new Statement.Lift(lane(), text(), lane(), time(), time());
+      case 3 -> new Statement.Lift(lane(), text(), lane(), time(), time(), violation());
       case 4 ->
           new Statement.Restate(
               lane(),
@@ -262,8 +263,19 @@ final class Samples {
     };
   }
 
+  private long violation() {
+    return flag() ? time() : Statement.Raise.NO_VIOLATION;
+  }
+
+  private Command.Mark mark() {
+    Relevance relevance = new Relevance(flag() ? 1 : number(), flag() ? 1 : random.nextInt(60_000));
+    return new Command.Mark(
+        relevance, flag() ? "+1" : text(), flag() ? "s0" : text(), time(), flag() ? 0 : time());
+  }
+
   Command command() {
-    return switch (random.nextInt(14)) {
+    return switch (random.nextInt(15)) {
+      case 14 -> new Command.Sent(number(), few(this::mark));
       case 13 ->
           new Command.Checkpoint(
               number(),

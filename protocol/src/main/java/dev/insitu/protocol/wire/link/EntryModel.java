@@ -48,6 +48,7 @@ public final class EntryModel {
     MODELLED,
     RESTORED_EXACTLY,
     ALERT,
+    SENT,
     CHECKPOINT
   }
 
@@ -57,6 +58,7 @@ public final class EntryModel {
   private final TextModel names;
   private final TextModel keys;
   private final AlertModel alerts;
+  private final MarkModel marks;
   private long lastBeat;
   private int lastSeats;
   private OpenKey lastOpen = BLANK_KEY;
@@ -68,6 +70,7 @@ public final class EntryModel {
     this.names = new TextModel(coder, 1);
     this.keys = new TextModel(coder, 1);
     this.alerts = new AlertModel(coder, keys);
+    this.marks = new MarkModel(coder, keys);
   }
 
   /** Takes any bytes, and the decoder none. */
@@ -103,10 +106,12 @@ public final class EntryModel {
     return (int) checksum.getValue() & (1 << CHECKSUM_BITS) - 1;
   }
 
-  /** Other kinds than these two are rare, and keep their stored form. */
+  /** Other kinds than these are rare, and keep their stored form. */
   private Command command(Command given) {
     if (flag(Flag.ALERT, given instanceof Command.Alert)) {
       return alerts.code(given instanceof Command.Alert alert ? alert : AlertModel.BLANK);
+    } else if (flag(Flag.SENT, given instanceof Command.Sent)) {
+      return marks.code(given instanceof Command.Sent sent ? sent : MarkModel.BLANK);
     } else if (flag(Flag.CHECKPOINT, given instanceof Checkpoint)) {
       return checkpoint(given instanceof Checkpoint checkpoint ? checkpoint : BLANK_CHECKPOINT);
     }

@@ -80,6 +80,8 @@ final class StatementModel extends BatchModel<Statement> {
   private final TimeModel keptFrom;
   private final FlagModel lags;
   private final NumberModel watermarks;
+  private final FlagModel isViolation;
+  private final NumberModel violations;
   private int lastRule;
   private long closedBeat;
 
@@ -99,6 +101,8 @@ final class StatementModel extends BatchModel<Statement> {
     this.keptFrom = new TimeModel(coder, 1);
     this.lags = new FlagModel(coder, 1);
     this.watermarks = new NumberModel(coder, 3);
+    this.isViolation = new FlagModel(coder, FIELDS);
+    this.violations = new NumberModel(coder, FIELDS);
     this.rules = new NumberModel(coder, 2 * FIELDS * LANE_CONTEXTS);
   }
 
@@ -142,12 +146,9 @@ final class StatementModel extends BatchModel<Statement> {
       Field field = nowMs - Time.floor(nowMs) < beatMs ? Field.STRADDLING_CLAIM : Field.CLAIM;
       int rule = rule(before == null ? Field.CLAIM : Field.OWN_CLAIM, lane, claim.rule());
       long fromMs = start(field, claim.fromMs());
-      return new Claim(
-          lane,
-          key,
-          rule,
-          fromMs,
-          level(rule == Statement.ALL_RULES ? Field.CLAIM : Field.OWN_CLAIM, lane, claim.level()));
+      Field kind = rule == Statement.ALL_RULES ? Field.CLAIM : Field.OWN_CLAIM;
+      int level = level(kind, lane, claim.level());
+      return new Claim(lane, key, rule, fromMs, level, violation(kind, nowMs, claim));
     } else if (given instanceof Limit limit) {
       Request.Pull pull = answers.codePull(limit, before instanceof Limit);
       if (pull != null) {
@@ -174,7 +175,8 @@ final class StatementModel extends BatchModel<Statement> {
     } else if (given instanceof Lift lift) {
       int rule = rule(Field.LIFT, lane, lift.rule());
       long fromMs = start(Field.LIFT, lift.fromMs());
-      return new Lift(lane, key, rule, fromMs, end(Field.LIFT, fromMs, lift.untilMs()));
+      long untilMs = end(Field.LIFT, fromMs, lift.untilMs());
+      return new Lift(lane, key, rule, fromMs, untilMs, violation(Field.LIFT, fromMs, lift));
     } else if (given instanceof Restate restate) {
       return new Restate(lane, key, terms(lane, nowMs, restate.terms()));
     } else if (given instanceof Statement.Resend resend) {
@@ -199,6 +201,12 @@ final class StatementModel extends BatchModel<Statement> {
         rule(Field.SURVEY, lane, survey.rule()),
         sizes.list(
             Field.SURVEY.ordinal(), survey.levels(), 0, one -> level(Field.SURVEY, lane, one)));
+  }
+
+  private long violation(Field field, long nearMs, Statement.Raise given) {
+    return isViolation.code(field.ordinal(), given.violationMs() != Statement.Raise.NO_VIOLATION)
+        ? violations.near(field.ordinal(), nearMs, given.violationMs())
+        : Statement.Raise.NO_VIOLATION;
   }
 
   private RuleWatermark watermark(RuleWatermark given) {

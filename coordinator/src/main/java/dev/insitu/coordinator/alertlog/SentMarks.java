@@ -1,0 +1,241 @@
+package dev.insitu.coordinator.alertlog;
+
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.MARKS;
+import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.STATE;
+
+import dev.insitu.coordinator.alertlog.KeyValueStore.Batch;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Command.Mark;
+import dev.insitu.protocol.Relevance;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.rules.Rule;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * When the events happened that each site has sent, by key. A window that meets a mark holds such
+ * an event, and must wait while the site is unheard. Any thread may read them.
+ *
+ * <p>They stay in the store. A row has the marks of one site, key and relevance in one
+ * <em>period</em> of event time, joined wherever no window fits between two. So a row stays small
+ * however many events it stands for, and a whole period expires with one write.
+ */
+public final class SentMarks {
+  /** A period is about 17 minutes long. */
+  private static final int PERIOD_BITS = 20;
+
+  private static final byte[] PERIODS_ROW = Rows.of("periods of marks");
+  private static final int MOST_CACHED_RULES = 256;
+
+  /** Reads the marks of one shard that were noted since some beat, a few rows at a time. */
+  public final class Cursor {
+    private record Range(long period, String site, byte[] prefix, long sinceBeat) {}
+
+    private final Queue<Range> ranges = new ArrayDeque<>();
+    private byte[] from = {};
+
+    public boolean isDone() {
+      return ranges.isEmpty();
+    }
+
+    /**
+     * Looks at so many further rows at most, and stops once it has found enough marks. It must not
+     * be done. Older marks that share a row with a recent one come too.
+     */
+    public List<Mark> next(int mostRows, int enough) {
+      Range range = ranges.element();
+      List<Mark> found = new ArrayList<>();
+      int[] rowsLeft = {mostRows};
+      byte[] end = range.prefix().clone();
+      end[end.length - 1]++;
+      store.scan(
+          MARKS,
+          from.length == 0 ? range.prefix() : from,
+          end,
+          (row, value) -> {
+            from = Arrays.copyOf(row, row.length + 1);
+            if (beatOf(value) >= range.sinceBeat()) {
+              ByteReader in = new ByteReader(row, range.prefix().length);
+              String key = in.readKey();
+              Relevance relevance = new Relevance(in.readLong(), in.readVarInt());
+              found.addAll(decode(value, range.period(), relevance, key, range.site()));
+            }
+            return --rowsLeft[0] > 0 && found.size() < enough;
+          });
+      if (rowsLeft[0] > 0 && found.size() < enough) {
+        ranges.remove();
+        from = new byte[0];
+      }
+      return found;
+    }
+  }
+
+  private final KeyValueStore store;
+
+  /** By the texts of a stream and a rule, as a flood of alerts must not digest a rule for each. */
+  private final Map<List<String>, Relevance> relevances = new ConcurrentHashMap<>();
+
+  /** The periods that have rows. It is replaced, and never changed. */
+  private volatile NavigableSet<Long> periods = new TreeSet<>();
+
+  SentMarks(KeyValueStore store) {
+    this.store = store;
+  }
+
+  void load() {
+    byte[] row = store.get(STATE, PERIODS_ROW);
+    NavigableSet<Long> loaded = new TreeSet<>();
+    for (int i = 1; row != null && i <= row.length / Long.BYTES; i++) {
+      loaded.add(Rows.number(row, i));
+    }
+    periods = loaded;
+  }
+
+  /** The site's marks on the key that meet a span of time, in time order. */
+  public List<Mark> of(Relevance relevance, String key, String site, long firstMs, long lastMs) {
+    List<Mark> found = new ArrayList<>(0);
+    if (firstMs <= lastMs) {
+      for (long period : periods.subSet(periodOf(firstMs), true, periodOf(lastMs), true)) {
+        byte[] value = store.get(MARKS, rowOf(period, relevance, key, site));
+        if (value != null) {
+          found.addAll(decode(value, period, relevance, key, site));
+        }
+      }
+    }
+    found.removeIf(mark -> !mark.meets(firstMs, lastMs));
+    return found;
+  }
+
+  /** For each of some sites, the marks that were noted since its beat. */
+  public Cursor ofShard(int shard, Map<String, Long> sinceBeats) {
+    Cursor cursor = new Cursor();
+    sinceBeats.forEach(
+        (site, sinceBeat) -> {
+          for (long period : periods) {
+            byte[] prefix = prefixOf(period, site, shard).toByteArray();
+            cursor.ranges.add(new Cursor.Range(period, site, prefix, sinceBeat));
+          }
+        });
+    return cursor;
+  }
+
+  /** Whether a site that the alert leaves out has sent an event of its window. */
+  boolean contradicts(Command.Alert alert, Rule rule) {
+    long firstMs = alert.endMs() - rule.withinMs() + 1;
+    return alert.unheard().stream()
+        .anyMatch(
+            site -> !of(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
+  }
+
+  void add(Batch batch, Command.Sent sent) {
+    Map<byte[], List<Mark>> byRow = new TreeMap<>(Arrays::compareUnsigned);
+    NavigableSet<Long> later = new TreeSet<>(periods);
+    for (Mark mark : sent.marks()) {
+      for (long period = periodOf(mark.firstMs()); period <= periodOf(mark.lastMs()); period++) {
+        later.add(period);
+        byRow
+            .computeIfAbsent(
+                rowOf(period, mark.relevance(), mark.key(), mark.site()),
+                unused -> new ArrayList<>())
+            .add(mark.within(startOf(period), startOf(period + 1) - 1));
+      }
+    }
+    byRow.forEach((row, marks) -> addToRow(batch, row, marks, sent.beat()));
+    setPeriods(batch, later);
+  }
+
+  /** Forgets the periods that were over before this instant. */
+  void expire(Batch batch, long beforeMs) {
+    long firstKept = periodOf(beforeMs);
+    if (!periods.headSet(firstKept, false).isEmpty()) {
+      batch.deleteRange(MARKS, Rows.of(periods.first()), Rows.of(firstKept));
+      setPeriods(batch, new TreeSet<>(periods.tailSet(firstKept, true)));
+    }
+  }
+
+  private void addToRow(Batch batch, byte[] row, List<Mark> marks, long beat) {
+    Mark any = marks.get(0);
+    long period = periodOf(any.firstMs());
+    byte[] before = store.get(MARKS, row);
+    if (before != null) {
+      marks.addAll(decode(before, period, any.relevance(), any.key(), any.site()));
+    }
+    ByteWriter value = new ByteWriter();
+    value.writeSignedLong(before == null ? beat : Math.max(beat, beatOf(before)));
+    long lastMs = startOf(period);
+    for (Mark mark : Mark.joined(marks)) {
+      value.writeVarLong(mark.firstMs() - lastMs);
+      value.writeVarLong(mark.lastMs() - mark.firstMs());
+      lastMs = mark.lastMs();
+    }
+    batch.put(MARKS, row, value.toByteArray());
+  }
+
+  private static long beatOf(byte[] value) {
+    return new ByteReader(value).readSignedLong();
+  }
+
+  private static List<Mark> decode(
+      byte[] value, long period, Relevance relevance, String key, String site) {
+    ByteReader in = new ByteReader(value);
+    in.readSignedLong();
+    List<Mark> marks = new ArrayList<>();
+    for (long lastMs = startOf(period); in.hasMore(); ) {
+      long firstMs = lastMs + in.readVarLong();
+      lastMs = firstMs + in.readVarLong();
+      marks.add(new Mark(relevance, key, site, firstMs, lastMs));
+    }
+    return marks;
+  }
+
+  private void setPeriods(Batch batch, NavigableSet<Long> later) {
+    if (!later.equals(periods)) {
+      batch.put(STATE, PERIODS_ROW, Rows.of(later.stream().mapToLong(it -> it).toArray()));
+      periods = later;
+    }
+  }
+
+  private Relevance relevanceOf(Rule rule) {
+    if (relevances.size() > MOST_CACHED_RULES) {
+      relevances.clear();
+    }
+    return relevances.computeIfAbsent(
+        List.of(rule.stream().text(), rule.text()), unused -> Relevance.of(rule));
+  }
+
+  private static byte[] rowOf(long period, Relevance relevance, String key, String site) {
+    ByteWriter row = prefixOf(period, site, Shards.of(key));
+    row.writeKey(key);
+    row.writeLong(relevance.digest());
+    row.writeVarLong(relevance.gapMs());
+    return row.toByteArray();
+  }
+
+  private static ByteWriter prefixOf(long period, String site, int shard) {
+    ByteWriter prefix = new ByteWriter();
+    for (byte part : Rows.of(period)) {
+      prefix.writeByte(part);
+    }
+    prefix.writeString(site);
+    prefix.writeByte(shard);
+    return prefix;
+  }
+
+  private static long periodOf(long timeMs) {
+    return timeMs >> PERIOD_BITS;
+  }
+
+  private static long startOf(long period) {
+    return period << PERIOD_BITS;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.insitu.lab.history;
+
+import java.util.stream.LongStream;
+import dev.insitu.lab.history.Evidence.Seen;
+import dev.insitu.lab.history.History.Received;
+import dev.insitu.lab.history.History.Saved;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.Command.Alert;
+import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.Projection;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Rule;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Promise 5: no alert leaves out a site that had sent an event of its window. The one excuse is
+ * that the event may have been lost with its coordinator, before that could commit anything, and
+ * that the site had no chance to send it again.
+ */
+final class HeldCheck {
+  /** An event waits for the other reports of its beat, and then for one commit. */
+  private static final long COMMIT_MS = 1_000;
+
+  /** The time that a new owner takes to be told again of what the last one had. */
+  private static final long RETOLD_MS = 5_000;
+
+  private final History history;
+  private final Evidence evidence;
+  private final Rule rule;
+  private final Projection columns;
+
+  HeldCheck(History history, Evidence evidence) {
+    this.history = history;
+    this.evidence = evidence;
+    this.rule = evidence.rule;
+    this.columns = new Projection(rule.key().toSend(Evaluator.of(rule).columns()));
+  }
+
+  void run(List<Violation> violations) {
+    evidence.recordsByKey.values().stream()
+        .flatMap(List::stream)
+        .filter(seen -> !seen.alert().revision() && !seen.alert().unheard().isEmpty())
+        .forEach(seen -> check(seen, violations));
+  }
+
+  private void check(Seen seen, List<Violation> violations) {
+    Alert alert = seen.alert();
+    List<Saved> window = evidence.window(alert.key(), alert.endMs());
+    history.received.getOrDefault(alert.key(), List.of()).stream()
+        .filter(it -> alert.unheard().contains(it.site()) && isForRule(it))
+        .filter(it -> it.push().timeMs() > alert.endMs() - rule.withinMs())
+        .filter(it -> it.push().timeMs() <= alert.endMs())
+        .filter(it -> isSafe(it, seen.atMs()))
+        .filter(it -> window.stream().anyMatch(saved -> isOf(it, saved)))
+        .findFirst()
+        .ifPresent(
+            it ->
+                violations.add(
+                    new Violation(
+                        Kind.UNHEARD,
+                        "%s passes over the event at %d, which %s had sent by %d"
+                            .formatted(alert.id(), it.push().timeMs(), it.site(), it.atMs()))));
+  }
+
+  private boolean isForRule(Received received) {
+    return Lane.canShare(rule, received.ofLane()) && received.push().columns().covers(columns);
+  }
+
+  private boolean isOf(Received received, Saved saved) {
+    return saved.site().equals(received.site())
+        && saved.timeMs() == received.push().timeMs()
+        && columns.columns().stream()
+            .allMatch(
+                column ->
+                    Objects.equals(
+                        received.push().values().get(column),
+                        saved.saved().event().values().get(column)));
+  }
+
+  /** Whether the coordinators had the time, before this instant, to make the event durable. */
+  private boolean isSafe(Received received, long beforeMs) {
+    long atMs = received.atMs();
+    if (atMs + COMMIT_MS < beforeMs && isCalm(null, atMs, atMs + COMMIT_MS)) {
+      return true;
+    }
+    return evidence.faults.stream()
+        .flatMapToLong(fault -> LongStream.of(fault.fromMs() + RETOLD_MS, fault.recoveredMs()))
+        .map(overMs -> Math.max(atMs, overMs + 1))
+        .filter(fromMs -> fromMs + RETOLD_MS < beforeMs)
+        .anyMatch(fromMs -> isCalm(received.site(), fromMs, fromMs + RETOLD_MS));
+  }
+
+  /** Whether no fault of the coordinators shows in a span, nor one of the site if it is given. */
+  private boolean isCalm(@Nullable String site, long firstMs, long lastMs) {
+    return evidence.faults.stream()
+        .filter(fault -> fault.hitsCoordinators() || fault.site().equals(site))
+        .noneMatch(fault -> disturbs(fault, firstMs, lastMs));
+  }
+
+  /** A minority of coordinators moves the work only when it fails, and when it returns. */
+  private static boolean disturbs(Fault fault, long firstMs, long lastMs) {
+    return fault.showsBetween(firstMs, lastMs)
+        && (fault.kind() != Fault.Kind.COORDINATOR
+            || firstMs <= fault.fromMs() + RETOLD_MS
+            || fault.untilMs() <= lastMs);
+  }
+}

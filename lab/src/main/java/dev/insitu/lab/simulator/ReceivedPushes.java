@@ -1,0 +1,50 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.lab.history.History;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Statement;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Tells a history of every event that reaches its site's gateway. */
+final class ReceivedPushes implements World.Listener {
+  private final World world;
+  private final History history;
+  private final LongSupplier clock;
+
+  ReceivedPushes(World world, History history, LongSupplier clock) {
+    this.world = world;
+    this.history = history;
+    this.clock = clock;
+  }
+
+  @Override
+  public void received(CoordinatorMachine to, String from, Message message) {
+    if (message instanceof Message.Relay relay) {
+      received(to, relay.from(), relay.message());
+    } else if (!statementsOf(message).isEmpty() && isGateway(to, world.machine(from).location)) {
+      statementsOf(message).forEach(it -> note(to, world.machine(from).location, it));
+    }
+  }
+
+  private void note(CoordinatorMachine gateway, String site, Statement statement) {
+    if (statement instanceof Statement.Push push) {
+      gateway.coordinator().alertLog().ruleSet().held().all().stream()
+          .filter(held -> held.lane() == push.lane())
+          .findFirst()
+          .ifPresent(held -> history.received(site, held.rule(), push, clock.getAsLong()));
+    }
+  }
+
+  /** A site that can't be told of its new gateway goes on sending to one that reads none of it. */
+  private static boolean isGateway(CoordinatorMachine machine, String site) {
+    return machine.coordinator().contacts().stream().anyMatch(it -> it.site().equals(site));
+  }
+
+  private static List<Statement> statementsOf(Message message) {
+    if (message instanceof Message.Reports reports) {
+      return reports.statements();
+    }
+    return message instanceof Message.Restatements restated ? restated.statements() : List.of();
+  }
+}

@@ -1,0 +1,214 @@
+package dev.insitu.lab.simulator;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An owner that has never heard a site holds back just the windows with an event that it sent. */
+class SentEventHoldsItsWindowTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final String RULE = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
+
+  @ParameterizedTest
+  @EnumSource
+  void underEveryPlan(Plan plan) {
+    Stage stage = new Stage(Stage.RULES, 2, plan, world -> {});
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  /** A quarter of a hit is far from a match, so the site only claims room for it, and is not asked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatWasOnlyReportedAsAViolation(boolean takeover) {
+    Stage stage = new Stage(Stage.RULES.replace(">= 2", ">= 40"));
+    stage.call("s0", 10, 1);
+    stage.pass(1_500);
+    if (takeover) {
+      loseWithAllCoordinators(stage, "s0");
+    } else {
+      stage.cut("s0");
+      stage.pass(3_000);
+    }
+    stage.call("s1", 40, 1);
+
+    assertHeld(stage);
+  }
+
+  @Test
+  void aClaimFromBeforeTheWindowHoldsNothing() {
+    Stage stage = new Stage(Stage.RULES.replace(">= 2", ">= 40").replace("10 MINUTES", "1 MINUTE"));
+    stage.call("s0", 10, 1);
+    stage.pass(MINUTE_MS);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 40, 1);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::unheard).containsExactly(List.of("s0"));
+  }
+
+  @Test
+  void aWindowThatOnlyLiesBetweenSentEventsIsAlerted() {
+    Stage stage = new Stage(Stage.RULES);
+    long firstMs = stage.active().nowMs() - 30 * MINUTE_MS;
+    stage.call("s0", 1, 0.9, firstMs);
+    stage.call("s0", 1, 0.9, firstMs + 10 * MINUTE_MS + 1);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 2, 0.9, firstMs + 10 * MINUTE_MS - 1);
+    stage.call("s1", 2, 0.9, firstMs + 10 * MINUTE_MS);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(firstMs + 10 * MINUTE_MS);
+  }
+
+  @Test
+  void anEventThatWasSentForAnotherRuleHoldsOnlyTheRulesThatReadIt() {
+    Stage stage =
+        new Stage(Stage.RULES + RULE.replace("busy", "cheap").replace("WHERE ", "WHERE NOT "));
+    stage.call("s0", 1, 1);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 2, 1);
+    stage.call("s1", 2, 0);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::rule).containsExactly("cheap");
+  }
+
+  @Test
+  void aRuleThatIsRetunedDuringTheCutWaitsToo() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, RULE.replace("0.6;", "0.7").replace("10 MINUTES", "5 MINUTES"));
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  @Test
+  void aRuleThatCameAfterTheEventWaitsToo() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    put(stage, RULE.replace("WHERE premium", "WHERE premium OR caller = 'x'").replace(";", ""));
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  /** The question has the event pulled. All are lost in the very instant of the answer. */
+  @Test
+  void anEventThatAClientHasSeenIsNotForgotten() {
+    Stage stage = new Stage(Stage.RULES.replace(">= 2", ">= 20"));
+    CompletableFuture<KeyStatus> status = askAboutAnUnsentEvent(stage);
+    for (int waitedMs = 0; waitedMs < 1_500 && !status.isDone(); waitedMs++) {
+      stage.pass(1);
+    }
+    assertThat(status).isCompleted();
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 20, 1);
+
+    assertHeld(stage);
+  }
+
+  @Test
+  void noClientSeesAnEventWhileTheLogCannotTakeItsMark() {
+    Stage stage = new Stage(Stage.RULES.replace(">= 2", ">= 20"));
+    CompletableFuture<KeyStatus> status = askAboutAnUnsentEvent(stage);
+    stage.world.alertLog.preventElections(true);
+    stage.pass(1_500);
+
+    assertThat(status).isNotCompleted();
+  }
+
+  @Test
+  void theMarksOfAnOwnerThatHadNoLogAreCommittedOnceItHas() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 1, 0.9);
+    stage.world.alertLog.preventElections(true);
+    stage.pass(900);
+    stage.cut("s0");
+    stage.pass(10_000);
+    stage.world.alertLog.preventElections(false);
+    stage.pass(5_000);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  @Test
+  void oldEventsAreEvictedWhileASiteIsUnheard() {
+    String rules = Stage.RULES.replace(">= 2", ">= 1000").replace("10 MINUTES", "10 SECONDS");
+    Stage stage = new Stage(rules, 1, Plan.CENTRAL, world -> {});
+    List<String> calls = IntStream.range(0, 6_000).mapToObj(i -> "+" + i % 20).toList();
+    stage.cut("s0");
+    stage.pass(5_000);
+    stage.save("s1", calls, 1, stage.active().nowMs());
+    stage.pass(5_000);
+    long fullBytes = heldBytes(stage);
+    stage.pass(14 * MINUTE_MS);
+
+    assertThat(heldBytes(stage)).isLessThan(fullBytes / 10);
+  }
+
+  private static CompletableFuture<KeyStatus> askAboutAnUnsentEvent(Stage stage) {
+    stage.call("s0", 1, 1);
+    stage.pass(2_100);
+    return stage.active().coordinator().keyStatus("busy", "+1", stage.active().nowMs());
+  }
+
+  private static long heldBytes(Stage stage) {
+    return stage.active().coordinator().stats().stream()
+        .mapToLong(ShardStats::totalHeldBytes)
+        .sum();
+  }
+
+  private static void loseWithAllCoordinators(Stage stage, String site) {
+    stage.cut(site);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+  }
+
+  private static void put(Stage stage, String rule) {
+    Command put = new Command.PutRule(rule.strip(), stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(10_000);
+    assertThat(stage.active().coordinator().alertLog().rules().get(0).version()).isEqualTo(2);
+  }
+
+  private static void assertHeld(Stage stage) {
+    stage.pass(3_000);
+    CompletableFuture<KeyStatus> status =
+        stage.active().coordinator().keyStatus("busy", "+1", stage.active().nowMs());
+    assertThat(stage.pending(stage.active(), 10))
+        .anyMatch(window -> window.waitingFor().equals(List.of("s0")));
+    assertThat(status).isCompletedWithValueMatching(it -> it.verdict() == KeyStatus.Verdict.PENDING);
+    assertThat(stage.alerts()).isEmpty();
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    assertThat(stage.alerts()).isNotEmpty().allMatch(alert -> alert.unheard().isEmpty());
+  }
+}
