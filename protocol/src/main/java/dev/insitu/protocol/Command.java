@@ -224,6 +224,12 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Windows that wait for unheard sites. Each replaces what the log has of its rule, key and end,
+   * and one that waits for no site is removed.
+   */
+  record Pending(List<PendingWindow> windows) implements Command {}
+
   /** What sites have sent to an owner, which noted the last of it in this beat. */
   record Sent(long beat, List<Mark> marks) implements Command {}
 

@@ -36,6 +36,11 @@ public record PendingWindow(
     }
   }
 
+  /** In the alert log, this takes the window off the list. */
+  public PendingWindow decided() {
+    return new PendingWindow(rule, key, endMs, 0, List.of());
+  }
+
   public Cursor cursor() {
     return new Cursor(rule, key, endMs);
   }

@@ -61,6 +61,7 @@ public final class AlertLogStateMachine {
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
   private final CountedEvents counted;
+  private final PendingRows pending;
   private final RecentEvidence evidence;
   private final TimeLeaps leaps;
   private final KnownEvents knownEvents;
@@ -100,6 +101,7 @@ public final class AlertLogStateMachine {
     this.alerted = new AlertedEndsIndex(store);
     this.unrevised = new UnrevisedAlerts(store);
     this.counted = new CountedEvents(store);
+    this.pending = new PendingRows(store);
     this.evidence = new RecentEvidence(records);
     this.leaps = new TimeLeaps(store);
     this.knownEvents = new KnownEvents(store);
@@ -226,6 +228,10 @@ public final class AlertLogStateMachine {
 
   public CountedEvents counted() {
     return counted;
+  }
+
+  public PendingRows pending() {
+    return pending;
   }
 
   /** The beat up to which the site's events are known to have been evaluated, or put in a gap. */
@@ -403,6 +409,8 @@ public final class AlertLogStateMachine {
       }
     } else if (command instanceof Command.Counted events) {
       counted.add(batch, events);
+    } else if (command instanceof Command.Pending windows) {
+      pending.add(batch, windows);
     } else if (command instanceof Command.Gap gap) {
       if (gap.rule().isEmpty()) {
         publish(batch, gap);

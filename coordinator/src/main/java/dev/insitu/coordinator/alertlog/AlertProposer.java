@@ -148,6 +148,8 @@ public final class AlertProposer {
       for (Proposal proposal : proposals) {
         if (proposal.command() instanceof Command.Alert alert) {
           shownKeys.add(alert.key());
+        } else if (proposal.command() instanceof Command.Pending pending) {
+          pending.windows().forEach(window -> shownKeys.add(window.key()));
         }
       }
       append(proposals, marks.takeAll(shownKeys));

@@ -26,35 +26,6 @@ public final class KnownEvents {
   /** A row with this and its name marks each site that has events. */
   private static final String SITE_PREFIX = "known site/";
 
-  /** Reads one shard's events, a few at a time. */
-  public final class Cursor {
-    private final Queue<byte[]> prefixes = new ArrayDeque<>();
-    private byte[] from = {};
-
-    public boolean isDone() {
-      return prefixes.isEmpty();
-    }
-
-    /** At most so many further events. It must not be done. */
-    public List<Command.Known> next(int most) {
-      List<Command.Known> page = new ArrayList<>();
-      byte[] prefix = prefixes.element();
-      store.scan(
-          STATE,
-          from.length == 0 ? prefix : from,
-          endOf(prefix),
-          (row, value) -> {
-            from = Arrays.copyOf(row, row.length + 1);
-            return page.add(decode(value)) && page.size() < most;
-          });
-      if (page.size() < most) {
-        prefixes.remove();
-        from = new byte[0];
-      }
-      return page;
-    }
-  }
-
   private final KeyValueStore store;
   private volatile Set<String> sites = new ConcurrentSkipListSet<>();
 
@@ -78,14 +49,6 @@ public final class KnownEvents {
     List<Command.Known> found = new ArrayList<>(0);
     sites.forEach(site -> read(prefixOf(site, lane, key), found));
     return found;
-  }
-
-  public Cursor ofShard(int shard, Set<String> wantedSites) {
-    Cursor cursor = new Cursor();
-    sites.stream()
-        .filter(wantedSites::contains)
-        .forEach(site -> cursor.prefixes.add(Rows.of(prefixOf(site, shard))));
-    return cursor;
   }
 
   /** They may not fit the heap, so this is only for checks. */

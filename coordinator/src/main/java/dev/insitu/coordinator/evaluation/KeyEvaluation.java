@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import dev.insitu.coordinator.alertlog.AlertedEnds;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -28,7 +29,7 @@ public final class KeyEvaluation {
   public static final double CERTAIN = 1 - 1e-10;
 
   /** The probability of a window with more events than this is too dear to list for each end. */
-  private static final int COSTLY = 256;
+  public static final int COSTLY = 256;
 
   /** One evaluation raises at most so many alerts, which bounds what it adds to the log's queue. */
   private static final int MOST_ALERTS = 256;
@@ -102,9 +103,24 @@ public final class KeyEvaluation {
     return BacklogSplitter.decide(input, part -> new KeyEvaluation(part, work).decide());
   }
 
-  /** The first windows that may be hits, have no alert, and wait for unheard sites. */
-  public static List<PendingWindow> listPending(Input input, int limit, WorkBudget work) {
-    return new KeyEvaluation(input, work).listPending(limit);
+  /**
+   * The first windows that may be hits, have no alert, and wait for unheard sites. It may stop
+   * before the limit if the budget runs out.
+   *
+   * @param listedMs the end of an earlier window of the key that is listed, or {@link Time#MIN_TIME}
+   * @throws WorkBudget.Exceeded if it runs out before any is found
+   */
+  public static List<PendingWindow> listPending(
+      Input input, int limit, long listedMs, WorkBudget work) {
+    List<PendingWindow> found = new ArrayList<>();
+    try {
+      new KeyEvaluation(input, work).listPending(limit, listedMs, found);
+    } catch (WorkBudget.Exceeded overrun) {
+      if (found.isEmpty()) {
+        throw overrun;
+      }
+    }
+    return found;
   }
 
   private Decision decide() {
@@ -224,40 +240,43 @@ public final class KeyEvaluation {
     return next != null && all.window(next.firstMs()).size() > COSTLY;
   }
 
-  /** The first open stretch that begins with a known event, and so with the end of a window. */
+  /** The first of the open ends at which an event is known, so that a window ends there. */
   private @Nullable Span nextEnded(Span ends) {
     for (Span next; (next = nextOpen(all, ends, false)) != null; ) {
-      List<PushedEvent> later = PushedEvent.between(all.known(), next.firstMs(), ends.lastMs());
-      if (later.isEmpty()) {
-        return null;
-      } else if (later.get(0).timeMs() == next.firstMs()) {
-        return next;
+      long eventMs = firstEventFrom(next.firstMs());
+      if (eventMs <= next.lastMs()) {
+        return new Span(eventMs, eventMs);
       }
-      ends = new Span(later.get(0).timeMs(), ends.lastMs());
+      ends = new Span(eventMs, ends.lastMs());
     }
     return null;
   }
 
-  /** Of a hot key only the first window is listed. */
-  private List<PendingWindow> listPending(int limit) {
-    List<PendingWindow> found = new ArrayList<>();
+  /** A mark begins and ends at an event, even if no more is known of that. */
+  private long firstEventFrom(long timeMs) {
+    int next = PushedEvent.indexOf(all.known(), timeMs);
+    return input.key().marks().stream()
+        .flatMapToLong(mark -> LongStream.of(mark.firstMs(), mark.lastMs()))
+        .filter(eventMs -> eventMs >= timeMs)
+        .reduce(next < all.known().size() ? all.known().get(next).timeMs() : Time.MAX_TIME, Math::min);
+  }
+
+  /** Of a hot key, a window is listed only if it holds the end of no other that is. */
+  private void listPending(int limit, long listedMs, List<PendingWindow> found) {
     Span ends = input.ends();
-    for (Span next;
-        found.size() < limit && (next = nextEnded(ends)) != null;
-        ends = new Span(next.lastMs() + 1, ends.lastMs())) {
+    for (Span next; found.size() < limit && (next = nextEnded(ends)) != null; ) {
       long endMs = next.firstMs();
       List<PushedEvent> window = all.window(endMs);
-      List<String> awaited = awaited(window, endMs);
+      boolean skipped = window.size() > COSTLY && endMs < listedMs + rule.withinMs();
+      ends = new Span(skipped ? listedMs + rule.withinMs() : endMs + 1, ends.lastMs());
+      List<String> awaited = skipped ? List.of() : awaited(window, endMs);
       if (!awaited.isEmpty()) {
+        listedMs = endMs;
         found.add(
             new PendingWindow(
                 rule.name(), input.key().key(), endMs, all.probability(window), awaited));
-        if (window.size() > COSTLY) {
-          break;
-        }
       }
     }
-    return found;
   }
 
   private List<String> awaited(List<PushedEvent> window, long endMs) {

@@ -119,6 +119,7 @@ public final class RecoveryScheduler {
 
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
+  private long replaying;
   private long nowMs;
 
   public RecoveryScheduler(
@@ -245,6 +246,10 @@ public final class RecoveryScheduler {
     if (stillLoading != loading) {
       loading = stillLoading;
       suspects.retain(loading);
+      dispatcher.onChanged();
+    }
+    if (streams.replaying() != replaying) {
+      replaying = streams.replaying();
       dispatcher.onChanged();
     }
   }

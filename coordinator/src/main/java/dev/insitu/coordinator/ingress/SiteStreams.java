@@ -48,7 +48,16 @@ public final class SiteStreams {
   }
 
   ShardBatch.Sites forShards() {
-    return new ShardBatch.Sites(positions(), unheardSites, loading());
+    return new ShardBatch.Sites(positions(), unheardSites, loading(), replaying());
+  }
+
+  /** The shards for which some heard site has yet to finish its replay. */
+  long replaying() {
+    long shards = Shards.NONE;
+    for (SiteStream stream : all) {
+      shards |= stream.heard ? stream.replay.shards() : Shards.NONE;
+    }
+    return shards;
   }
 
   List<SiteStream> all() {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -40,6 +41,7 @@ final class LaneEvaluator {
   private static final long UNITS_PER_WRITING = BackgroundWork.INLINE_UNITS;
 
   final LaneState state;
+  final PendingLister lister;
 
   private final ShardEnvironment environment;
   private final Executor shard;
@@ -57,8 +59,10 @@ final class LaneEvaluator {
       ShardEnvironment environment,
       Executor shard,
       Map<String, Long> workByRule,
-      Collection<LaneEvaluator> lanes) {
+      Collection<LaneEvaluator> lanes,
+      ListedWindows listed) {
     this.state = state;
+    this.lister = new PendingLister(this, listed);
     this.environment = environment;
     this.shard = shard;
     this.workByRule = workByRule;
@@ -92,6 +96,7 @@ final class LaneEvaluator {
     if (before.lane() != later.lane()
         || !before.unheard().equals(later.unheard())
         || !later.allowances().leavesOutSameSites(before.allowances())) {
+      state.openKeys().forEach(key -> key.hasStalePending = true);
       state.openKeys().forEach(state::wake);
     }
     if (endsSuspension(before, later)) {
@@ -176,6 +181,8 @@ final class LaneEvaluator {
     floods.watch(key, environment.memory(), context.nowMs());
     Span fresh = key.fresh;
     key.background.values().forEach(costly -> costly.defer(fresh));
+    Span news = Span.hull(fresh, key.waiting);
+    Span pending = key.pending;
     Span ends = takeUndecided(key, context);
     if (ends != null && !state.coverage().require(key.state.key, key.urgent)) {
       key.waiting = ends;
@@ -212,8 +219,36 @@ final class LaneEvaluator {
         key.waiting = ends;
       }
     }
+    if (key.fetch == null || doubted.isEmpty()) {
+      relist(key, news, pending);
+    }
     closeIfDecided(key);
     return units;
+  }
+
+  /** Ends that were pending before need no new look, unless something has changed for them. */
+  private void relist(OpenKey key, @Nullable Span news, @Nullable Span wasPending) {
+    boolean same =
+        !key.hasStalePending
+            && wasPending != null
+            && key.pending != null
+            && key.pending.contains(wasPending)
+            && key.pending.firstMs() == wasPending.firstMs();
+    lister.onEvaluated(key, same ? news : Span.hull(news, wasPending));
+    key.hasStalePending = false;
+  }
+
+  /** Whether a window that was listed has neither expired nor got an alert that stands for it. */
+  boolean isUndecided(LaneRule member, PendingWindow window) {
+    long quietMs = member.rule().quietMs();
+    Long nearMs =
+        environment
+            .alertLog()
+            .alertedEnds(window.rule(), window.key())
+            .higher(window.endMs() - quietMs);
+    return !window.waitingFor().isEmpty()
+        && window.endMs() >= state.context().horizonMs()
+        && (nearMs == null || nearMs - window.endMs() >= quietMs);
   }
 
   /** What a replay reopens under a rule that the log shows lagging is the last owner's backlog. */
@@ -390,6 +425,7 @@ final class LaneEvaluator {
     Span again = costly.deferred;
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
       act(key, input, decision, state.context());
+      lister.onEvaluated(key, input.ends());
       again =
           decision.needsBeat()
                   && then.asOfBeat() != state.context().forRule(costly.member).asOfBeat()
@@ -450,6 +486,7 @@ final class LaneEvaluator {
             .accept(new ShardOutput.Owed(site, state.owedFromMs(key.state, key.pending)));
       }
       state.recordPending(key.state, key.pending);
+      key.hasStalePending |= key.listedRules.add(rule.id());
     }
     key.backlog.note(input, decision, environment, context);
     if (key.backlog.delayOf(rule.id()) != null) {

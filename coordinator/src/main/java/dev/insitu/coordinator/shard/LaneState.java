@@ -302,6 +302,19 @@ final class LaneState {
     return first < key.events().size() ? key.events().get(first).timeMs() : context.nowMs();
   }
 
+  /** The member in force for the windows of a rule that end at this instant, if it is here. */
+  @Nullable LaneRule answeringFor(String rule, long endMs) {
+    for (LaneRule member : lane().members()) {
+      if (member.rule().name().equals(rule)
+          && !member.isPreparing()
+          && endMs >= member.fromMs()
+          && endMs < member.untilMs()) {
+        return member;
+      }
+    }
+    return null;
+  }
+
   Span endsHolding(long timeMs) {
     return new Span(timeMs, timeMs + lane().withinMs() - 1);
   }
@@ -445,6 +458,7 @@ final class LaneState {
   }
 
   private void reopen(OpenKey key, Span ends) {
+    key.isOnlyListed &= ends.firstMs() == Time.MAX_TIME;
     key.fresh = ends.firstMs() == Time.MAX_TIME ? key.fresh : ends.hull(key.fresh);
     wake(key);
   }

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -71,6 +73,9 @@ final class OpenKey {
   /** By the id of the lane's member, since several versions of a rule share its name. */
   final Map<Integer, Background> background = new LinkedHashMap<>(0);
 
+  /** The ids of the members under which it may have {@link ListedWindows}. */
+  final Set<Integer> listedRules = new LinkedHashSet<>(0);
+
   /** The ends of the windows that new statements bear on. */
   @Nullable Span fresh;
 
@@ -100,10 +105,13 @@ final class OpenKey {
   /** False if only a replay or a rescan has opened it, so that no deadline depends on it. */
   boolean urgent;
 
-  /** Whether the log has told of it, by a checkpoint or by an event at an unheard site. */
-  boolean mayBePending;
+  /** Whether it is open only for windows that are listed as pending already. */
+  boolean isOnlyListed;
 
   boolean awaitsLookup;
+
+  /** Whether the unheard sites or the rules have changed since its pending ends were evaluated. */
+  boolean hasStalePending;
 
   /** Whether it was held up by an earlier version of one of its rules, in another lane. */
   boolean awaitsOtherLane;

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.Span;
@@ -8,76 +8,108 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.PendingWindow.Cursor;
 import dev.insitu.protocol.Time;
-import dev.insitu.rules.WorkBudget;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.PriorityQueue;
+import java.util.Deque;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out one shard's part of a page of pending windows, a key at a time. */
+/**
+ * Works out one shard's part of a page of pending windows, one at a time. They are the {@link
+ * ListedWindows}, and one for each key and rule whose evaluation is overdue.
+ */
 final class PendingWindowScan {
+  private static final int WINDOWS_PER_READ = 64;
+
+  /** A key that the sites take longer to restate is listed as evaluating. */
+  private static final long PATIENCE_MS = Timeouts.ALERT_DEADLINE_MS / 2;
+
   /** The first windows after a cursor; of one key, unless that is empty. */
   record Page(String key, Cursor after, int limit) {}
 
-  /** One rule's windows of one key. */
-  private record Place(Cursor last, LaneEvaluator lane, LaneRule rule, OpenKey key) {
-    /** A rule that has changed has its earlier windows under its earlier form. */
-    static final Comparator<Place> ORDER =
-        Comparator.comparing(Place::last).thenComparingLong(place -> place.rule().fromMs());
-  }
+  /** The windows after one cursor, and up to another if that is given. */
+  private record Range(Cursor after, @Nullable Cursor last) {}
 
   private final Page page;
   private final Collection<LaneEvaluator> lanes;
-  private final KnownEventScan knownScan;
-  private final List<PendingWindow> found = new ArrayList<>();
-
-  private @Nullable PriorityQueue<Place> places;
+  private final ListedWindows listed;
+  private final BooleanSupplier hasAllKeys;
+  private final NavigableMap<Cursor, PendingWindow> found = new TreeMap<>();
+  private final Deque<PendingWindow> read = new ArrayDeque<>();
   private @Nullable List<OpenKey> fetching;
+  private @Nullable Deque<Range> unread;
 
-  PendingWindowScan(Page page, Collection<LaneEvaluator> lanes, KnownEventScan knownScan) {
+  /**
+   * @param hasAllKeys whether every key is open or listed that the last owner may have left open
+   */
+  PendingWindowScan(
+      Page page, Collection<LaneEvaluator> lanes, ListedWindows listed, BooleanSupplier hasAllKeys) {
     this.page = page;
-    this.knownScan = knownScan;
     this.lanes = lanes;
+    this.listed = listed;
+    this.hasAllKeys = hasAllKeys;
   }
 
   /**
    * Whether every key that waits for an unheard site is known as such. Just after a takeover, that
-   * takes a watermark, and the lookups and fetches that were under way then.
+   * takes a watermark, the replay, and the lookups and fetches that were under way then.
    */
   boolean isReady() {
-    if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())
-        || page.key().isEmpty() && fetching == null && !knownScan.isDone()) {
+    if (unread != null) {
+      return true;
+    } else if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark() && lane.state.dueKeys() == 0)
+        || !lanesWithUnheard().isEmpty() && !hasAllKeys.getAsBoolean()) {
       return false;
     }
     if (fetching == null) {
       fetching = new ArrayList<>();
-      for (LaneEvaluator lane : lanes) {
-        fetching.addAll(lane.state.context().unheard().isEmpty() ? List.of() : keysIn(lane));
+      for (LaneEvaluator lane : lanesWithUnheard()) {
+        keysIn(lane).stream().filter(PendingWindowScan::isFetching).forEach(fetching::add);
         if (lane.state.openKey(page.key()) != null) {
           lane.state.coverage().require(page.key(), true);
         }
       }
     }
-    fetching.removeIf(
-        key ->
-            (key.fetch == null || key.backlog.fetchesInBulk())
-                    && !(key.awaitsLookup && (key.urgent || key.mayBePending))
-                    && !(key.mayBePending && key.fresh != null)
-                || key.openFromMs() == Time.MAX_TIME);
-    return fetching.isEmpty();
+    long nowMs = lanes.stream().mapToLong(lane -> lane.state.context().nowMs()).max().orElse(0);
+    fetching.removeIf(key -> !isFetching(key) || isOverdue(key, nowMs));
+    return fetching.isEmpty() && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
   }
 
-  /** Looks at one more key. Returns the windows once there are enough, or no more. */
+  /** Looks at one more window. Returns them all once there are enough, or no more. */
   Optional<List<PendingWindow>> advance() {
-    places = places == null ? findPlaces() : places;
-    if (!places.isEmpty()) {
-      list(places.remove());
+    if (unread == null) {
+      unread = new ArrayDeque<>(lanesWithUnheard().isEmpty() ? List.of() : ranges());
+      lanes.forEach(lane -> keysIn(lane).forEach(key -> listIfOverdue(lane, key)));
     }
-    return places.isEmpty() || found.size() >= page.limit() ? Optional.of(found) : Optional.empty();
+    if (read.isEmpty() && !unread.isEmpty()) {
+      Range range = unread.remove();
+      read.addAll(listed.read(range.after(), range.last(), WINDOWS_PER_READ));
+      if (read.size() == WINDOWS_PER_READ) {
+        unread.addFirst(new Range(read.getLast().cursor(), range.last()));
+      }
+    }
+    PendingWindow next = read.poll();
+    if (next != null) {
+      listIfUndecided(next);
+    }
+    while (found.size() > page.limit()) {
+      found.pollLastEntry();
+    }
+    boolean full =
+        next != null && found.size() == page.limit() && found.higherKey(next.cursor()) == null;
+    return full || read.isEmpty() && unread.isEmpty()
+        ? Optional.of(List.copyOf(found.values()))
+        : Optional.empty();
+  }
+
+  private List<LaneEvaluator> lanesWithUnheard() {
+    return lanes.stream().filter(lane -> !lane.state.context().unheard().isEmpty()).toList();
   }
 
   private Collection<OpenKey> keysIn(LaneEvaluator lane) {
@@ -86,86 +118,116 @@ final class PendingWindowScan {
         : Stream.ofNullable(lane.state.openKey(page.key())).toList();
   }
 
-  private PriorityQueue<Place> findPlaces() {
-    PriorityQueue<Place> all = new PriorityQueue<>(Place.ORDER);
+  /** In the order of the list. */
+  private List<Range> ranges() {
+    if (page.key().isEmpty()) {
+      return List.of(new Range(page.after(), null));
+    }
+    return lanes.stream()
+        .flatMap(lane -> lane.state.lane().members().stream())
+        .map(member -> member.rule().name())
+        .distinct()
+        .sorted()
+        .map(rule -> rangeOf(rule, page.key()))
+        .map(all -> all.after().compareTo(page.after()) < 0 ? new Range(page.after(), all.last()) : all)
+        .toList();
+  }
+
+  private static Range rangeOf(String rule, String key) {
+    return new Range(new Cursor(rule, key, Time.MIN_TIME), new Cursor(rule, key, Time.MAX_TIME));
+  }
+
+  /** If its own sites have returned, it may wait for the others until it is evaluated again. */
+  private void listIfUndecided(PendingWindow window) {
     for (LaneEvaluator lane : lanes) {
-      List<LaneRule> members =
-          lane.state.lane().members().stream().filter(rule -> !rule.isPreparing()).toList();
-      for (OpenKey key : keysIn(lane)) {
-        for (int position = 0;
-            (key.pending != null || !key.background.isEmpty() || key.backlog.hasDelays())
-                && position < members.size();
-            position++) {
-          Cursor last =
-              new Cursor(members.get(position).rule().name(), key.state.key, Time.MAX_TIME);
-          if (last.compareTo(page.after()) >= 0) {
-            all.add(new Place(last, lane, members.get(position), key));
-          }
+      LaneRule rule = lane.state.answeringFor(window.rule(), window.endMs());
+      List<String> unheard = lane.state.context().unheardNames();
+      if (rule != null && !unheard.isEmpty() && lane.isUndecided(rule, window)) {
+        List<String> own = window.waitingFor().stream().filter(unheard::contains).toList();
+        found.put(
+            window.cursor(),
+            new PendingWindow(
+                window.rule(),
+                window.key(),
+                window.endMs(),
+                window.atLeast(),
+                own.isEmpty() ? unheard : own,
+                found.containsKey(window.cursor())));
+      }
+    }
+  }
+
+  /** One window stands for all those of the key, and nothing is known of its probability. */
+  private void listIfOverdue(LaneEvaluator lane, OpenKey key) {
+    if (key.background.isEmpty()
+        && !key.backlog.hasDelays()
+        && (lane.state.context().unheard().isEmpty() || !isFetching(key))) {
+      return;
+    }
+    for (LaneRule rule : lane.state.lane().members()) {
+      String name = rule.rule().name();
+      // Its end moves, so it must not come again on the page that follows it.
+      if (!rule.isPreparing()
+          && new Cursor(name, key.state.key, Time.MIN_TIME).compareTo(page.after()) > 0) {
+        long endMs = overdueEndMs(lane.state, rule, key);
+        if (endMs < Time.MAX_TIME) {
+          PendingWindow window = new PendingWindow(name, key.state.key, endMs, 0, List.of(), true);
+          found.put(window.cursor(), window);
         }
       }
     }
-    return all;
   }
 
-  /** A site may have returned since the scan began, and the key have been decided. */
-  private void list(Place place) {
-    LaneState lane = place.lane().state;
-    OpenKey.Background costly = place.key().background.get(place.rule().id());
-    KeyBacklog.Delay delay = place.key().backlog.delayOf(place.rule().id());
-    boolean flooded = delay != null && delay.isLong(lane.context().nowMs());
-    Span open =
-        delay != null && flooded
-            ? delay.ends()
-            : costly != null ? costly.ends : place.key().pending;
-    if (open == null) {
-      return;
-    }
-    boolean resumed =
-        place.last().rule().equals(page.after().rule())
-            && place.last().key().equals(page.after().key());
-    Span ends =
-        open.within(resumed ? page.after().endMs() + 1 : Time.MIN_TIME, Time.MAX_TIME)
-            .within(place.rule().fromMs(), place.rule().untilMs() - 1);
-    if (ends.isEmpty()) {
-      return;
-    }
-    if (flooded) {
+  /** The end to show for a key whose evaluation under the rule is overdue, or none. */
+  private long overdueEndMs(LaneState lane, LaneRule rule, OpenKey key) {
+    EvaluationContext context = lane.context();
+    OpenKey.Background costly = key.background.get(rule.id());
+    KeyBacklog.Delay delay = key.backlog.delayOf(rule.id());
+    if (delay != null && delay.isLong(context.nowMs())) {
       // The first end may be that of an event which is still at its site.
-      if (!resumed) {
-        found.add(
-            new PendingWindow(
-                place.last().rule(), place.last().key(), ends.firstMs(), 0, List.of(), true));
-      }
-    } else if (costly == null) {
-      try {
-        KeyEvaluation.Input input = place.lane().input(place.key(), place.rule(), ends, false);
-        found.addAll(
-            KeyEvaluation.listPending(
-                input,
-                page.limit() - found.size(),
-                WorkBudget.of(4 * BackgroundWork.INLINE_UNITS)));
-      } catch (WorkBudget.Exceeded overrun) {
-        listLastKnownEnd(place, ends, lane.context().unheardNames(), false);
-      }
-    } else if (lane.context().nowMs() - costly.sinceMs > Timeouts.ROUND_TRIP_MS) {
-      listLastKnownEnd(place, ends, List.of(), true);
+      Span ends = own(rule, delay.ends());
+      return ends.isEmpty() ? Time.MAX_TIME : ends.firstMs();
+    } else if (costly != null) {
+      boolean overdue = context.nowMs() - costly.sinceMs > Timeouts.ROUND_TRIP_MS;
+      return overdue || mayBeUnlisted(lane, rule, key, costly.ends)
+          ? lastKnownEndMs(key, own(rule, costly.ends))
+          : Time.MAX_TIME;
     }
+    Span open = Span.hull(key.fresh, key.waiting);
+    if (open == null || !isFetching(key) || !isOverdue(key, context.nowMs())) {
+      return Time.MAX_TIME;
+    }
+    Span ends = own(rule, open).within(context.horizonMs(), Time.MAX_TIME - 1);
+    return mayBeUnlisted(lane, rule, key, ends) ? ends.firstMs() : Time.MAX_TIME;
   }
 
-  /** One window stands for all those of a costly key, and nothing is known of its probability. */
-  private void listLastKnownEnd(
-      Place place, Span ends, List<String> waitingFor, boolean evaluating) {
+  /** Whether some of these ends may have to wait for a site, and the key has no listed window. */
+  private boolean mayBeUnlisted(LaneState lane, LaneRule rule, OpenKey key, Span ends) {
+    Range all = rangeOf(rule.rule().name(), key.state.key);
+    return !ends.isEmpty()
+        && !lane.context().unheard().isEmpty()
+        && (rule.rule().waitsForAllSites()
+            || lane.isMarked(key.state.key, rule, ends.events(rule.withinMs())))
+        && listed.read(all.after(), all.last(), 1).stream()
+            .allMatch(window -> window.waitingFor().isEmpty());
+  }
+
+  private static long lastKnownEndMs(OpenKey key, Span ends) {
     List<PushedEvent> events =
-        PushedEvent.between(place.key().state.events(), ends.firstMs(), ends.lastMs());
-    if (!events.isEmpty()) {
-      found.add(
-          new PendingWindow(
-              place.last().rule(),
-              place.last().key(),
-              events.get(events.size() - 1).timeMs(),
-              0,
-              waitingFor,
-              evaluating));
-    }
+        PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
+    return events.isEmpty() ? Time.MAX_TIME : events.get(events.size() - 1).timeMs();
+  }
+
+  private static Span own(LaneRule rule, Span ends) {
+    return ends.within(rule.fromMs(), rule.untilMs() - 1);
+  }
+
+  /** Whether the key waits for the sites to say again what they have said of it. */
+  private static boolean isFetching(OpenKey key) {
+    return (key.awaitsLookup || key.fetch != null) && !key.isOnlyListed && key.openFromMs() < Time.MAX_TIME;
+  }
+
+  private static boolean isOverdue(OpenKey key, long nowMs) {
+    return Math.abs(nowMs - key.unblockedMs) > PATIENCE_MS;
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.function.BooleanSupplier;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.KeyStatus;
@@ -37,7 +38,8 @@ final class QueryExecutor {
 
   private final Collection<LaneState> lanes;
   private final Collection<LaneEvaluator> evaluators;
-  private final KnownEventScan knownScan;
+  private final ListedWindows listed;
+  private final BooleanSupplier hasAllKeys;
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Set<KeyQuestion> keys = new LinkedHashSet<>();
@@ -47,12 +49,14 @@ final class QueryExecutor {
   QueryExecutor(
       Collection<LaneState> lanes,
       Collection<LaneEvaluator> evaluators,
-      KnownEventScan knownScan,
+      ListedWindows listed,
+      BooleanSupplier hasAllKeys,
       ShardEnvironment environment,
       Executor shard) {
     this.lanes = lanes;
     this.evaluators = evaluators;
-    this.knownScan = knownScan;
+    this.listed = listed;
+    this.hasAllKeys = hasAllKeys;
     this.environment = environment;
     this.shard = shard;
   }
@@ -68,8 +72,7 @@ final class QueryExecutor {
   }
 
   void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
-    knownScan.reopenNow(page.key());
-    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators, knownScan), answer));
+    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators, listed, hasAllKeys), answer));
   }
 
   boolean isIdle() {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.Shards;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
@@ -48,6 +49,13 @@ public record ShardBatch(
   /**
    * @param positions indexed by seat
    * @param loading the shards for which some heard site has yet to restate all its keys
+   * @param replaying those for which one has yet to name the keys that may have been left open
    */
-  public record Sites(List<SitePosition> positions, List<SiteId> unheard, long loading) {}
+  public record Sites(
+      List<SitePosition> positions, List<SiteId> unheard, long loading, long replaying) {
+    /** While there is no replay. */
+    public Sites(List<SitePosition> positions, List<SiteId> unheard, long loading) {
+      this(positions, unheard, loading, Shards.NONE);
+    }
+  }
 }

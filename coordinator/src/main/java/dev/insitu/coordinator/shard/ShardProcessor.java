@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyStateStore;
@@ -58,6 +60,8 @@ final class ShardProcessor {
   private final Rescans rescans = new Rescans(lanes);
   private final RecoveredEvents recovered;
   private final KnownEventScan knownScan;
+  private final ListedWindows listed;
+  private final ListedKeyScan listedScan;
   private final Revisions revisions;
   private final QueryExecutor queries;
   private final KeySpiller spiller;
@@ -65,6 +69,10 @@ final class ShardProcessor {
   private Set<String> unheard = Set.of();
   private long nowMs;
   private long earnedUnits;
+
+  /** Whether the heard sites have named the keys that the last owner may have left open. */
+  private boolean replayed;
+
 
   private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
@@ -84,15 +92,17 @@ final class ShardProcessor {
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recovered = new RecoveredEvents(environment);
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
-    this.knownScan = new KnownEventScan(id, lanes, environment.alertLog(), coverage, start);
+    this.knownScan = new KnownEventScan(id, lanes.values(), environment.alertLog().marks(), start);
+    this.listed = new ListedWindows(id, environment);
+    this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
-        new QueryExecutor(lanes.values(), evaluators.values(), knownScan, environment, mailbox);
+        new QueryExecutor(lanes.values(), evaluators.values(), listed, this::hasAllKeys, environment, mailbox);
     this.spiller = new KeySpiller(id, environment, lanes);
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
       LaneState lane = lanes.get(open.lane());
       if (lane != null) {
-        lane.reopen(open.key(), Span.from(open.fromMs()), open.sinceBeat()).mayBePending = true;
+        lane.reopen(open.key(), Span.from(open.fromMs()), open.sinceBeat());
       }
     }
     apply(first);
@@ -107,7 +117,7 @@ final class ShardProcessor {
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
     if (!unheardBefore.containsAll(unheard)) {
-      knownScan.restart(unheard, progress.absent());
+      knownScan.restart(progress.absent());
     }
     if (returned) {
       coverage.forgetPartialLookups();
@@ -125,12 +135,14 @@ final class ShardProcessor {
       coverage.forgetPartialLookups();
     }
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
+    replayed |= !Shards.contains(batch.sites().replaying(), id);
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       evaluators.values().forEach(LaneEvaluator::wakeWaiting);
       earnWork();
       revisions.wake();
       recovered.retry(unheard);
+      listed.retry();
     }
     queries.wakeAll();
   }
@@ -188,10 +200,27 @@ final class ShardProcessor {
     for (int step = 0; step < items(STEPS_PER_TURN) && revisions.hasDue(); step++) {
       revisions.advanceNext();
     }
+    boolean listing = list();
     for (int step = 0; step < items(STEPS_PER_TURN) && queries.hasDue(); step++) {
       queries.advanceNext();
     }
-    return marking | scan() | knownScan.advance(environment.limits()) | revisions.hasDue() | queries.hasDue();
+    return marking | listing | scan() | knownScan.advance(environment.limits()) | listedScan.advance(environment.limits()) | revisions.hasDue() | queries.hasDue();
+  }
+
+  /** Brings some pending windows up to date, and returns whether there are more. */
+  private boolean list() {
+    boolean more = false;
+    for (LaneEvaluator lane : evaluators.values()) {
+      for (int step = 0; step < items(STEPS_PER_TURN) && lane.lister.hasDue(); step++) {
+        lane.lister.advanceNext();
+      }
+      more |= lane.lister.hasDue();
+    }
+    return more;
+  }
+
+  private boolean hasAllKeys() {
+    return replayed && knownScan.isDone();
   }
 
   /** Gives each lane so much work for its marks, and returns whether one has more. */
@@ -221,6 +250,7 @@ final class ShardProcessor {
         !queries.isIdle()
             || !revisions.isIdle()
             || recovered.unlogged() > 0
+            || !listed.isLogged()
             || lostSiteScan != null;
     for (LaneEvaluator lane : evaluators.values()) {
       if (lane.hasProposals()) {
@@ -245,7 +275,15 @@ final class ShardProcessor {
         lanes.values().stream()
             .mapToLong(lane -> lane.marker().sinceBeat())
             .reduce(environment.proposer().marks().sinceBeat(), Math::min);
-    return progress.checkpoint(received, Math.min(rescans.sinceBeat(), unmarkedSinceBeat));
+    return progress.checkpoint(
+        received, Math.min(rescans.sinceBeat(), unmarkedSinceBeat), unlistedKeys());
+  }
+
+  /** The keys that may have a pending window which the log lacks. */
+  private Set<String> unlistedKeys() {
+    return Stream.concat(
+            listed.unloggedKeys(), evaluators.values().stream().flatMap(lane -> lane.lister.dueKeys()))
+        .collect(Collectors.toSet());
   }
 
   long urgentSinceMs() {
@@ -346,6 +384,7 @@ final class ShardProcessor {
       lanes.keySet().retainAll(ids);
       // A restored log renumbers the lanes, and uses offsets again.
       revisions.restart();
+      listedScan.restart();
     }
     if (!nowUnheard.equals(unheard)) {
       onUnheardChanged(nowUnheard);
@@ -361,7 +400,7 @@ final class ShardProcessor {
             coverage);
 
     LaneEvaluator evaluator =
-        new LaneEvaluator(state, environment, mailbox, workByRule, evaluators.values());
+        new LaneEvaluator(state, environment, mailbox, workByRule, evaluators.values(), listed);
     lanes.put(state.id(), state);
     evaluators.put(state.id(), evaluator);
     return evaluator;
@@ -372,6 +411,7 @@ final class ShardProcessor {
     revisions.onUnheardChanged(unheard, nowUnheard);
     unheard = nowUnheard;
     recovered.forgetEvidence();
+    listedScan.restart();
     lostSiteScan =
         lost
             ? new KeyScan(KeyStateStore.Selection.WITH_EVENTS)

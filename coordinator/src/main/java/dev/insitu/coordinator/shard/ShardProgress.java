@@ -90,13 +90,18 @@ final class ShardProgress {
     }
   }
 
+  Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat) {
+    return checkpoint(received, rescanSinceBeat, Set.of());
+  }
+
   /**
    * The shard's checkpoint.
    *
    * @param received what would hold if all that the shard has been given were decided
    * @param rescanSinceBeat the beat that calls for a rescan or for marks, if those are unfinished
+   * @param unlisted the keys with pending windows that the log lacks. They count as in progress.
    */
-  Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat) {
+  Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat, Set<String> unlisted) {
     long beat =
         lanes.stream()
             .mapToLong(LaneState::parkedSinceBeat)
@@ -105,7 +110,7 @@ final class ShardProgress {
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
     owedSinceBeat.forEach((site, since) -> laggards.merge(site.name(), since, Math::min));
     int bytes = 0;
-    for (Undecided open : openedBefore(beat)) {
+    for (Undecided open : openedBefore(beat, unlisted)) {
       Checkpoint.OpenKey key = open.key();
       bytes += BYTES_PER_KEY + key.key().length();
       if (bytes <= environment.limits().bytes(LISTED_BYTES)) {
@@ -122,7 +127,7 @@ final class ShardProgress {
   }
 
   /** The oldest first, but those that only wait for unheard sites last. */
-  private List<Undecided> openedBefore(long beat) {
+  private List<Undecided> openedBefore(long beat, Set<String> unlisted) {
     List<Undecided> keys = new ArrayList<>();
     for (LaneState lane : lanes) {
       for (OpenKey key : lane.openKeys()) {
@@ -131,7 +136,7 @@ final class ShardProgress {
               new Undecided(
                   new Checkpoint.OpenKey(
                       lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat),
-                  key.isOnlyPending() && !lane.due().contains(key)
+                  key.isOnlyPending() && !lane.due().contains(key) && !unlisted.contains(key.state.key)
                       ? lane.context().unheard()
                       : Set.of()));
         }

@@ -92,13 +92,9 @@ final class WindowFetch {
       ShardEnvironment environment,
       Executor shard) {
     for (LaneState state : lanes) {
-      for (LaneRule member : state.lane().members()) {
-        if (member.rule().name().equals(rule)
-            && !member.isPreparing()
-            && endMs >= member.fromMs()
-            && endMs < member.untilMs()) {
-          return new WindowFetch(state, member, key, endMs, environment, shard);
-        }
+      LaneRule member = state.answeringFor(rule, endMs);
+      if (member != null) {
+        return new WindowFetch(state, member, key, endMs, environment, shard);
       }
     }
     return null;

@@ -138,21 +138,21 @@ class ColdStartTest implements Workers {
   }
 
   @Test
-  void theLoggedEventsOfALostSiteAreLookedUpBehindTheAlertsUnlessAClientAsks() {
+  void theMarkedKeysOfALostSiteAreLookedUpBehindTheAlertsUnlessAClientAsks() {
     String key =
         IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "+" + i)
             .filter(it -> Shards.of(it) == 0)
             .findFirst()
             .orElseThrow();
-    Event call = new Event(1_000, SECOND.name(), List.of(new Value.Text(key)));
+    Command.Mark call = new Command.Mark(RULE.relevance(), key, SECOND.name(), 1_000, 1_000);
     List<String> rules = List.of(RULE.rule().text());
     log.apply(
         0,
         CommandCodec.encode(
             List.of(
                 new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0),
-                new Command.Known(0, key, call, LANE.allColumns()))));
+                new Command.Sent(TOPOLOGY.beatOf(NOW_MS), List.of(call)))));
     acquire(whileSecondIsLost(IntList.of()));
     CompletableFuture<?> listing = shard.pending("", PendingWindow.Cursor.START, 10);
     takeTurns();
@@ -167,27 +167,39 @@ class ColdStartTest implements Workers {
   }
 
   @Test
-  void aStormOfLoggedEventsIsOpenedOnlyAsFastAsItIsLookedUp() {
+  void aStormOfPendingWindowsIsListedAtOnceAndOpenedOnlyAsFastAsItIsLookedUp() {
     List<String> rules = List.of(RULE.rule().text());
-    List<Command> commands = new ArrayList<>();
-    commands.add(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0));
-    for (int i = 0; i < 40_000; i++) {
-      Event call = new Event(1_000, SECOND.name(), List.of(new Value.Text("+" + i)));
-      commands.add(new Command.Known(0, "+" + i, call, LANE.allColumns()));
-    }
-    log.apply(0, CommandCodec.encode(commands));
+    List<PendingWindow> windows =
+        IntStream.range(0, 40_000)
+            .mapToObj(
+                i -> new PendingWindow(RULE.rule().name(), "+" + i, 1_000, 0.5, List.of(SECOND.name())))
+            .toList();
+    log.apply(
+        0,
+        CommandCodec.encode(
+            List.of(
+                new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0),
+                new Command.Pending(windows))));
+    List<PendingWindow> own = windows.stream().filter(it -> Shards.of(it.key()) == 0).toList();
     acquire(whileSecondIsLost(IntList.of()));
-    CompletableFuture<?> listing = shard.pending("", PendingWindow.Cursor.START, 10);
+    CompletableFuture<List<PendingWindow>> listing =
+        shard.pending("", PendingWindow.Cursor.START, 1_000);
     takeTurns();
     assertThat(lookedUp).hasSizeBetween(100, 200);
+    assertThat(listing.getNow(List.of())).containsExactlyInAnyOrderElementsOf(own);
+
+    IntList all = new IntArrayList();
     for (int round = 0; round < 10; round++) {
-      assertThat(listing.isDone()).isEqualTo(lookedUp.isEmpty());
       IntList answered = new IntArrayList(lookedUp);
+      all.addAll(answered);
       lookedUp.clear();
       shard.deliver(whileSecondIsLost(answered), NOW_MS);
       takeTurns();
     }
-    assertThat(listing).isDone();
+    assertThat(own).allMatch(window -> all.contains(Slots.of(window.key())));
+    listing = shard.pending("", PendingWindow.Cursor.START, 1_000);
+    takeTurns();
+    assertThat(listing.getNow(List.of())).containsExactlyInAnyOrderElementsOf(own);
   }
 
   private ShardBatch whileSecondIsLost(IntList answered) {

@@ -81,6 +81,8 @@ final class LogTrafficModel {
       this.bytes = bytes;
       List<Command> commands = CommandCodec.decode(bytes);
       add("Alert", commands, command -> command instanceof Command.Published ? 1 : 0);
+      add("Pending", commands, command -> command instanceof Command.Pending pending ? pending.windows().size() : 0);
+      add("Counted", commands, command -> command instanceof Command.Counted counted ? counted.events().size() : 0);
       add("Mark", commands, command -> command instanceof Command.Sent sent ? sent.marks().size() : 0);
     }
 

@@ -3,6 +3,7 @@ package dev.insitu.protocol.wire;
 import dev.insitu.protocol.Relevance;
 import static dev.insitu.protocol.wire.WireException.require;
 
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
@@ -53,6 +54,7 @@ public final class CommandCodec {
   private static final int WITNESSED = 42;
   private static final int SENT = 50;
   private static final int COUNTED = 60;
+  private static final int PENDING = 61;
 
   private CommandCodec() {}
 
@@ -91,6 +93,9 @@ public final class CommandCodec {
       } else if (command instanceof Command.Counted counted) {
         out.writeByte(COUNTED);
         counted(counted);
+      } else if (command instanceof Command.Pending pending) {
+        out.writeByte(PENDING);
+        out.writeList(pending.windows(), this::window);
       } else if (command instanceof Command.Gap gap) {
         out.writeByte(GAP);
         name(gap.site());
@@ -243,6 +248,16 @@ public final class CommandCodec {
           });
     }
 
+    private void window(PendingWindow window) {
+      name(window.rule());
+      out.writeKey(window.key());
+      time(window.endMs());
+      out.writeList(window.waitingFor(), this::name);
+      if (!window.waitingFor().isEmpty()) {
+        out.writeDouble(window.atLeast());
+      }
+    }
+
     private void exhibit(Command.Exhibit exhibit, Value key) {
       out.writeSignedLong(exhibit.seq());
       event(exhibit.event(), key);
@@ -336,6 +351,7 @@ public final class CommandCodec {
         case ALERT -> alert(false);
         case REVISION -> alert(true);
         case COUNTED -> counted();
+        case PENDING -> new Command.Pending(in.readList(this::window));
         case GAP -> new Command.Gap(name(), time(), time(), time(), name());
         case FOUND ->
             new Command.Found(
@@ -404,6 +420,14 @@ public final class CommandCodec {
           in.readVarInt(),
           in.readVarInt(),
           in.readList(() -> new Command.CountedEvent(in.readSignedLong(), beat(), event(key))));
+    }
+
+    private PendingWindow window() {
+      String rule = name();
+      String key = in.readKey();
+      long endMs = time();
+      List<String> sites = in.readList(this::name);
+      return new PendingWindow(rule, key, endMs, sites.isEmpty() ? 0 : in.readDouble(), sites);
     }
 
     private long beat() {

@@ -318,7 +318,7 @@ final class Samples {
           new Command.Known(
               lane(), text(), new Event(time(), text(), values()), Projection.of(values()));
       case 8 ->
-          new Command.Counted(
+          flag() ? new Command.Pending(few(this::loggedWindow)) : new Command.Counted(
               loggedAlert(),
               lane(),
               lane(),
@@ -349,6 +349,11 @@ final class Samples {
     Map<String, Long> laggards = new HashMap<>();
     texts().forEach(site -> laggards.put(site, number()));
     return laggards;
+  }
+
+  private PendingWindow loggedWindow() {
+    PendingWindow window = window();
+    return window.waitingFor().isEmpty() ? window.decided() : window;
   }
 
   private PendingWindow window() {

@@ -1,0 +1,198 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.PendingWindow.Cursor;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one lane's part of the {@link ListedWindows} in step with the evaluations of its keys. No
+ * alert depends on that, so it is done in small steps and only when no key is due.
+ */
+final class PendingLister {
+  private static final int WINDOWS_PER_STEP = 16;
+
+  /** Removing a window costs little. */
+  private static final int ROWS_PER_STEP = 256;
+
+  /** One key under one member of the lane. */
+  private record Subject(int rule, String key) {
+    @Override
+    public int hashCode() {
+      return Objects.hash(rule, KeyedHash.of(key));
+    }
+  }
+
+  private final LaneEvaluator evaluator;
+  private final LaneState lane;
+  private final ListedWindows listed;
+
+  /** The ends that have been evaluated since they were last listed, in the order of their turns. */
+  private final Map<Subject, Span> changed = new LinkedHashMap<>();
+
+  PendingLister(LaneEvaluator evaluator, ListedWindows listed) {
+    this.evaluator = evaluator;
+    this.lane = evaluator.state;
+    this.listed = listed;
+  }
+
+  /** Notes that the key's windows with these ends may have become pending, or ceased to be. */
+  void onEvaluated(OpenKey key, @Nullable Span ends) {
+    if (ends != null) {
+      key.listedRules.forEach(
+          rule -> changed.merge(new Subject(rule, key.state.key), ends, (one, more) -> one.hull(more)));
+    }
+  }
+
+  boolean hasDue() {
+    return !changed.isEmpty();
+  }
+
+  /** The keys whose pending windows may not be listed yet. */
+  Stream<String> dueKeys() {
+    return changed.keySet().stream().map(Subject::key);
+  }
+
+  void advanceNext() {
+    Subject subject = changed.keySet().iterator().next();
+    Span ends = Objects.requireNonNull(changed.remove(subject));
+    LaneRule rule = lane.lane().member(subject.rule());
+    // A site that has just returned makes the key incomplete, and has it evaluated again.
+    if (rule != null && lane.coverage().isComplete(subject.key())) {
+      Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
+      long lastMs = own.isEmpty() ? own.lastMs() : list(rule, subject.key(), own);
+      if (lastMs < own.lastMs()) {
+        changed.put(subject, new Span(lastMs + 1, own.lastMs()));
+      }
+    }
+  }
+
+  /** Lists the first of these ends anew, and returns the last that it has got to. */
+  private long list(LaneRule rule, String name, Span ends) {
+    List<PendingWindow> before = read(rule, name, ends, ROWS_PER_STEP);
+    long lastMs = before.size() < ROWS_PER_STEP ? ends.lastMs() : lastOf(before).endMs();
+    OpenKey key = lane.openKey(name);
+    List<PendingWindow> found = List.of();
+    if (key == null ? isParked(name) : key.background.containsKey(rule.id())) {
+      // It will be evaluated again.
+      return ends.lastMs();
+    } else if (key != null && !lane.context().unheard().isEmpty()) {
+      try {
+        found = find(rule, key, new Span(ends.firstMs(), lastMs));
+      } catch (WorkBudget.Exceeded overrun) {
+        listLastKnownEnd(rule, key);
+        return ends.lastMs();
+      }
+    }
+    long doneMs = found.isEmpty() ? lastMs : lastOf(found).endMs();
+    replace(before.stream().filter(window -> window.endMs() <= doneMs).toList(), found);
+    return doneMs;
+  }
+
+  private boolean isParked(String key) {
+    return lane.hasParkedKeys() && lane.peek(key).parked != null;
+  }
+
+  private List<PendingWindow> find(LaneRule rule, OpenKey key, Span ends) {
+    Span open =
+        ends.within(Math.max(key.openFromMs(), lane.context().horizonMs()), Time.MAX_TIME - 1);
+    if (open.isEmpty()) {
+      return List.of();
+    }
+    return KeyEvaluation.listPending(
+        evaluator.input(key, rule, open, false),
+        WINDOWS_PER_STEP,
+        key.state.events().size() > KeyEvaluation.COSTLY ? lastListedMs(rule, key, new Span(open.firstMs() - rule.withinMs(), open.firstMs() - 1)) : Time.MIN_TIME,
+        WorkBudget.of(4 * BackgroundWork.INLINE_UNITS));
+  }
+
+  /** One window stands for all those of a costly key, and nothing is known of its probability. */
+  private void listLastKnownEnd(LaneRule rule, OpenKey key) {
+    if (key.pending == null || lastListedMs(rule, key, Span.from(lane.context().horizonMs())) > Time.MIN_TIME) {
+      return;
+    }
+    Span ends = key.pending.within(rule.fromMs(), rule.untilMs() - 1);
+    List<PushedEvent> events =
+        PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
+    if (!events.isEmpty()) {
+      long endMs = lastOf(events).timeMs();
+      List<String> sites = lane.context().unheardNames();
+      listed.change(List.of(new PendingWindow(rule.rule().name(), key.state.key, endMs, 0, sites)));
+    }
+  }
+
+  /** The last of the first few listed ends in a span, or {@link Time#MIN_TIME}. */
+  private long lastListedMs(LaneRule rule, OpenKey key, Span ends) {
+    return read(rule, key.state.key, ends, WINDOWS_PER_STEP).stream()
+        .filter(window -> evaluator.isUndecided(rule, window))
+        .mapToLong(PendingWindow::endMs)
+        .reduce(Time.MIN_TIME, Math::max);
+  }
+
+  private void replace(List<PendingWindow> before, List<PendingWindow> found) {
+    Map<Long, PendingWindow> after = new TreeMap<>();
+    found.forEach(window -> after.put(window.endMs(), window));
+    for (PendingWindow old : before) {
+      PendingWindow later = after.get(old.endMs());
+      if (!old.waitingFor().isEmpty() && knewMore(old)) {
+        after.put(old.endMs(), later == null ? old : both(old, later));
+      } else if (later == null) {
+        after.put(old.endMs(), old.decided());
+      }
+    }
+    List<PendingWindow> changes = new ArrayList<>(after.values());
+    changes.removeAll(before);
+    listed.change(changes);
+  }
+
+  /**
+   * Whether the owner that listed the window may have had what this one can't ask for: the claims
+   * of a site that it waits for, or the event that ends it.
+   */
+  private boolean knewMore(PendingWindow window) {
+    EvaluationContext context = lane.context();
+    List<SiteId> absent =
+        context.unheard().stream().filter(site -> context.lacksReports(site, window.key())).toList();
+    if (absent.isEmpty() || window.endMs() < context.horizonMs()) {
+      return false;
+    }
+    return absent.stream().anyMatch(site -> window.waitingFor().contains(site.name()))
+        || PushedEvent.between(lane.peek(window.key()).events(), window.endMs(), window.endMs())
+            .isEmpty();
+  }
+
+  private PendingWindow both(PendingWindow old, PendingWindow later) {
+    List<String> sites =
+        Stream.concat(old.waitingFor().stream(), later.waitingFor().stream())
+            .filter(lane.context().unheardNames()::contains)
+            .distinct()
+            .toList();
+    return new PendingWindow(
+        old.rule(), old.key(), old.endMs(), Math.max(old.atLeast(), later.atLeast()), sites);
+  }
+
+  private List<PendingWindow> read(LaneRule rule, String key, Span ends, int limit) {
+    String name = rule.rule().name();
+    return listed.read(
+        new Cursor(name, key, ends.firstMs() - 1), new Cursor(name, key, ends.lastMs()), limit);
+  }
+
+  private static <T> T lastOf(List<T> list) {
+    return list.get(list.size() - 1);
+  }
+}
