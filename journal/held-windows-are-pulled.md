@@ -2,6 +2,7 @@
 
 ## How it showed
 With no node failing, `/v1/pending` left out a match that waited for a cut-off site. That site had sent ten calls of a phone, and doubtful calls at another site then made the window a hit.
+Found by the review of the code at the start of the round.
 
 ## Cause
 Only a known event ends a window that can be listed. No verdict could follow for a held window, so its events were never pulled, and the calls that ended it stayed at their site under a claim.

@@ -1,14 +1,23 @@
-# Open: the list of pending windows leaves some out
+# The list of pending windows left some out after a takeover
 
 ## How it showed
-Just after a takeover `/v1/pending` can list none of 300, and it lists only about 3,000 of 5,000 from then on.
-After a takeover in a storm it can answer only 503 until the site returns. The matches are still alerted when it does.
+Just after a takeover `/v1/pending` could answer 200 with none of 300 windows, and it listed only about 3,000 of 5,000 from then on. It also left out the windows of a second site that was lost later,
+and those that only a lost site's claims had kept open. Their matches were still alerted when the sites returned.
+Found by the promise check and by the review of the code at the start of the round.
 
 ## Cause
-A held window is never pulled, and only ends with a pushed event are listed. A checkpoint names only about a kilobyte of each shard's open keys, and a new owner answers before it has reopened the others.
+The list was worked out from the keys that the owner had open. A checkpoint names only about a kilobyte of those, and a new owner answered before it had reopened the others. It could not ask a lost site for its claims at all.
 
 ## Fix
-None has been tried yet. The plan is to pull held windows, and to log a row for each pending key.
+Each pending window is a row in the alert log, with no cap (`Command.Pending`, `PendingRows`). The owner brings a key's rows up to date after it has evaluated the key, when no other key is due (`PendingLister`).
+A page is read from those rows, and from the changes that are on their way to them (`ListedWindows`).
+
+A new owner has the rows from its first moment. It reopens their keys at leisure, and so does any owner when the unheard sites change (`ListedKeyScan`). It keeps a row that it can't work out again for want of a lost site's reports.
+The last owner may have died before it logged a row. So the new one answers only once it has the names of the keys that were spoken of since the checkpoint: from the heard sites' replays, and from the lost sites' [marks](window-is-not-held.md).
 
 ## Test
-`SentEventsAreForgottenTest.aHeldMatchIsListed`, and the tests there and in `KnownEventsAndLongWindowsTest` that are expected to fail because a new owner does not reopen every key. The 503 has been seen only on real processes, and has no test.
+The tests of `SentEventsAreForgottenTest` and `KnownEventsAndLongWindowsTest` that read the list after a takeover, and `PendingListTest`. The ordeal now holds each page against the history (`ListingCheck`).
+
+## Cost
+Nothing while all sites are heard. While one is away, each pending window is written to the log once, again when its probability or its sites change, and once more to remove it.
+The log has a new command. For a moment after a takeover during a cut the list is not answered, where it used to be answered wrongly.

@@ -1,5 +1,7 @@
 # What a new judge must remember
 
+This is the first design. [Marks](window-is-not-held.md) now hold the windows back, and the events that are logged here only give them their probabilities.
+
 ## The problem
 
 A window that is known to hold an event of a cut-off site must wait for it. Any other match must not. But a

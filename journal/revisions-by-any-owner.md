@@ -2,6 +2,7 @@
 
 ## How it showed
 An alert left out site A and counted site B. If the shard moved while each of them was away, no one owner had the events of both. The log then got a `gap` in place of the revision.
+Found by the review of the code at the start of the round.
 
 ## Cause
 What an alert had counted was only in the memory of the owner that raised it.

@@ -1,16 +1,49 @@
-# Open: a window with a sent event gets a verdict while its site is away
+# A window with a sent event got a verdict while its site was away
 
 ## How it showed
-An alert went out with a site in `unheard`, on a window that held an event which that site had sent. Promise 5 wants that window pending. On real processes it happened to 36 alerts in 9 of 33 runs.
-It takes a takeover near the cut, a late event after any takeover, or an eviction. The probability is right for the sites that were heard, and a revision follows.
-
-A revision can also be replaced by a `gap`, if no one owner hears both of its window's sites within the hour.
+An alert went out with a site in `unheard`, on a window that held an event which that site had sent, and which a client had even been shown. Promise 5 wants that window pending. On real processes it happened to 36 alerts in 9 of 33 runs.
+It took a takeover near the cut, a late event after any takeover, or an eviction. The probability was right for the sites that were heard, and a revision followed.
+Found by the promise check and by the review of the code at the start of the round.
 
 ## Cause
-What makes a window pending lives in one owner's memory, and is logged only afterwards and in part. Nor does the log have the events that an alert counted.
+What makes a window pending lived in one owner's memory. It was logged only once the site was lost, and only in part.
 
 ## Fix
-None has been tried yet. The plan is to log a small mark for pushes as they arrive, to let the log refuse an alert that leaves out a marked site, and to log the counted events of each alert that has `unheard`.
+An owner makes a *mark* of each relevant event as it arrives, and of each that a site names as a violation (`EventMarker`). A mark has a key, a site and a span of time, and no values.
+Rules that read the same events share their marks (`Relevance`), so a rule that is retuned during a cut waits too.
+
+- The log keeps the marks until their windows expire (`SentMarks`). It refuses an alert that leaves out a site which is marked in its window, whoever proposes it.
+- Marks are sent until the log has them, even if their shard has moved (`UnloggedMarks`). No checkpoint passes an event whose mark is not committed.
+- No client is shown an event before its mark is committed. An alert shares its entry with its key's marks, and the answer to a question waits for them.
+
+| other option | why not |
+| --- | --- |
+| Log a site's events once it is lost | That was the old way. The owner can die first, or may have evicted them. |
+| Log each event with its values | A window is held whatever the values are, and marks that lie close together are joined. |
+| Hold every alert while a lost site's reports are unknown | One cut site and one restart would stop all alerts, against promise 2. |
+
+## What no design can hold
+Take two runs. In the first, a site sends an event, and the site and the only coordinator that has received it are both lost before that coordinator has told anyone. In the second, the two are lost at the same instant, and nothing was sent.
+Every other node gets the same messages in both, so it does the same in both. If the other sites now prove a match, promise 2 demands its alert in the second run. So it goes out in the first too.
+
+Sending each event to more coordinators only makes the set that must be lost larger. We keep the case to one commit instead: it lasts from the event's arrival until its mark is in the log.
+Within that time no client has been shown the event, so no record of what clients saw can tell the two runs apart either. The alert names the site as `unheard`, and is revised when it returns.
 
 ## Test
-The tests of `SentEventsAreForgottenTest` and `KnownEventsAndLongWindowsTest` that are expected to fail with `NOT_HELD`, and `noOneOwnerHearsBothSitesOfARevision`.
+`SentEventHoldsItsWindowTest`, the tests of `SentEventsAreForgottenTest` and `KnownEventsAndLongWindowsTest` that assert a held window, `SentMarksTest` and `UnloggedMarksTest`.
+The ordeal now notes each event that reaches a gateway, and checks that no alert passes over one (`HeldCheck`).
+
+## Cost
+These are simulated, with the example rules, 24 sites, 2,000 phones and 40 minutes, which make 330,000 events. The marks pass only among the coordinators, and count as records.
+
+| traffic and plan | bytes of records before | after | bytes of upkeep before | after |
+| --- | --- | --- | --- | --- |
+| `ordinary` | 7,007 | 10,498 | 14,210,326 | 14,297,332 |
+| `storm` | 37,489 | 57,931 | 14,388,685 | 14,968,717 |
+| `storm` under `central` | 1,857,872 | 6,731,386 | 14,101,702 | 16,310,051 |
+
+So records cost half as much again, and still follow the plausible matches. In the storm they are a thirty-second of what `central` cost without marks, which is the fair comparison.
+The slowest alert of each run is unchanged. The alert log now has entries whenever events are pushed, so its disks are synced more often.
+
+The answer to a question waits for at most one commit. While the log has no majority, a question about a key with unlogged marks gets 503.
+A claim or a lift that names a violation carries its time, and the log has a new command and a new table.

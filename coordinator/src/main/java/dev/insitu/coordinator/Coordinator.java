@@ -457,7 +457,8 @@ public final class Coordinator {
     }
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =
-        proposer.marks().areMany() || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
+        proposer.marks().areMany()
+            || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
     memory.update(dispatcher.stats());
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);

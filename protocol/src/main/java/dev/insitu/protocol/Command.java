@@ -1,10 +1,10 @@
 package dev.insitu.protocol;
 
-import java.util.Comparator;
-import java.util.ArrayList;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

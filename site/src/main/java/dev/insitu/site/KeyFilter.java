@@ -179,7 +179,9 @@ final class KeyFilter {
     for (int step = 0; step < spans.size(); step++) {
       if (spans.level(step) > Level.NONE && !isFree(rule, spans.start(step), spans.end(step) - 1)) {
         long eventMs = spans.start(step);
-        say(new Statement.Lift(lane.id(), history.key, rule.id(), eventMs, spans.end(step), eventMs));
+        say(
+            new Statement.Lift(
+                lane.id(), history.key, rule.id(), eventMs, spans.end(step), eventMs));
       }
     }
   }

@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.alertlog;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.ArrayDeque;
@@ -10,12 +7,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Gathers commands into entries of the replicated log. Safe for concurrent use.
@@ -159,8 +159,7 @@ public final class AlertProposer {
     }
   }
 
-  private void append(
-List<Proposal> proposals, UnloggedMarks.Taken taken) {
+  private void append(List<Proposal> proposals, UnloggedMarks.Taken taken) {
     byte[] bytes =
         CommandCodec.encode(
             Stream.concat(taken.command().stream(), proposals.stream().map(Proposal::command))
@@ -184,7 +183,8 @@ List<Proposal> proposals, UnloggedMarks.Taken taken) {
   }
 
   private List<UnloggedMarks.Taken> takeSendableMarks() {
-    return Stream.generate(() -> marks.takeNext(MARK_ENTRY_BYTES, windowBytes / MARK_WINDOW_DIVISOR))
+    return Stream.generate(
+            () -> marks.takeNext(MARK_ENTRY_BYTES, windowBytes / MARK_WINDOW_DIVISOR))
         .takeWhile(taken -> taken.command().isPresent())
         .toList();
   }

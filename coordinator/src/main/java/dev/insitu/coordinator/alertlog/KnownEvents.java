@@ -9,12 +9,9 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.KeyedHash;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 

@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.alertlog;
 
-import java.util.Objects;
-import java.util.Optional;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Command.Mark;
 import dev.insitu.protocol.Shards;
@@ -12,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
@@ -32,7 +32,7 @@ public final class UnloggedMarks {
   /** Some marks of one key, which reach the log together. */
   static final class OfKey {
     final String key;
-    
+
     final List<CompletableFuture<Void>> waiters = new ArrayList<>(0);
 
     List<Mark> marks = List.of();
@@ -131,7 +131,8 @@ public final class UnloggedMarks {
    */
   synchronized Taken takeAll(Collection<String> keys) {
     List<OfKey> taken = keys.stream().filter(queued::containsKey).map(this::take).toList();
-    return new Taken(taken, commandFor(keys.stream().flatMap(key -> partsOf(key).stream()).toList()));
+    return new Taken(
+        taken, commandFor(keys.stream().flatMap(key -> partsOf(key).stream()).toList()));
   }
 
   /** The entry that took these has been applied here, or else may be lost. */

@@ -7,8 +7,8 @@
  *       AlertLogStateMachine}. Every other thread may read it.
  *   <li>Storage: all state is in a {@link KeyValueStore}. {@link RecordLog} holds the records and
  *       their indexes, {@link AlertedEndsIndex} what prevents duplicates, {@link UnrevisedAlerts}
- *       what may need a revision, {@link SentMarks} which windows must wait for a site, and each {@link CommandMap} a small piece of state that is also
- *       kept on the heap.
+ *       what may need a revision, {@link SentMarks} which windows must wait for a site, and each
+ *       {@link CommandMap} a small piece of state that is also kept on the heap.
  *   <li>Reading: a {@link RecordSearch} fills an {@link AlertPage} for an {@link AlertFilter}.
  * </ul>
  */

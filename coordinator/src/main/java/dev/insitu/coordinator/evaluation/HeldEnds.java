@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.evaluation;
 
-import java.util.Collection;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Time;
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import dev.insitu.coordinator.alertlog.AlertedEnds;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -10,7 +8,6 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
-import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
@@ -18,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +106,8 @@ public final class KeyEvaluation {
    * The first windows that may be hits, have no alert, and wait for unheard sites. It may stop
    * before the limit if the budget runs out.
    *
-   * @param listedMs the end of an earlier window of the key that is listed, or {@link Time#MIN_TIME}
+   * @param listedMs the end of an earlier window of the key that is listed, or {@link
+   *     Time#MIN_TIME}
    * @throws WorkBudget.Exceeded if it runs out before any is found
    */
   public static List<PendingWindow> listPending(
@@ -258,7 +258,8 @@ public final class KeyEvaluation {
     return input.key().marks().stream()
         .flatMapToLong(mark -> LongStream.of(mark.firstMs(), mark.lastMs()))
         .filter(eventMs -> eventMs >= timeMs)
-        .reduce(next < all.known().size() ? all.known().get(next).timeMs() : Time.MAX_TIME, Math::min);
+        .reduce(
+            next < all.known().size() ? all.known().get(next).timeMs() : Time.MAX_TIME, Math::min);
   }
 
   /** Of a hot key, a window is listed only if it holds the end of no other that is. */

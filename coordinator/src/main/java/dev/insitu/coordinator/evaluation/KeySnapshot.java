@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.protocol.Command.Mark;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.Command.Mark;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
@@ -40,7 +40,12 @@ public record KeySnapshot(
         PushedEvent.merged(
             PushedEvent.between(state.events(), span.firstMs(), span.lastMs()), recovered);
     return new KeySnapshot(
-        state.key, rule, context.forRule(rule), events, ceilings(state, rule, span, context), List.of());
+        state.key,
+        rule,
+        context.forRule(rule),
+        events,
+        ceilings(state, rule, span, context),
+        List.of());
   }
 
   /** Where only a mark tells of a site's events, they may weigh anything. */

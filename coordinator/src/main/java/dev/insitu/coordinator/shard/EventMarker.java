@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the marks for the events that reach one lane of one shard, however they come: reported,
- * pulled, fetched or restated, or only named as a violation. Whoever owns the shard later then holds their windows back while
- * their site is unheard, even if it has never had the events.
+ * pulled, fetched or restated, or only named as a violation. Whoever owns the shard later then
+ * holds their windows back while their site is unheard, even if it has never had the events.
  *
  * <p>Each event must be tested for each of the lane's relevances, so the work is counted, and what
  * does not fit a turn waits for the next.
@@ -122,7 +122,8 @@ final class EventMarker {
         }
       } else if (scan != null) {
         left -= UNITS_PER_TASK;
-        scan = scan.advance(Map.of(lane.id(), lane), 1, (unused, key) -> addHeld(key)) ? null : scan;
+        scan =
+            scan.advance(Map.of(lane.id(), lane), 1, (unused, key) -> addHeld(key)) ? null : scan;
       }
     }
     return !isIdle();
@@ -264,6 +265,7 @@ final class EventMarker {
 
   private static Map<Relevance, List<LaneRule>> byRelevance(Lane lane) {
     return lane.members().stream()
-        .collect(Collectors.groupingBy(LaneRule::relevance, LinkedHashMap::new, Collectors.toList()));
+        .collect(
+            Collectors.groupingBy(LaneRule::relevance, LinkedHashMap::new, Collectors.toList()));
   }
 }

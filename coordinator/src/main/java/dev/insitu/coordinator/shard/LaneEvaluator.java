@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.PendingWindow;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -10,6 +9,7 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;

@@ -190,7 +190,9 @@ final class LaneState {
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
     OpenKey key = open.get(own.get(0).key());
     marker.take(
-        from.site(), own, key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
+        from.site(),
+        own,
+        key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
     if (from.kind() != ShardBatch.Kind.LOADED) {
       own.forEach(statement -> apply(from, statement));
     } else if (!coverage.wasLookedUp(own.get(0).key())) {
@@ -364,7 +366,8 @@ final class LaneState {
       if (!own.isEmpty()
           && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule))
               || told
-              || isAnyAbsent(state.key) && isMarked(state.key, rule, own.events(rule.withinMs())))) {
+              || isAnyAbsent(state.key)
+                  && isMarked(state.key, rule, own.events(rule.withinMs())))) {
         doubted.add(rule);
       }
     }

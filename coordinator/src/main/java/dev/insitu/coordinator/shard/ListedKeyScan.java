@@ -39,7 +39,9 @@ final class ListedKeyScan {
 
   /** Returns whether it can go further at once. */
   boolean advance(PieceLimits limits) {
-    if (after == null || lanes.isEmpty() || coverage.lookupsUnderWay() >= limits.items(MOST_LOOKUPS)) {
+    if (after == null
+        || lanes.isEmpty()
+        || coverage.lookupsUnderWay() >= limits.items(MOST_LOOKUPS)) {
       return false;
     }
     List<PendingWindow> windows = listed.read(after, null, limits.items(WINDOWS_PER_TURN));

@@ -71,9 +71,7 @@ final class ListedWindows {
   void retry() {
     for (int left = changes.size(); left > 0 && changes.element().ticket().isDone(); left--) {
       List<PendingWindow> latest =
-          changes.remove().windows().stream()
-              .filter(this::isLatest)
-              .toList();
+          changes.remove().windows().stream().filter(this::isLatest).toList();
       latest.forEach(window -> unlogged.remove(window.cursor()));
       change(latest.stream().filter(window -> !rows.has(window)).toList());
     }

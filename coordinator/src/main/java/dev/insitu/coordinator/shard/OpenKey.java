@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -16,8 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -55,7 +55,8 @@ final class PendingLister {
   void onEvaluated(OpenKey key, @Nullable Span ends) {
     if (ends != null) {
       key.listedRules.forEach(
-          rule -> changed.merge(new Subject(rule, key.state.key), ends, (one, more) -> one.hull(more)));
+          rule ->
+              changed.merge(new Subject(rule, key.state.key), ends, (one, more) -> one.hull(more)));
     }
   }
 
@@ -117,13 +118,17 @@ final class PendingLister {
     return KeyEvaluation.listPending(
         evaluator.input(key, rule, open, false),
         WINDOWS_PER_STEP,
-        key.state.events().size() > KeyEvaluation.COSTLY ? lastListedMs(rule, key, new Span(open.firstMs() - rule.withinMs(), open.firstMs() - 1)) : Time.MIN_TIME,
+        key.state.events().size() > KeyEvaluation.COSTLY
+            ? lastListedMs(
+                rule, key, new Span(open.firstMs() - rule.withinMs(), open.firstMs() - 1))
+            : Time.MIN_TIME,
         WorkBudget.of(4 * BackgroundWork.INLINE_UNITS));
   }
 
   /** One window stands for all those of a costly key, and nothing is known of its probability. */
   private void listLastKnownEnd(LaneRule rule, OpenKey key) {
-    if (key.pending == null || lastListedMs(rule, key, Span.from(lane.context().horizonMs())) > Time.MIN_TIME) {
+    if (key.pending == null
+        || lastListedMs(rule, key, Span.from(lane.context().horizonMs())) > Time.MIN_TIME) {
       return;
     }
     Span ends = key.pending.within(rule.fromMs(), rule.untilMs() - 1);
@@ -167,7 +172,9 @@ final class PendingLister {
   private boolean knewMore(PendingWindow window) {
     EvaluationContext context = lane.context();
     List<SiteId> absent =
-        context.unheard().stream().filter(site -> context.lacksReports(site, window.key())).toList();
+        context.unheard().stream()
+            .filter(site -> context.lacksReports(site, window.key()))
+            .toList();
     if (absent.isEmpty() || window.endMs() < context.horizonMs()) {
       return false;
     }

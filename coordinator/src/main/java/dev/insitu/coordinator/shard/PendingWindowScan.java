@@ -11,10 +11,10 @@ import dev.insitu.protocol.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Deque;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -49,7 +49,10 @@ final class PendingWindowScan {
    * @param hasAllKeys whether every key is open or listed that the last owner may have left open
    */
   PendingWindowScan(
-      Page page, Collection<LaneEvaluator> lanes, ListedWindows listed, BooleanSupplier hasAllKeys) {
+      Page page,
+      Collection<LaneEvaluator> lanes,
+      ListedWindows listed,
+      BooleanSupplier hasAllKeys) {
     this.page = page;
     this.lanes = lanes;
     this.listed = listed;
@@ -63,7 +66,8 @@ final class PendingWindowScan {
   boolean isReady() {
     if (unread != null) {
       return true;
-    } else if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark() && lane.state.dueKeys() == 0)
+    } else if (!lanes.stream()
+            .allMatch(lane -> lane.state.context().hasWatermark() && lane.state.dueKeys() == 0)
         || !lanesWithUnheard().isEmpty() && !hasAllKeys.getAsBoolean()) {
       return false;
     }
@@ -78,7 +82,8 @@ final class PendingWindowScan {
     }
     long nowMs = lanes.stream().mapToLong(lane -> lane.state.context().nowMs()).max().orElse(0);
     fetching.removeIf(key -> !isFetching(key) || isOverdue(key, nowMs));
-    return fetching.isEmpty() && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
+    return fetching.isEmpty()
+        && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
   }
 
   /** Looks at one more window. Returns them all once there are enough, or no more. */
@@ -129,7 +134,9 @@ final class PendingWindowScan {
         .distinct()
         .sorted()
         .map(rule -> rangeOf(rule, page.key()))
-        .map(all -> all.after().compareTo(page.after()) < 0 ? new Range(page.after(), all.last()) : all)
+        .map(
+            all ->
+                all.after().compareTo(page.after()) < 0 ? new Range(page.after(), all.last()) : all)
         .toList();
   }
 
@@ -224,7 +231,9 @@ final class PendingWindowScan {
 
   /** Whether the key waits for the sites to say again what they have said of it. */
   private static boolean isFetching(OpenKey key) {
-    return (key.awaitsLookup || key.fetch != null) && !key.isOnlyListed && key.openFromMs() < Time.MAX_TIME;
+    return (key.awaitsLookup || key.fetch != null)
+        && !key.isOnlyListed
+        && key.openFromMs() < Time.MAX_TIME;
   }
 
   private static boolean isOverdue(OpenKey key, long nowMs) {

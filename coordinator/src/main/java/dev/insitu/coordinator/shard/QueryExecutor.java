@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.function.BooleanSupplier;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.KeyStatus;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers clients' questions about one shard's keys, in small steps and only when no key is due.
@@ -72,7 +72,8 @@ final class QueryExecutor {
   }
 
   void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
-    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators, listed, hasAllKeys), answer));
+    pages.add(
+        new PageQuestion(new PendingWindowScan(page, evaluators, listed, hasAllKeys), answer));
   }
 
   boolean isIdle() {

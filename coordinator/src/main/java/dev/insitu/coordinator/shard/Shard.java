@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.alertlog.UnloggedMarks;
-import java.util.function.Function;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

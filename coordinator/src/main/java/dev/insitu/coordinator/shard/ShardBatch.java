@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.Shards;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;

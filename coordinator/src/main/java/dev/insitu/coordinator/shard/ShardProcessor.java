@@ -1,10 +1,8 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Shards;
@@ -18,6 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,6 @@ final class ShardProcessor {
   /** Whether the heard sites have named the keys that the last owner may have left open. */
   private boolean replayed;
 
-
   private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
@@ -96,7 +95,8 @@ final class ShardProcessor {
     this.listed = new ListedWindows(id, environment);
     this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
-        new QueryExecutor(lanes.values(), evaluators.values(), listed, this::hasAllKeys, environment, mailbox);
+        new QueryExecutor(
+            lanes.values(), evaluators.values(), listed, this::hasAllKeys, environment, mailbox);
     this.spiller = new KeySpiller(id, environment, lanes);
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
@@ -204,7 +204,13 @@ final class ShardProcessor {
     for (int step = 0; step < items(STEPS_PER_TURN) && queries.hasDue(); step++) {
       queries.advanceNext();
     }
-    return marking | listing | scan() | knownScan.advance(environment.limits()) | listedScan.advance(environment.limits()) | revisions.hasDue() | queries.hasDue();
+    return marking
+        | listing
+        | scan()
+        | knownScan.advance(environment.limits())
+        | listedScan.advance(environment.limits())
+        | revisions.hasDue()
+        | queries.hasDue();
   }
 
   /** Brings some pending windows up to date, and returns whether there are more. */
@@ -282,7 +288,8 @@ final class ShardProcessor {
   /** The keys that may have a pending window which the log lacks. */
   private Set<String> unlistedKeys() {
     return Stream.concat(
-            listed.unloggedKeys(), evaluators.values().stream().flatMap(lane -> lane.lister.dueKeys()))
+            listed.unloggedKeys(),
+            evaluators.values().stream().flatMap(lane -> lane.lister.dueKeys()))
         .collect(Collectors.toSet());
   }
 

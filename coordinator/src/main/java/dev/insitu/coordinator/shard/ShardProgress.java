@@ -136,7 +136,9 @@ final class ShardProgress {
               new Undecided(
                   new Checkpoint.OpenKey(
                       lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat),
-                  key.isOnlyPending() && !lane.due().contains(key) && !unlisted.contains(key.state.key)
+                  key.isOnlyPending()
+                          && !lane.due().contains(key)
+                          && !unlisted.contains(key.state.key)
                       ? lane.context().unheard()
                       : Set.of()));
         }

@@ -81,7 +81,8 @@ class SentMarksTest {
 
     assertThat(found)
         .map(Mark::key)
-        .containsExactlyInAnyOrderElementsOf(keys.stream().filter(it -> !it.endsWith("0")).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            keys.stream().filter(it -> !it.endsWith("0")).toList());
   }
 
   @Test
@@ -122,7 +123,9 @@ class SentMarksTest {
 
   private static Command.Sent sent(long beat, String key, long... timesMs) {
     List<Mark> marks =
-        LongStream.of(timesMs).mapToObj(timeMs -> new Mark(EACH, key, "s0", timeMs, timeMs)).toList();
+        LongStream.of(timesMs)
+            .mapToObj(timeMs -> new Mark(EACH, key, "s0", timeMs, timeMs))
+            .toList();
     return new Command.Sent(beat, Mark.joined(marks));
   }
 }

@@ -25,7 +25,6 @@ import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
-import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -172,7 +171,9 @@ class ColdStartTest implements Workers {
     List<PendingWindow> windows =
         IntStream.range(0, 40_000)
             .mapToObj(
-                i -> new PendingWindow(RULE.rule().name(), "+" + i, 1_000, 0.5, List.of(SECOND.name())))
+                i ->
+                    new PendingWindow(
+                        RULE.rule().name(), "+" + i, 1_000, 0.5, List.of(SECOND.name())))
             .toList();
     log.apply(
         0,
@@ -197,9 +198,6 @@ class ColdStartTest implements Workers {
       takeTurns();
     }
     assertThat(own).allMatch(window -> all.contains(Slots.of(window.key())));
-    listing = shard.pending("", PendingWindow.Cursor.START, 1_000);
-    takeTurns();
-    assertThat(listing.getNow(List.of())).containsExactlyInAnyOrderElementsOf(own);
   }
 
   private ShardBatch whileSecondIsLost(IntList answered) {

@@ -1,17 +1,14 @@
 package dev.insitu.lab.history;
 
-import java.util.stream.LongStream;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Received;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.protocol.Command.Alert;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.Projection;
-import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Value;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +26,11 @@ final class HeldCheck {
   private final History history;
   private final Evidence evidence;
   private final Rule rule;
-  private final Projection columns;
 
   HeldCheck(History history, Evidence evidence) {
     this.history = history;
     this.evidence = evidence;
     this.rule = evidence.rule;
-    this.columns = new Projection(rule.key().toSend(Evaluator.of(rule).columns()));
   }
 
   void run(List<Violation> violations) {
@@ -49,7 +44,7 @@ final class HeldCheck {
     Alert alert = seen.alert();
     List<Saved> window = evidence.window(alert.key(), alert.endMs());
     history.received.getOrDefault(alert.key(), List.of()).stream()
-        .filter(it -> alert.unheard().contains(it.site()) && isForRule(it))
+        .filter(it -> alert.unheard().contains(it.site()) && it.readers().test(rule))
         .filter(it -> it.push().timeMs() > alert.endMs() - rule.withinMs())
         .filter(it -> it.push().timeMs() <= alert.endMs())
         .filter(it -> isSafe(it, seen.atMs()))
@@ -64,19 +59,23 @@ final class HeldCheck {
                             .formatted(alert.id(), it.push().timeMs(), it.site(), it.atMs()))));
   }
 
-  private boolean isForRule(Received received) {
-    return Lane.canShare(rule, received.ofLane()) && received.push().columns().covers(columns);
+  /** Whether the coordinators had this event for good before an instant. */
+  boolean wasSent(String key, Saved saved, long beforeMs) {
+    return history.received.getOrDefault(key, List.of()).stream()
+        .anyMatch(
+            it ->
+                it.push().timeMs() == saved.timeMs()
+                    && it.readers().test(rule)
+                    && isOf(it, saved)
+                    && isSafe(it, beforeMs));
   }
 
   private boolean isOf(Received received, Saved saved) {
+    List<Value> values = saved.saved().event().values();
     return saved.site().equals(received.site())
         && saved.timeMs() == received.push().timeMs()
-        && columns.columns().stream()
-            .allMatch(
-                column ->
-                    Objects.equals(
-                        received.push().values().get(column),
-                        saved.saved().event().values().get(column)));
+        && received.push().columns().upTo(values.size()).columns().stream()
+            .allMatch(column -> received.push().values().get(column).equals(values.get(column)));
   }
 
   /** Whether the coordinators had the time, before this instant, to make the event durable. */

@@ -1,9 +1,9 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.site.SavedEvent;
@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * What clients sent to a cluster and got from it, and what was done to it meanwhile. All times of
@@ -40,8 +41,8 @@ public final class History {
     }
   }
 
-  /** The rule is any of the lane in which the event was pushed. */
-  record Received(String site, Rule ofLane, Statement.Push push, long atMs) {}
+  /** The readers are the rules for which the event has come with all its columns. */
+  record Received(String site, Predicate<Rule> readers, Statement.Push push, long atMs) {}
 
   record Sighting(String coordinator, long offset, Command.Published record, long seenAtMs) {}
 
@@ -51,6 +52,13 @@ public final class History {
   record LagAnswer(String rule, boolean lagging, long askedMs) {}
 
   record PendingAnswer(List<PendingWindow> windows, long askedMs, long answeredMs) {}
+
+  /** The first page of the list, which is cut short unless it is the whole. */
+  record PendingPage(List<PendingWindow> windows, boolean whole, long askedMs, long answeredMs) {
+    boolean reachesPast(PendingWindow.Cursor place) {
+      return whole || windows.get(windows.size() - 1).cursor().compareTo(place) > 0;
+    }
+  }
 
   record KeyAnswer(
       String rule,
@@ -85,6 +93,7 @@ public final class History {
   final List<RuleAnswer> ruleAnswers = new ArrayList<>();
   final List<KeyAnswer> keyAnswers = new ArrayList<>();
   final List<PendingAnswer> pendingAnswers = new ArrayList<>();
+  final List<PendingPage> pendingPages = new ArrayList<>();
 
   /** A key with more events at one site may be delayed. Unless it is lowered, no key may. */
   int floodEvents = Integer.MAX_VALUE;
@@ -142,11 +151,12 @@ public final class History {
     page.forEach(event -> prints.put(event.seq(), fingerprint(event)));
   }
 
-  /** An event has reached a coordinator, for the lane that has this rule. */
-  public synchronized void received(String site, Rule ofLane, Statement.Push push, long atMs) {
+  /** An event has reached a coordinator, with all that these rules read of it. */
+  public synchronized void received(
+      String site, Predicate<Rule> readers, Statement.Push push, long atMs) {
     received
         .computeIfAbsent(push.key(), unused -> new ArrayList<>())
-        .add(new Received(site, ofLane, push, atMs));
+        .add(new Received(site, readers, push, atMs));
   }
 
   /** A record of the alert log as one coordinator served it. */
@@ -200,6 +210,13 @@ public final class History {
   public synchronized void pendingListed(
       List<PendingWindow> windows, long askedMs, long answeredMs) {
     pendingAnswers.add(new PendingAnswer(windows, askedMs, answeredMs));
+    pendingPages.add(new PendingPage(windows, true, askedMs, answeredMs));
+  }
+
+  /** The first of the pending windows, if there may be more. */
+  public synchronized void pendingBegun(
+      List<PendingWindow> windows, long askedMs, long answeredMs) {
+    pendingPages.add(new PendingPage(windows, false, askedMs, answeredMs));
   }
 
   /** A site has kept more than it had announced, whether or not a match was lost by it. */

@@ -1,17 +1,17 @@
 package dev.insitu.lab.simulator;
 
-import java.util.function.ToIntFunction;
-import java.util.ArrayList;
 import dev.insitu.node.replication.LogSettings;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.protocol.wire.coding.RangeDecoder;
 import dev.insitu.protocol.wire.coding.RangeEncoder;
 import dev.insitu.protocol.wire.link.EntryModel;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /**
  * Charges for the calls that the coordinators' log makes between locations. Entries go through the
@@ -81,9 +81,18 @@ final class LogTrafficModel {
       this.bytes = bytes;
       List<Command> commands = CommandCodec.decode(bytes);
       add("Alert", commands, command -> command instanceof Command.Published ? 1 : 0);
-      add("Pending", commands, command -> command instanceof Command.Pending pending ? pending.windows().size() : 0);
-      add("Counted", commands, command -> command instanceof Command.Counted counted ? counted.events().size() : 0);
-      add("Mark", commands, command -> command instanceof Command.Sent sent ? sent.marks().size() : 0);
+      add(
+          "Pending",
+          commands,
+          command -> command instanceof Command.Pending pending ? pending.windows().size() : 0);
+      add(
+          "Counted",
+          commands,
+          command -> command instanceof Command.Counted counted ? counted.events().size() : 0);
+      add(
+          "Mark",
+          commands,
+          command -> command instanceof Command.Sent sent ? sent.marks().size() : 0);
     }
 
     private void add(String kind, List<Command> commands, ToIntFunction<Command> recordsOf) {

@@ -324,6 +324,8 @@ public final class Ordeal {
             page -> {
               if (page.size() < PENDING_PAGE) {
                 history.pendingListed(page, askedMs, nowMs());
+              } else {
+                history.pendingBegun(page, askedMs, nowMs());
               }
             });
   }

@@ -1,16 +1,23 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.history.History;
+import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Statement;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Rule;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Tells a history of every event that reaches its site's gateway. */
 final class ReceivedPushes implements World.Listener {
   private final World world;
   private final History history;
   private final LongSupplier clock;
+  private final IdentityHashMap<Rule, Projection> columns = new IdentityHashMap<>();
 
   ReceivedPushes(World world, History history, LongSupplier clock) {
     this.world = world;
@@ -32,8 +39,18 @@ final class ReceivedPushes implements World.Listener {
       gateway.coordinator().alertLog().ruleSet().held().all().stream()
           .filter(held -> held.lane() == push.lane())
           .findFirst()
-          .ifPresent(held -> history.received(site, held.rule(), push, clock.getAsLong()));
+          .ifPresent(
+              held -> history.received(site, readers(held.rule(), push), push, clock.getAsLong()));
     }
+  }
+
+  private Predicate<Rule> readers(Rule ofLane, Statement.Push push) {
+    return rule -> Lane.canShare(rule, ofLane) && push.columns().covers(columnsOf(rule));
+  }
+
+  private synchronized Projection columnsOf(Rule rule) {
+    return columns.computeIfAbsent(
+        rule, unused -> new Projection(rule.key().toSend(Evaluator.of(rule).columns())));
   }
 
   /** A site that can't be told of its new gateway goes on sending to one that reads none of it. */

@@ -2,8 +2,8 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.PageStore;
-import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Script;

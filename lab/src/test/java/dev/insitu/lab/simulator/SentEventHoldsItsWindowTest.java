@@ -1,6 +1,5 @@
 package dev.insitu.lab.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.shard.ShardStats;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -32,7 +32,9 @@ class SentEventHoldsItsWindowTest {
     assertHeld(stage);
   }
 
-  /** A quarter of a hit is far from a match, so the site only claims room for it, and is not asked. */
+  /**
+   * A quarter of a hit is far from a match, so the site only claims room for it, and is not asked.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soDoesOneThatWasOnlyReportedAsAViolation(boolean takeover) {
@@ -204,7 +206,8 @@ class SentEventHoldsItsWindowTest {
         stage.active().coordinator().keyStatus("busy", "+1", stage.active().nowMs());
     assertThat(stage.pending(stage.active(), 10))
         .anyMatch(window -> window.waitingFor().equals(List.of("s0")));
-    assertThat(status).isCompletedWithValueMatching(it -> it.verdict() == KeyStatus.Verdict.PENDING);
+    assertThat(status)
+        .isCompletedWithValueMatching(it -> it.verdict() == KeyStatus.Verdict.PENDING);
     assertThat(stage.alerts()).isEmpty();
 
     stage.heal("s0");

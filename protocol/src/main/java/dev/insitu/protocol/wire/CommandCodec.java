@@ -1,12 +1,12 @@
 package dev.insitu.protocol.wire;
 
-import dev.insitu.protocol.Relevance;
 import static dev.insitu.protocol.wire.WireException.require;
 
-import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
+import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.Event;

@@ -136,7 +136,12 @@ public final class Plain {
               readReplaced(in));
       case CLAIM ->
           new Statement.Claim(
-              lane, key, (int) in.readSignedLong(), in.readSignedLong(), readLevel(in), readViolation(in));
+              lane,
+              key,
+              (int) in.readSignedLong(),
+              in.readSignedLong(),
+              readLevel(in),
+              readViolation(in));
       case LIMIT ->
           new Statement.Limit(
               lane, key, in.readVarInt(), in.readSignedLong(), in.readSignedLong(), readLevel(in));
@@ -148,7 +153,13 @@ public final class Plain {
               readLevel(in),
               in.readList(() -> new Statement.RuleLevel(in.readVarInt(), readLevel(in))));
       case LIFT ->
-          new Statement.Lift(lane, key, in.readVarInt(), in.readSignedLong(), in.readSignedLong(), readViolation(in));
+          new Statement.Lift(
+              lane,
+              key,
+              in.readVarInt(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              readViolation(in));
       case RESTATE -> new Statement.Restate(lane, key, readTerms(in));
       case RESEND ->
           new Statement.Resend(

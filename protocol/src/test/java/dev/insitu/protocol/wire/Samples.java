@@ -1,6 +1,5 @@
 package dev.insitu.protocol.wire;
 
-import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.LaneSpec;
@@ -12,6 +11,7 @@ import dev.insitu.protocol.Overview;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Projection;
+import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Seat;
@@ -318,14 +318,16 @@ final class Samples {
           new Command.Known(
               lane(), text(), new Event(time(), text(), values()), Projection.of(values()));
       case 8 ->
-          flag() ? new Command.Pending(few(this::loggedWindow)) : new Command.Counted(
-              loggedAlert(),
-              lane(),
-              lane(),
-              few(
-                  () ->
-                      new Command.CountedEvent(
-                          number(), time(), new Event(time(), text(), values()))));
+          flag()
+              ? new Command.Pending(few(this::loggedWindow))
+              : new Command.Counted(
+                  loggedAlert(),
+                  lane(),
+                  lane(),
+                  few(
+                      () ->
+                          new Command.CountedEvent(
+                              number(), time(), new Event(time(), text(), values()))));
       default -> loggedAlert();
     };
   }

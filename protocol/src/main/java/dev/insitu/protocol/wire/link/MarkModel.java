@@ -83,7 +83,8 @@ final class MarkModel {
   /** As a text, it is recognized when it comes again. */
   private Relevance relevance(Relevance given) {
     String text =
-        relevances.code(0, Long.toHexString(given.digest()) + "/" + Integer.toHexString(given.gapMs()));
+        relevances.code(
+            0, Long.toHexString(given.digest()) + "/" + Integer.toHexString(given.gapMs()));
     int slash = text.indexOf('/');
     require(slash > 0, "a relevance is garbled");
     try {

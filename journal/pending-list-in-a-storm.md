@@ -1,0 +1,18 @@
+# In a storm, the list of pending windows was not answered after a takeover
+
+## How it showed
+If a shard moved while a site was cut off, `/v1/pending` answered only 503 until that site returned. It did so in all five runs of a storm on real processes.
+Found by the promise check.
+
+## Cause
+The new owner answered only once it had looked up, at every heard site, each key that the lost site had sent an event of. Those lookups are bulk work that gives way to alerts, and a storm has tens of thousands of such keys.
+
+## Fix
+The pending windows [are in the log](pending-list-is-incomplete.md), so an answer needs none of those lookups. It waits only for the keys that the last owner may not have got to.
+If the sites take over a second to restate one of those, and it may have to wait for a site, it is listed with the reason `evaluating` (`PendingWindowScan`).
+
+## Test
+`PendingInAStormTest`: slow coordinators, and a lost site that has sent events of 20,000 keys. The list used to go unanswered for 16 s. A question that is asked 2 s after the owner's death now gets all 300 windows.
+
+## Cost
+That of the rows. A shard still answers only when no key is due, so coordinators that are too slow for their alerts answer 503 too.

@@ -1,0 +1,150 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.alertlog.PendingRows;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Script;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The pending list is whole whatever an owner has in its memory, and its rows don't outlive it. */
+class PendingListTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final String TWENTY =
+      Stage.RULES.replace(">= 2 ", ">= 20 ").replace("0.6;", "0.6 QUIET 10 MINUTES;");
+  private static final String WAITING = Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysThatWereParkedForWantOfMemoryAreListed(boolean takeover) {
+    Stage stage = new Stage(Stage.RULES, 1, world -> world.budgetBytes = 300_000);
+    List<String> phones = phones(2_000);
+    stage.save("s0", phones, 0.9, nowMs(stage));
+    stage.pass(10_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.save("s1", phones, 0.9, nowMs(stage));
+    if (takeover) {
+      stage.pass(700);
+      stage.active().kill();
+    }
+    stage.pass(10_000);
+
+    assertThat(listedKeys(stage)).hasSameSizeAs(phones);
+    stage.heal("s0");
+    stage.pass(MINUTE_MS);
+    assertThat(rows(stage)).isEmpty();
+  }
+
+  /** The new owner has only the marks of those calls, and none of their values. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, 30_000, 5 * MINUTE_MS})
+  void aMatchThatNeedsTheMarkedEventsIsListed(long ageMs) {
+    Stage stage = new Stage(TWENTY);
+    stage.call("s0", 19, 1);
+    stage.pass(2_000);
+    stage.active().coordinator().keyStatus("busy", "+1", nowMs(stage));
+    stage.pass(ageMs);
+    stage.cut("s0");
+    stage.restartCoordinators();
+    stage.pass(15_000);
+    stage.call("s1", 1, 0.7);
+    stage.pass(2_000);
+
+    assertThat(listedKeys(stage)).containsExactly("+1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateEventMakesAMatchWithOneThatWasEvicted(boolean takeover) {
+    Stage stage = new Stage(Stage.RULES.replace("10 MINUTES", "1 MINUTE"));
+    long thenMs = nowMs(stage);
+    stage.call("s0", 1, 0.9);
+    stage.pass(20 * MINUTE_MS);
+    stage.cut("s0");
+    stage.pass(5_000);
+    if (takeover) {
+      stage.active().kill();
+      stage.pass(10_000);
+    }
+    stage.call("s1", 1, 0.9, thenMs + 1_000);
+    stage.pass(2_000);
+
+    assertThat(listedKeys(stage)).containsExactly("+1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300, 600, 900, 1_500, 3_000})
+  void theOwnerDiesWhileTheSiteIsBeingMissed(long delayMs) {
+    Stage stage = new Stage(WAITING);
+    List<String> phones = phones(300);
+    stage.save("s1", phones, 0.9, nowMs(stage));
+    stage.pass(15_000);
+    stage.cut("s0");
+    stage.save("s2", phones, 0.9, nowMs(stage));
+    stage.pass(delayMs);
+    stage.active().kill();
+    stage.pass(2_500);
+
+    assertThat(listedKeys(stage)).hasSameSizeAs(phones);
+  }
+
+  @Test
+  void theWindowsOfAReplacedRuleStayListedThroughATakeover() {
+    Stage stage = new Stage(WAITING);
+    stage.cut("s0");
+    stage.call("s1", 2, 0.9);
+    stage.pass(5_000);
+    String stricter = Script.parse(WAITING.replace(">= 2 ", ">= 9 ")).rules().get(0).text();
+    stage.world.alertLog.append(
+        stage.active(), CommandCodec.encode(List.of(new Command.PutRule(stricter, nowMs(stage)))));
+    stage.pass(20_000);
+    stage.active().kill();
+    stage.pass(20_000);
+
+    assertThat(listedKeys(stage)).containsExactly("+1");
+  }
+
+  @Test
+  void theRowsOfWindowsThatHaveExpiredAreRemoved() {
+    Stage stage = new Stage(WAITING);
+    stage.cut("s0");
+    stage.call("s1", 2, 0.9);
+    stage.pass(5_000);
+    assertThat(rows(stage)).hasSize(1);
+    stage.pass(Time.KEPT_MS + 15 * MINUTE_MS);
+    assertThat(listedKeys(stage)).isEmpty();
+    stage.heal("s0");
+    stage.pass(MINUTE_MS);
+
+    assertThat(rows(stage)).isEmpty();
+  }
+
+  private static List<String> listedKeys(Stage stage) {
+    return stage.pending(stage.active(), 500).stream().map(PendingWindow::key).distinct().toList();
+  }
+
+  private static List<PendingWindow> rows(Stage stage) {
+    PendingRows rows = stage.active().coordinator().alertLog().pending();
+    return IntStream.range(0, Shards.COUNT)
+        .boxed()
+        .flatMap(shard -> rows.read(shard, PendingWindow.Cursor.START, null, 10).stream())
+        .toList();
+  }
+
+  private static long nowMs(Stage stage) {
+    return stage.active().nowMs();
+  }
+
+  private static List<String> phones(int count) {
+    return IntStream.range(0, count).mapToObj(number -> "+" + number).toList();
+  }
+}
