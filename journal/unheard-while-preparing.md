@@ -20,7 +20,9 @@ A key is first evaluated as if those sites were unheard (`EvaluationContext.with
 Otherwise the key is evaluated as before, with all sites and as of the rule's watermark. So the site's own matches still come in order while it catches up, and do not pile up until it is done.
 A revision follows once the watermark has passed the alert.
 
-A rule that already lagged at the site before it left is not such a backlog, and names nobody.
+A rule that already lagged at the site before it left is not such a backlog, and names nobody. When the site left is known from the last beat that the log has of it.
+At first that was taken from the checkpoints, whose beat for a site is where its replay begins, and can be far earlier. So after a takeover in the cut, the site was named for a rule that it had not missed.
+That was found by the ordeal, seed 100077000029, and `MissedRuleTest.norIfTheCoordinatorsRestartWhileItIsAway` failed before its fix.
 
 The checker now accepts such a name, but only for a version or filter that was brought in during that site's outage, and only while the ordeal throttles that site.
 

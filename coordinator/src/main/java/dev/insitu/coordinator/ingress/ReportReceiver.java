@@ -171,12 +171,23 @@ public final class ReportReceiver implements SiteGateway.Owner {
                   ? stream.heard || hasCaughtUp(stream) && unanswering.mayReturn(stream, nowMs)
                   : !unheardByOwners.contains(stream.site.name()));
       if (heard && !stream.heard) {
-        dispatcher.onReturned(stream.site, stream.changedMs);
+        dispatcher.onReturned(stream.site, stream.leftBeat);
       }
       if (heard != stream.heard) {
         streams.setHeard(stream, heard, nowMs);
         dispatcher.onChanged();
       }
+      if (!heard) {
+        noteDeparture(stream);
+      }
+    }
+  }
+
+  /** The site may have left long before this coordinator started. */
+  private void noteDeparture(SiteStream stream) {
+    long loggedBeat = alertLog.heardBeat(stream.site.name());
+    if (loggedBeat != Message.Subscribe.NEVER && loggedBeat < topology.beatOf(stream.changedMs)) {
+      stream.leftBeat = loggedBeat;
     }
   }
 

@@ -305,14 +305,12 @@ public final class ShardDispatcher {
    * The rules that were put or went live while the site was away are part of its backlog. So it is
    * left out for each of them until it has caught up with that one.
    *
-   * @param leftMs when it became unheard here. The checkpoints may know of an earlier beat.
+   * @param lastBeat the last that it is known to have reported before it left, if any is
    */
-  void onReturned(SiteId site, long leftMs) {
-    long leftBeat = topology.beatOf(leftMs - Timeouts.ALERT_DEADLINE_MS);
-    for (int id = 0; id < Shards.COUNT; id++) {
-      Map<String, Long> laggards = environment.alertLog().checkpointOf(id).laggards();
-      leftBeat = Math.min(leftBeat, laggards.getOrDefault(site.name(), leftBeat));
-    }
+  void onReturned(SiteId site, long lastBeat) {
+    long leftBeat =
+        Math.min(lastBeat, topology.beatOf(sites.of(site).changedMs))
+            - topology.beatOf(Timeouts.ALERT_DEADLINE_MS);
     for (LaneEntry entry : lanes.values()) {
       for (LaneRule rule : entry.lane.members()) {
         // Only an owner knows what the site has opened. Others find out when they take over.

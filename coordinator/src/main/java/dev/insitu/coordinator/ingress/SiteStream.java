@@ -34,6 +34,9 @@ final class SiteStream {
   boolean heard = true;
   long changedMs = Time.MIN_TIME;
 
+  /** Of a site that is unheard, the last beat that the log knows it to have reported before. */
+  long leftBeat;
+
   /** The least time that the site has taken to begin an answer to a scan, by its present path. */
   long leastRoundTripMs = Long.MAX_VALUE;
 

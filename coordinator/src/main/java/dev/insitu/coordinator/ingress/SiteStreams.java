@@ -78,6 +78,7 @@ public final class SiteStreams {
   void setHeard(SiteStream stream, boolean heard, long nowMs) {
     stream.heard = heard;
     stream.changedMs = nowMs;
+    stream.leftBeat = Long.MAX_VALUE;
     unheardSites = all.stream().filter(one -> !one.heard).map(one -> one.site).toList();
     unheard = unheardSites.stream().map(SiteId::name).toList();
   }

@@ -127,6 +127,27 @@ class MissedRuleTest {
     assertThat(records()).containsExactly("+1[]");
   }
 
+  /** The checkpoints then owe s0 a replay from before the rule went live. */
+  @Test
+  void norIfTheCoordinatorsRestartWhileItIsAway() {
+    stage.world.sites.get("s0").forEach(member -> member.setMostRulePace(2));
+    put(RULE);
+    stage.pass(40_000);
+    stage.call("s1", 2, 0.1, nowMs() + 30_000);
+    stage.pass(40_000);
+    stage.cut("s0");
+    stage.restartCoordinators();
+    stage.pass(25_000);
+    stage.heal("s0");
+    stage.pass(5_000);
+    stage.save("s1", List.of("+2", "+2"), 0.1, nowMs());
+    stage.pass(2_000);
+    assertThat(records()).doesNotContain("+2[s0]");
+
+    stage.pass(300_000);
+    assertThat(records()).contains("+2[]");
+  }
+
   private void killActiveTeam() {
     stage.world.coordinators.stream()
         .filter(machine -> machine.coordinator().isActive())
