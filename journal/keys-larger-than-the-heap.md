@@ -31,7 +31,7 @@ We did not fold the slices as they arrive. A window slides, a late event changes
 
 ## Test
 
-`PagedKeyTest` holds the alerts of eight kinds of rule against the reference, and plays a takeover, a cut, a revision and a flood that is most of an hour late. `PagedEvaluatorTest` compares folded windows with held ones under random rules.
+`PagedKeyTest` holds the alerts of nine kinds of rule against the reference, and plays a takeover, a cut, a revision and a flood that is most of an hour late. `PagedEvaluatorTest` compares folded windows with held ones under random rules.
 `FloodingKeyTest.aKeyThatDoesNotFitStillGetsItsVerdict` and seed 3 in `OrdealTest` were marked as expected to fail, and now pass.
 
 ## Cost
@@ -40,4 +40,4 @@ We did not fold the slices as they arrive. A window slides, a late event changes
 - Each window that the search looks at is folded anew, where a key in the heap shares that work between its windows. That delays only the key's own verdict.
 - The heap still holds about a byte for each event: the index of the pages, and the bits of the filters.
 - The events of such a window are not copied to the alert log when its alert leaves a site out. Its revision waits until one owner has heard all its sites.
-- The file takes at most half of the disk's free space. Beyond that the key is [paused](matches-behind-a-flood.md) as before, and the node's log says so.
+- The file takes at most half of the disk's free space. Beyond that the key is [paused](matches-behind-a-flood.md) [until there is room](paused-key-after-a-full-disk.md), and the node's log says so.

@@ -23,17 +23,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts on one open key that wait for a site to send a flood of events, and what the
- * coordinator does to bound their cost.
+ * The verdicts on one open key that wait for a site to send a flood of events or for one costly
+ * evaluation after another, and what the coordinator does to bound their cost.
  *
  * <p>Where a site's ceiling is unlimited, even the events that it has pushed are fetched only if an
  * evaluation calls for them. A key that outgrows the {@link MemoryBudget} is <em>paged</em>: its
  * events go to the disk, and evaluations read them from there.
  *
  * <p>Only if the disk is full too has the key its events dropped, and is <em>paused</em>: it
- * gathers nothing from such a site until there is room for twice as many. The windows that reach
- * back to those events stay open meanwhile, and get a gap record if they expire. Later ones are
- * evaluated as ever.
+ * gathers nothing from such a site until the disk has room again, or the heap has for twice as
+ * many. The windows that reach back to those events stay open meanwhile, and get a gap record if
+ * they expire. Later ones are evaluated as ever.
  */
 final class KeyBacklog {
   /** A gap is owed this long before the windows expire, so that a takeover then can't lose it. */
@@ -84,7 +84,7 @@ final class KeyBacklog {
   }
 
   /**
-   * The first end that a pause does not hold up. If the key may yet be tried again, that is beyond
+   * The first end that a pause does not hold up. If the key may yet fit the heap, that is beyond
    * the reach of any alert that it may then get, so that the earliest hit is the one alerted.
    */
   long resumedMs(LaneRule rule, MemoryBudget budget) {
@@ -165,7 +165,7 @@ final class KeyBacklog {
     }
     if (!hasRoom && !budget.mayHold(state.heldEvents())) {
       pause(budget);
-    } else if (isPaused() && budget.reserveRetry(pausedEvents)) {
+    } else if (isPaused() && (budget.hasRoomInStore() || budget.reserveRetry(pausedEvents))) {
       dropped = Set.of();
     }
     return hasRoom && state.needsPaging();
@@ -223,7 +223,7 @@ final class KeyBacklog {
     // The first end may only wait for a beat, while those behind it still wait for the flood.
     boolean goesOn = decision.needsBeat() && delays.containsKey(rule);
     if (ends == null || pulled == null && !goesOn) {
-      delays.remove(rule);
+      keepIfOverdue(rule, ends, context.nowMs());
       return;
     }
     boolean large = environment.memory().isLarge(state);
@@ -237,7 +237,7 @@ final class KeyBacklog {
         sitesAbove(
             large ? Level.NONE : Level.UNLIMITED - 1, input.key().ceilings(), wanted, context);
     if (holders.isEmpty()) {
-      delays.remove(rule);
+      keepIfOverdue(rule, ends, context.nowMs());
       return;
     }
     Delay before = delays.get(rule);
@@ -252,6 +252,19 @@ final class KeyBacklog {
         oweGapIfExpiring(sites, ends.firstMs(), context, environment);
         owedGapMs = nowMs;
       }
+    }
+  }
+
+  /** Notes that a costly evaluation, which began at this instant, has left ends to the next. */
+  void noteUnfinished(LaneRule rule, Span ends, long sinceMs) {
+    delays.putIfAbsent(rule.id(), new Delay(rule.rule().name(), ends, sinceMs));
+  }
+
+  /** Between two slices or evaluations a key may wait for a beat, the log or its evidence. */
+  private void keepIfOverdue(int rule, @Nullable Span ends, long nowMs) {
+    Delay before = delays.remove(rule);
+    if (before != null && ends != null && ends.firstMs() < nowMs - Timeouts.ALERT_DEADLINE_MS) {
+      delays.put(rule, new Delay(before.rule(), ends, before.sinceMs()));
     }
   }
 

@@ -197,7 +197,7 @@ final class LaneEvaluator {
             doubted.stream().anyMatch(rule -> rule.id() == id)
                 || key.state.isPaged() && key.background.containsKey(id);
     key.pulls.keySet().removeIf(isUndecided.negate());
-    key.backlog.retain(isUndecided);
+    key.backlog.retain(isUndecided.or(key.background::containsKey));
     requests.pullOn(key);
     key.rules.setInDoubt(doubted);
     doubted.forEach(rule -> joinBacklog(key, rule));
@@ -424,6 +424,9 @@ final class LaneEvaluator {
     EvaluationContext then = input.key().context();
     Span again = costly.deferred;
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
+      if (decision.cutShort()) {
+        key.backlog.noteUnfinished(costly.member, costly.ends, costly.sinceMs);
+      }
       act(key, input, decision, state.context());
       lister.onEvaluated(key, input.ends());
       again =

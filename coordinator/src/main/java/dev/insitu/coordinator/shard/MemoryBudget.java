@@ -7,6 +7,7 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SpillArea;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -24,6 +25,11 @@ public final class MemoryBudget {
   /** One evaluation copies the references to a key's events, so there are never more. */
   private static final int MOST_EVENTS = 1 << 20;
 
+  /** A store that had no room is tried again after so many updates, which are a second apart. */
+  private static final int UPDATES_PER_TRIAL = 30;
+
+  private static final int TRIAL_BYTES = 16 << 10;
+
   private final long bytes;
   private final int eventsOfOneKey;
   private final SpillArea spillArea;
@@ -31,6 +37,8 @@ public final class MemoryBudget {
 
   /** Whether the store had no room when it was last tried. */
   private volatile boolean isStoreFull;
+
+  private final AtomicInteger updatesUntilTrial = new AtomicInteger();
 
   /** Between updates it is corrected, so that not all large keys are paused or resumed at once. */
   private final AtomicLong heldBytes = new AtomicLong();
@@ -72,6 +80,7 @@ public final class MemoryBudget {
   /** Notes what all shards hold now. */
   public void update(List<ShardStats> shards) {
     heldBytes.set(shards.stream().mapToLong(ShardStats::totalHeldBytes).sum());
+    updatesUntilTrial.updateAndGet(left -> Math.max(0, left - 1));
   }
 
   public SpillArea spillArea() {
@@ -98,7 +107,15 @@ public final class MemoryBudget {
 
   /** Whether a key may gather a quarter more, in the heap or else in the store. */
   boolean mayGrow(KeyState key) {
-    return !isStoreFull || mayHold(key.heldEvents() + key.heldEvents() / 4);
+    return mayHold(key.heldEvents() + key.heldEvents() / 4) || hasRoomInStore();
+  }
+
+  /** Whether the store has taken a page since it last refused one. It may be given one to try. */
+  boolean hasRoomInStore() {
+    if (isStoreFull && updatesUntilTrial.compareAndSet(0, UPDATES_PER_TRIAL)) {
+      isStoreFull = store.write(new byte[TRIAL_BYTES]) == null;
+    }
+    return !isStoreFull;
   }
 
   /** Moves some of a key's events to the store, and returns whether that had room. */
@@ -106,12 +123,15 @@ public final class MemoryBudget {
     int before = key.heldEvents();
     // Each worker may be evaluating such a key.
     boolean written = key.page(store, Math.max(1, eventsOfOneKey / 8));
-    isStoreFull = !written;
+    if (!written) {
+      updatesUntilTrial.set(UPDATES_PER_TRIAL);
+      isStoreFull = true;
+    }
     release(before - key.heldEvents());
     return written;
   }
 
-  /** Whether a key that was paused with so many events may ever have another try. */
+  /** Whether a key that was paused with so many events may have another try in the heap. */
   boolean mayRetry(int events) {
     return events < eventsOfOneKey;
   }

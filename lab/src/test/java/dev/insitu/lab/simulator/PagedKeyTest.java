@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.reference.Match;
 import dev.insitu.lab.reference.Reference;
 import dev.insitu.protocol.Command;
@@ -26,6 +27,7 @@ class PagedKeyTest {
       "WHERE premium HAVING COUNT(*) >= 4 WITH PROBABILITY >= 0.3 QUIET 1 HOUR";
 
   private final List<Event> saved = new ArrayList<>();
+  private PageStore disk = PageStore.SIMULATED;
   private Stage stage;
 
   @ParameterizedTest
@@ -38,7 +40,8 @@ class PagedKeyTest {
         "WHERE premium HAVING COUNT(*) >= 5 OR COUNT(DISTINCT site) >= 2 WITH PROBABILITY >= 0.5 QUIET 1 HOUR",
         "PATTERN (a b c) DEFINE a AS premium, b AS premium, c AS premium WITH PROBABILITY >= 0.55",
         "PATTERN (PERMUTE(a, b)) DEFINE a AS premium AND site = 's0', b AS premium AND site = 's1' WITH PROBABILITY >= 0.4 QUIET 1 HOUR",
-        "PATTERN (a b) DEFINE a AS site = 's0', b AS b.site = a.site AND premium WITH PROBABILITY >= 0.8 QUIET 1 HOUR"
+        "PATTERN (a b) DEFINE a AS site = 's0', b AS b.site = a.site AND premium WITH PROBABILITY >= 0.8 QUIET 1 HOUR",
+        "PATTERN (a b) DEFINE a AS site = 's1', b AS b.site <> a.site AND premium WITH PROBABILITY >= 0.4 QUIET 1 HOUR"
       })
   void everyKindOfRuleGivesTheAlertsOfTheReference(String body) {
     start(body);
@@ -84,8 +87,10 @@ class PagedKeyTest {
     assertExact();
   }
 
-  @Test
-  void anAlertIsRevisedWithTheFloodOfASiteThatReturns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAlertIsRevisedWithTheFloodOfASiteThatReturns(boolean diskIsFullAtFirst) {
+    disk = diskIsFullAtFirst ? PageStore.FULL : disk;
     start(COUNT);
     stage.cut("s0");
     stage.pass(5_000);
@@ -95,6 +100,10 @@ class PagedKeyTest {
     assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().contains("s0"));
     stage.heal("s0");
     stage.pass(60_000);
+    if (diskIsFullAtFirst) {
+      disk = PageStore.SIMULATED;
+      stage.pass(90_000);
+    }
 
     assertThat(stage.alerts()).hasSize(2);
     Command.Alert revision = stage.alerts().get(1);
@@ -135,6 +144,7 @@ class PagedKeyTest {
             1,
             world -> {
               world.eventsOfOneKey = EVENTS_OF_ONE_KEY;
+              world.pageStore = page -> disk.write(page);
               world.floodLimits = new FloodLimits(16, 256);
             });
   }

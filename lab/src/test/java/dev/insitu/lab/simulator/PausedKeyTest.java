@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PausedKeyTest {
   private static final long MINUTE_MS = 60_000;
 
+  private PageStore disk = PageStore.FULL;
+
   private final Stage stage =
       new Stage(
           """
@@ -27,7 +29,7 @@ class PausedKeyTest {
           1,
           world -> {
             world.eventsOfOneKey = 300;
-            world.pageStore = PageStore.FULL;
+            world.pageStore = page -> disk.write(page);
             world.floodLimits = new FloodLimits(64, 1_024);
           });
 
@@ -65,6 +67,17 @@ class PausedKeyTest {
         .filteredOn(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs())
         .map(Command.Gap::site)
         .contains("s0", "s1", "s2");
+  }
+
+  @Test
+  void theFloodGetsItsVerdictOnceTheDiskHasRoomAgain() {
+    flood(1);
+    stage.pass(5 * MINUTE_MS);
+    disk = PageStore.SIMULATED;
+    stage.pass(2 * MINUTE_MS);
+
+    assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
+    assertThat(stage.pending(stage.active(), 10)).isEmpty();
   }
 
   /** One call at s1 may complete a match, which only all of the flood can decide. */

@@ -1,0 +1,74 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.site.FloodLimits;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One key has many hits, whose alerts come a few at a time. It must be listed until the last. */
+class SlowKeyListingTest {
+  private static final String RULES =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES %s;
+      """;
+
+  @Test
+  void whileEachOfItsCostlyEvaluationsIsShort() {
+    Stage stage =
+        new Stage(
+            RULES.formatted(
+                "PATTERN (a b c) DEFINE a AS premium AND SQRT(time * time) >= 0 AND caller LIKE '%1%', b AS premium AND LOWER(caller) LIKE '%1', c AS premium WITH PROBABILITY >= 0.5"));
+    call(stage, 750, 0.01);
+
+    assertListedUntilTheLastAlert(stage);
+  }
+
+  @Test
+  void whileItsSiteSendsOneSliceAfterAnother() {
+    Stage stage =
+        new Stage(
+            RULES.formatted(
+                "PATTERN (PERMUTE(a, b)) DEFINE a AS premium, b AS premium WITH PROBABILITY >= 0.5"),
+            1,
+            world -> world.floodLimits = new FloodLimits(16, 16));
+    call(stage, 300, 0.9);
+
+    assertListedUntilTheLastAlert(stage);
+  }
+
+  private static void call(Stage stage, int count, double premium) {
+    long startMs = stage.active().nowMs() - 10_000;
+    for (int call = 0; call < count; call++) {
+      stage.call("s0", 1, premium, startMs + call);
+    }
+  }
+
+  private static void assertListedUntilTheLastAlert(Stage stage) {
+    stage.pass(2_000);
+    long dueMs = stage.active().nowMs();
+    List<Long> unlistedMs = new ArrayList<>();
+    for (int turn = 0; turn < 300; turn++) {
+      long askedMs = stage.active().nowMs();
+      stage
+          .active()
+          .coordinator()
+          .pending("", PendingWindow.Cursor.START, 10, askedMs)
+          .thenAccept(
+              page -> {
+                if (page.stream().noneMatch(PendingWindow::evaluating)) {
+                  unlistedMs.add(askedMs);
+                }
+              });
+      stage.pass(70);
+    }
+
+    long lastMs = stage.alerts().stream().mapToLong(Command.Alert::raisedAtMs).max().orElseThrow();
+    assertThat(lastMs).isGreaterThan(dueMs + 1_000);
+    assertThat(unlistedMs).isNotEmpty().allMatch(askedMs -> askedMs > lastMs - 500);
+  }
+}
