@@ -15,7 +15,7 @@ Likewise, `GapTracker` wrote a site's gap only when it returned.
 A new owner replays at once from the beat of any site that has been removed (`RecoveryScheduler.replayBeatOf`). The removal is a command of [the alert log](sites-in-the-alert-log.md), and that command itself writes the gap, so no takeover can lose it.
 The gap begins an hour before the site was last settled, since what it saved later may have been that late, and ends a window after the removal.
 
-An alert may have counted the removed site's events, and be revised when another site returns. Such a revision said 0.68 for a window of 0.97, and named no site as unheard. It now names the removed one.
+An alert may have counted the removed site's events, and be revised when another site returns. Such a revision said 0.68 for a window of 0.97, and named no site as unheard. It now names the removed one, [as alerts do](alerts-across-a-change-of-sites.md).
 
 ## Test
 

@@ -31,8 +31,7 @@ knew too few. The next owner then replays from before the site was added. If the
 
 There is a new command in the log. A change of sites costs one takeover, where it cost a restart of each coordinator. A removal can no longer be undone by going back to the old file.
 
-The log has no addresses, so a coordinator with an old file waits for the new site to dial it. An alert that a coordinator raises before it has learned of a new site leaves that site out
-without naming it, which is why the guide says to wait for `status` before sending it events.
+The log has no addresses, so a coordinator with an old file waits for the new site to dial it. The log [refuses the alerts](alerts-across-a-change-of-sites.md) of one that has yet to learn of that site.
 
 If the log and every coordinator's file are put back to before a site was added, nothing is left that knows of it, and the site takes that for a cut. Alerts leave it out without naming it until it is listed again.
 Its matches are then alerted. At first those that had expired got no gap. The site's incarnation says when its log was begun, so the alert log now writes a gap from then, or from the restore, up to an hour ago

@@ -18,7 +18,11 @@ public sealed interface Command {
     long raisedAtMs();
   }
 
-  /** An alert, or the revision of one. Its evidence has every column, in the stream's order. */
+  /**
+   * An alert, or the revision of one. Its evidence has every column, in the stream's order.
+   *
+   * @param seats while it is proposed, how many sites its owner had ever heard of
+   */
   record Alert(
       boolean revision,
       String rule,
@@ -30,8 +34,38 @@ public sealed interface Command {
       long asOfMs,
       long raisedAtMs,
       List<String> unheard,
-      List<Exhibit> evidence)
+      List<Exhibit> evidence,
+      int seats)
       implements Published {
+    /** It holds whatever sites there are, as does every record of the log. */
+    public static final int ANY_SEATS = Integer.MAX_VALUE;
+
+    public Alert(
+        boolean revision,
+        String rule,
+        int version,
+        String stream,
+        String key,
+        long endMs,
+        double probability,
+        long asOfMs,
+        long raisedAtMs,
+        List<String> unheard,
+        List<Exhibit> evidence) {
+      this(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          evidence,
+          ANY_SEATS);
+    }
 
     /** Names the match; a revision has the same. */
     public String id() {
@@ -54,7 +88,8 @@ public sealed interface Command {
           asOfMs,
           raisedAtMs,
           sites,
-          evidence);
+          evidence,
+          seats);
     }
 
     public Alert withProbability(double other) {
@@ -69,7 +104,8 @@ public sealed interface Command {
           asOfMs,
           raisedAtMs,
           unheard,
-          evidence);
+          evidence,
+          seats);
     }
 
     public Alert withEvidence(List<Exhibit> exhibits) {
@@ -84,7 +120,24 @@ public sealed interface Command {
           asOfMs,
           raisedAtMs,
           unheard,
-          exhibits);
+          exhibits,
+          seats);
+    }
+
+    public Alert withSeats(int known) {
+      return new Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          evidence,
+          known);
     }
   }
 

@@ -24,6 +24,10 @@ public record SiteList(List<Group> sites, List<String> seats) {
     return seats.stream().filter(seat -> !present.contains(seat)).toList();
   }
 
+  public boolean isRemoved(String name) {
+    return seats.contains(name) && sites.stream().noneMatch(site -> site.name().equals(name));
+  }
+
   /** This list after all the additions and removals that the other one knows of. */
   public SiteList merge(SiteList other) {
     List<String> removed = other.removed();

@@ -206,12 +206,28 @@ public final class AlertLogStateMachine {
     Rule rule = ruleOf(alert).orElse(null);
     if (rule == null
         || ruleSet.isSuperseded(alert)
-        || evidence.contradicts(alert, rule.withinMs())
-        || marks.contradicts(alert, rule)) {
+        || evidence.contradicts(withoutRemovedSites(alert), rule.withinMs())
+        || marks.contradicts(withoutRemovedSites(alert), rule)) {
       return false;
     }
     Long near = ends.higher(alert.endMs() - rule.quietMs());
     return near == null || near - alert.endMs() >= rule.quietMs();
+  }
+
+  /** No window waits for a site that will never return. */
+  private Command.Alert withoutRemovedSites(Command.Alert alert) {
+    return alert.withUnheard(
+        alert.unheard().stream().filter(site -> removedMs(site) == Time.MAX_TIME).toList());
+  }
+
+  /** When the site was removed, or {@link Time#MAX_TIME} if the log does not show that. */
+  public long removedMs(String site) {
+    if (!siteList().isRemoved(site)) {
+      return Time.MAX_TIME;
+    }
+    // A site that the log has never listed has no gap.
+    Command.Gap last = lastGaps.get(site);
+    return last == null ? Time.MIN_TIME : last.raisedAtMs();
   }
 
   public KnownEvents knownEvents() {
@@ -404,8 +420,11 @@ public final class AlertLogStateMachine {
 
   private void execute(Batch batch, Command command) {
     if (command instanceof Command.Alert alert) {
-      if (alert.revision() ? unrevised.removeIfRevised(batch, alert) : addIfNew(batch, alert)) {
-        publish(batch, alert);
+      if (knowsAllSites(alert.seats())
+          && (alert.revision()
+              ? unrevised.removeIfRevised(batch, alert)
+              : addIfNew(batch, alert))) {
+        publish(batch, alert.withSeats(Command.Alert.ANY_SEATS));
       }
     } else if (command instanceof Command.Counted events) {
       counted.add(batch, events);
@@ -460,8 +479,12 @@ public final class AlertLogStateMachine {
   }
 
   /** An owner that has yet to learn of a new site has passed over that site's events. */
+  private boolean knowsAllSites(int seats) {
+    return seats >= siteList().seats().size();
+  }
+
   private void noteCheckpoint(Batch batch, Command.Checkpoint checkpoint) {
-    if (checkpoint.seats() >= siteList().seats().size()) {
+    if (knowsAllSites(checkpoint.seats())) {
       Shards.forEach(
           checkpoint.shards(),
           shard -> checkpoints.put(batch, Integer.toString(shard), checkpoint.forShard(shard)));
@@ -542,7 +565,7 @@ public final class AlertLogStateMachine {
     }
   }
 
-  /** From now on, verdicts leave a removed site's events out without naming it. */
+  /** From now on, verdicts leave a removed site's events out. */
   private void listSites(Batch batch, Command.ListSites file) {
     SiteList later = siteList().merge(file.list());
     List<String> leaving = new ArrayList<>(siteList().names());

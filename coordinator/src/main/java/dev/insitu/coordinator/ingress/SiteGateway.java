@@ -363,6 +363,11 @@ public final class SiteGateway {
   }
 
   private void checkCatalog(SiteSubscription subscription, long version, long nowMs) {
+    // Its first catalog lets a site save. The log must list it first, so that no alert omits it.
+    List<String> listed = alertLog.siteList().seats();
+    if (version == 0 && !listed.isEmpty() && !listed.contains(subscription.site.name())) {
+      return;
+    }
     Message.Catalog latest = bootstrap.signedCatalog();
     catalogs.remember(latest);
     if (alertLog.ruleSet().readableSince(version) == Long.MAX_VALUE) {

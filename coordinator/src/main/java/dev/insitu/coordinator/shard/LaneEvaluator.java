@@ -453,7 +453,7 @@ final class LaneEvaluator {
     EvaluationContext then = input.key().context();
     LaneRule rule = input.key().rule();
     Span ends = input.ends();
-    decision.alerts().forEach(alert -> proposals.propose(key, alert));
+    decision.alerts().forEach(alert -> proposals.propose(key, rule.rule(), alert));
     key.rules.onDecision(rule, decision, key.hasProposed(rule), then);
     key.waiting = Span.hull(decision.waiting(), key.waiting);
     key.pending = Span.hull(decision.pending(), key.pending);

@@ -4,13 +4,15 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
+import dev.insitu.rules.Rule;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** The alerts of one lane in one shard that are on their way to the log. */
 final class ProposedAlerts {
-  private record Proposal(Decision.Raised raised, AlertProposer.Ticket ticket, OpenKey key) {}
+  private record Proposal(
+      Decision.Raised raised, Rule rule, AlertProposer.Ticket ticket, OpenKey key) {}
 
   private final LaneState state;
   private final ShardEnvironment environment;
@@ -40,14 +42,14 @@ final class ProposedAlerts {
         });
   }
 
-  void propose(OpenKey key, Decision.Raised raised) {
+  void propose(OpenKey key, Rule rule, Decision.Raised raised) {
     Command.Alert alert = raised.alert();
     raised.counted().forEach(environment.proposer()::propose);
-    AlertProposer.Ticket ticket = environment.proposer().propose(alert);
+    AlertProposer.Ticket ticket = environment.propose(alert, rule);
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
     proposals
         .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
-        .add(new Proposal(raised, ticket, key));
+        .add(new Proposal(raised, rule, ticket, key));
   }
 
   /**
@@ -68,7 +70,7 @@ final class ProposedAlerts {
           && alert.unheard().equals(state.context().unheardNames())
           && lost
           && state.openKey(alert.key()) == done.key()) {
-        propose(done.key(), done.raised());
+        propose(done.key(), done.rule(), done.raised());
       } else {
         state.wake(done.key());
       }

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.UnrevisedAlerts;
@@ -13,7 +12,6 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -315,23 +313,10 @@ final class Revisions {
   }
 
   private void propose(Task task, Command.Alert revision, WindowFetch.Finding finding) {
-    Command.Alert record = namingRemovedSites(revision, task);
     if (!finding.isTooLarge()) {
-      CountedParts.forRecord(record, finding.counted()).forEach(environment.proposer()::propose);
+      CountedParts.forRecord(revision, finding.counted()).forEach(environment.proposer()::propose);
     }
-    task.ticket = environment.proposer().propose(record);
-  }
-
-  /** The alert may have counted the events of a site that has been removed since. */
-  private Command.Alert namingRemovedSites(Command.Alert revision, Task task) {
-    AlertLogStateMachine alertLog = environment.alertLog();
-    List<String> unheard = new ArrayList<>(revision.unheard());
-    alertLog.siteList().removed().stream()
-        .filter(site -> environment.sites().named(site) == null)
-        .filter(task.window.member.rule()::covers)
-        .filter(site -> alertLog.hasGap(site, revision.endMs(), revision.endMs()))
-        .forEach(unheard::add);
-    return revision.withUnheard(unheard);
+    task.ticket = environment.propose(revision, task.window.member.rule());
   }
 
   /** These sites have no event in the window. */

@@ -3,6 +3,11 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What all shards of a coordinator share. Every part of it is safe for concurrent use. */
@@ -22,5 +27,19 @@ public record ShardEnvironment(
       MemoryBudget memory,
       Consumer<ShardOutput> output) {
     this(sites, alertLog, proposer, workers, memory, PieceLimits.USUAL, output);
+  }
+
+  /**
+   * Proposes an alert or a revision. It names the removed sites that may have had events in its
+   * window, and the log refuses it if a site has been added that this owner does not know.
+   */
+  AlertProposer.Ticket propose(Command.Alert alert, Rule rule) {
+    List<String> unheard = new ArrayList<>(alert.unheard());
+    sites.removed().stream()
+        .filter(rule::covers)
+        .filter(
+            site -> alert.endMs() - rule.withinMs() - Time.EARLIEST_MS < alertLog.removedMs(site))
+        .forEach(unheard::add);
+    return proposer.propose(alert.withUnheard(unheard).withSeats(sites.seats()));
   }
 }

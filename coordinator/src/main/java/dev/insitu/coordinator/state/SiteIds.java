@@ -13,8 +13,10 @@ public final class SiteIds {
   private final @Nullable SiteId[] bySeat;
   private final Map<String, SiteId> byName = new HashMap<>();
   private final Map<String, SiteId> byMember = new HashMap<>();
+  private final List<String> removed;
 
   public SiteIds(Topology topology) {
+    removed = topology.siteList().removed();
     bySeat = new SiteId[topology.roster().seats().size()];
     for (Topology.Group group : topology.sites()) {
       SiteId site = new SiteId(topology.roster().seatOf(group.name()), group.name());
@@ -28,6 +30,11 @@ public final class SiteIds {
   /** In the order of {@link Topology#sites}. */
   public List<SiteId> all() {
     return all;
+  }
+
+  /** The names of the sites that have left. */
+  public List<String> removed() {
+    return removed;
   }
 
   /** The length of an array that is indexed by seat. */

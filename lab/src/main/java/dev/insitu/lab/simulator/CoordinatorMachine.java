@@ -17,6 +17,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Topology;
 import dev.insitu.rules.WorkBudget;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A simulated coordinator. Unless it has a {@link Processor}, its shards take their first turn at
@@ -28,6 +29,9 @@ final class CoordinatorMachine extends Machine implements Workers {
 
   /** How many times slower than usual its background work is. */
   int backgroundSlowdown = 1;
+
+  /** While this is set, nothing that it proposes reaches the log. */
+  boolean losesEntries;
 
   /** Its shards take no turn before this instant of the simulation, while all else runs on. */
   long workersStuckUntilMs = Long.MIN_VALUE;
@@ -160,7 +164,11 @@ final class CoordinatorMachine extends Machine implements Workers {
   }
 
   private AlertProposer newProposer() {
-    return new AlertProposer(entry -> log.append(this, entry));
+    return new AlertProposer(
+        entry ->
+            losesEntries
+                ? CompletableFuture.failedFuture(new IllegalStateException("the entry was lost"))
+                : log.append(this, entry));
   }
 
   private Coordinator newCoordinator() {

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.site.Site;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -163,6 +164,73 @@ class SiteListTest {
     assertThat(stage.alerts())
         .map(Command.Alert::unheard)
         .containsExactly(List.of("s1"), List.of("s2"));
+  }
+
+  @Test
+  void anAlertNamesARemovedSiteForAsLongAsItsWindowCanHoldThatSitesEvents() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.call("s2", 1, 0.99);
+    stage.pass(3_000);
+    restart(stage, stage.active(), AFTER);
+    stage.call("s0", 2, 0.9);
+    stage.pass(12 * 60_000);
+    stage.call("s0", 2, 0.9);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts())
+        .map(Command.Alert::unheard)
+        .containsExactly(List.of("s2"), List.of());
+  }
+
+  @Test
+  void theEvidenceOfAnEarlierAlertHoldsUpNoWindowForARemovedSite() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.call("s2", 2, 0.9);
+    stage.pass(3_000);
+    restart(stage, stage.active(), AFTER);
+    stage.call("s0", 2, 0.9);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts())
+        .map(Command.Alert::unheard)
+        .containsExactly(List.of(), List.of("s2"));
+  }
+
+  /** The first run shows when the alert is raised, and the second lists s2 just before that. */
+  @Test
+  void noAlertPassesOverASiteThatWasAddedWhileItWasOnItsWay() {
+    Stage trial = startWithMatch();
+    trial.pass(2_000);
+    Stage stage = startWithMatch();
+    stage.pass(trial.alerts().get(0).raisedAtMs() - stage.active().nowMs() - 10);
+    Command listing = new Command.ListSites(WITH.siteList(), stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(listing)));
+    stage.pass(15_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::unheard).containsExactly(List.of("s2"));
+  }
+
+  private static Stage startWithMatch() {
+    Stage stage = start(Stage.RULES, BEFORE);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    stage.call("s0", 2, 0.9);
+    return stage;
+  }
+
+  /** The log is slow to take the new list, which the coordinators go by at once. */
+  @Test
+  void aNewSiteSavesNothingBeforeTheLogListsIt() {
+    Stage stage = start(Stage.RULES, BEFORE);
+    stage.world.coordinators.forEach(machine -> machine.topology = WITH);
+    stage.world.coordinators.forEach(machine -> machine.losesEntries = true);
+    stage.restartCoordinators();
+    stage.pass(5_000);
+    Site site = stage.world.sites.get("s2").get(0).site();
+    assertThat(site.catalog().streams()).isEmpty();
+
+    stage.world.coordinators.forEach(machine -> machine.losesEntries = false);
+    stage.pass(5_000);
+    assertThat(site.catalog().streams()).isNotEmpty();
   }
 
   private static Stage start(String rules, Topology file) {

@@ -55,6 +55,7 @@ public final class CommandCodec {
   private static final int SENT = 50;
   private static final int COUNTED = 60;
   private static final int PENDING = 61;
+  private static final int ALERT_WITH_SEATS = 70;
 
   private CommandCodec() {}
 
@@ -87,7 +88,12 @@ public final class CommandCodec {
     private long lastBeat;
 
     void command(Command command) {
-      if (command instanceof Command.Alert alert) {
+      if (command instanceof Command.Alert alert && alert.seats() != Command.Alert.ANY_SEATS) {
+        out.writeByte(ALERT_WITH_SEATS);
+        out.writeBoolean(alert.revision());
+        alert(alert);
+        out.writeVarLong(alert.seats());
+      } else if (command instanceof Command.Alert alert) {
         out.writeByte(alert.revision() ? REVISION : ALERT);
         alert(alert);
       } else if (command instanceof Command.Counted counted) {
@@ -350,6 +356,7 @@ public final class CommandCodec {
       return switch (in.readByte()) {
         case ALERT -> alert(false);
         case REVISION -> alert(true);
+        case ALERT_WITH_SEATS -> alert(in.readBoolean()).withSeats(in.readVarInt());
         case COUNTED -> counted();
         case PENDING -> new Command.Pending(in.readList(this::window));
         case GAP -> new Command.Gap(name(), time(), time(), time(), name());
