@@ -16,7 +16,7 @@ A key's delay now begins with a pull of a flood or with a costly evaluation that
 
 ## Test
 
-`SlowKeyListingTest`, whose two cases failed before the fix.
+`SlowKeyListingTest`, whose two cases failed before it was mended.
 
 ## Cost
 

@@ -255,7 +255,7 @@ final class KeyBacklog {
     }
   }
 
-  /** Notes that a costly evaluation, which began at this instant, has left ends to the next. */
+  /** Notes that a costly evaluation has left ends, which wait since an instant, to the next. */
   void noteUnfinished(LaneRule rule, Span ends, long sinceMs) {
     delays.putIfAbsent(rule.id(), new Delay(rule.rule().name(), ends, sinceMs));
   }

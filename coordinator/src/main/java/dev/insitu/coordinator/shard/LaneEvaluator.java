@@ -425,7 +425,7 @@ final class LaneEvaluator {
     Span again = costly.deferred;
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
       if (decision.cutShort()) {
-        key.backlog.noteUnfinished(costly.member, costly.ends, costly.sinceMs);
+        key.backlog.noteUnfinished(costly.member, costly.ends, key.unblockedMs);
       }
       act(key, input, decision, state.context());
       lister.onEvaluated(key, input.ends());
