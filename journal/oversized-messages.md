@@ -15,7 +15,7 @@ charged to the outbox, so the link counted as congested for good.
 
 - Scans, fetches and the answers to pulls are bounded by bytes as well as by events.
 - Pushes have no identity, so a millisecond can't safely be restated in parts while reports pass between them. If one holds more than
-  16,384 pushed events or 512 KB, the site *takes them back* instead: a report says that they count as unsent again, and lifts the ceilings
+  16,384 pushed events or 512 KB, or [32 KB of long values](wide-key-fills-the-line.md), the site *takes them back* instead: a report says that they count as unsent again, and lifts the ceilings
   over their windows. Whoever needs them pulls them, and those answers have always come in parts, at a pace.
 - A page of a scan may end within a slot, since callers can choose keys that share one. Such pages are numbered, and a lost one has the slot
   begun again. The keys of a bucket are kept in order, so a page of a crowded one costs no more than another.

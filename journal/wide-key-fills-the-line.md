@@ -9,13 +9,13 @@ Scans, fetches and the answers to pulls were [bounded by bytes](oversized-messag
 which compress to a fraction of that. Long values may not compress at all.
 
 ## Fix
-What events take beyond the size of a call record has limits of its own: 8 KB for a key in a scan, and about 32 KB for a fetch or the answer to a pull. Reports pass between the parts.
+What the columns that are sent take beyond the size of a call record has limits of its own (`LongValues`): 8 KB for a key in a scan, and about 32 KB for a fetch or the answer to a pull. Reports pass between the parts.
+
+Those answers can't end within a millisecond. So a millisecond with more than that is taken back when it is fetched, and its pulls are answered in the slices of `PacedAnswers`, which have the same limit.
+Before that, a pattern's alert could even give up waiting for the event that showed one of its steps (seed 200578000003).
 
 ## Test
-`BoundedMessagesTest.noAnswerOnAWideKeyTakesHalfASecondOfTheLine`.
+`BoundedMessagesTest.noAnswerOnAWideKeyTakesHalfASecondOfTheLine` and `noAnswerOnAWideMillisecondTakesHalfASecondOfTheLine`.
 
 ## Cost
-Such a key takes a round trip for every 32 KB, so its own verdict comes later after a takeover. Keys of call records are not affected.
-
-## What is still open
-A millisecond is not split, so up to 512 KB of one key's events with the same time still go in one message.
+Such a key takes a round trip for every 32 KB, so its own verdict comes later after a takeover. Call records are not affected, nor are long values that no rule reads.

@@ -27,7 +27,7 @@ final class EventStore {
   private static final int ROWS_PER_READ = 256;
 
   /** By {@link #bytesOf}, a call record takes less. */
-  private static final int ORDINARY_BYTES = 128;
+  static final int ORDINARY_BYTES = 128;
 
   // By bytesOf. Decoded events take up to twenty times as much.
   private static final int BYTES_PER_READ = 128 << 10;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Writes what the site has said of one key: a {@link Statement.Resend}, pushed events, and terms.
@@ -33,7 +34,7 @@ final class KeyRestatement {
   private static final int FETCHED_BYTES = 2 * SCANNED_BYTES;
   private static final int INSTANT_BYTES = 2 * FETCHED_BYTES;
 
-  /** By {@link EventStore#excessBytesOf}. A page of a scan is no larger. */
+  /** By {@link LongValues}. A page of a scan is no larger. */
   private static final int SCANNED_EXCESS_BYTES = 8 << 10;
 
   private KeyRestatement() {}
@@ -48,7 +49,8 @@ final class KeyRestatement {
     } else {
       seqs = between(state, seqs, firstMs, Time.MAX_TIME);
     }
-    if (exceed(state, LongList.of(seqs), SCANNED_BYTES, SCANNED_EXCESS_BYTES)) {
+    if (state.store().exceed(LongList.of(seqs), SCANNED_BYTES)
+        || LongValues.excessOfSent(cache, history, LongList.of(seqs)) > SCANNED_EXCESS_BYTES) {
       firstMs = history.newestSentMs + 1;
       seqs = new long[0];
     }
@@ -80,10 +82,14 @@ final class KeyRestatement {
                     : history.sentByTime.latestBefore(fetch.untilMs(), MOST_FETCHED),
                 firstMs,
                 fetch.untilMs());
+    ToLongFunction<LongList> excessOf =
+        some ->
+            cache == null || history == null ? 0 : LongValues.excessOfSent(cache, history, some);
     if (seqs.length > MOST_FETCHED
-        || exceed(state, LongList.of(seqs), FETCHED_BYTES, Responder.MOST_EXCESS_BYTES)) {
+        || state.store().exceed(LongList.of(seqs), FETCHED_BYTES)
+        || excessOf.applyAsLong(LongList.of(seqs)) > LongValues.MOST_EXCESS_BYTES) {
       NavigableMap<Long, LongList> byTime = byTime(state, seqs);
-      firstMs = firstThatFits(state, byTime);
+      firstMs = firstThatFits(state, byTime, excessOf);
       if (firstMs == Time.MAX_TIME) {
         oversized.accept(
             new Request.Fetch(fetch.lane(), fetch.key(), byTime.lastKey(), fetch.untilMs(), true));
@@ -107,7 +113,8 @@ final class KeyRestatement {
   }
 
   /** The instant from which the events fit one answer, or {@link Time#MAX_TIME} if none do. */
-  private static long firstThatFits(SiteState state, NavigableMap<Long, LongList> byTime) {
+  private static long firstThatFits(
+      SiteState state, NavigableMap<Long, LongList> byTime, ToLongFunction<LongList> excessOf) {
     long firstMs = Time.MAX_TIME;
     long events = 0;
     long bytes = 0;
@@ -116,26 +123,21 @@ final class KeyRestatement {
       LongList seqs = instant.getValue();
       if (events >= MOST_FETCHED
           || bytes >= FETCHED_BYTES
-          || excessBytes >= Responder.MOST_EXCESS_BYTES
+          || excessBytes >= LongValues.MOST_EXCESS_BYTES
           || seqs.size() > MOST_IN_INSTANT
           || state.store().exceed(seqs, INSTANT_BYTES)) {
         break;
       }
+      long excess = excessOf.applyAsLong(seqs);
+      if (seqs.size() > 1 && excess > LongValues.MOST_EXCESS_BYTES) {
+        break;
+      }
+      excessBytes += excess;
       firstMs = instant.getKey();
       events += seqs.size();
       bytes += seqs.longStream().map(state.store()::bytesOf).sum();
-      excessBytes += excessBytesOf(state, seqs);
     }
     return firstMs;
-  }
-
-  private static boolean exceed(SiteState state, LongList seqs, int bytes, int excessBytes) {
-    return state.store().exceed(seqs, bytes)
-        || state.store().exceed(seqs, excessBytes) && excessBytesOf(state, seqs) > excessBytes;
-  }
-
-  private static long excessBytesOf(SiteState state, LongList seqs) {
-    return seqs.longStream().map(state.store()::excessBytesOf).sum();
   }
 
   private static List<Statement> write(SiteState state, Statement.Resend head, long[] seqs) {

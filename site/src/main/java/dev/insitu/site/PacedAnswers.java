@@ -1,10 +1,7 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
-import dev.insitu.protocol.wire.ByteWriter;
-import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,10 +12,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the pulls of flooding and giant keys, a slice at a time, from one token bucket for the
- * whole site. The key that has been sent least goes first, and one that has been sent much leaves
- * most of the bucket to the others. So a number that a crowd dials is answered at once, even while
- * a flood is being sent.
+ * Answers the pulls of flooding and giant keys and of wide milliseconds, a slice at a time, from
+ * one token bucket for the whole site. The key that has been sent least goes first, and one that
+ * has been sent much leaves most of the bucket to the others. So a number that a crowd dials is
+ * answered at once, even while a flood is being sent.
  *
  * <p>Only the leader has this. A new one starts afresh, as the coordinators repeat their pulls.
  */
@@ -76,6 +73,9 @@ final class PacedAnswers {
   /** The tokens that short events have spent for bytes which they did not need. */
   private double unusedTokens;
 
+  /** How much more than call records the events in the next report's slices take. */
+  private int excessBytes;
+
   PacedAnswers(SiteState state) {
     this.state = state;
     this.reserve = state.floodLimits().reserve();
@@ -92,7 +92,8 @@ final class PacedAnswers {
     RuleState rule = cache.rule(pull.rule());
     if (rule == null
         || !cache.floods().isFlooding(pull.key())
-            && !GiantKey.is(cache, rule, pull.key(), pull.fromMs())) {
+            && !GiantKey.is(cache, rule, pull.key(), pull.fromMs())
+            && !LongValues.crowdAnInstant(cache, rule, pull.key(), pull.fromMs())) {
       return false;
     }
     if (rule.isOpen()) {
@@ -130,6 +131,7 @@ final class PacedAnswers {
     long nowMs = state.closedMs();
     refill((nowMs - filledMs) / 1000.0, pushLimit);
     filledMs = nowMs;
+    excessBytes = 0;
     List<Transfer> inTurn = new ArrayList<>(transfers.values());
     inTurn.sort(Comparator.comparingDouble(transfer -> transfer.spent));
     List<Slice> slices = new ArrayList<>(0);
@@ -183,13 +185,17 @@ final class PacedAnswers {
         anchorMs,
         untilMs,
         saved -> {
-          if (tokens <= keptForOthers || events.size() == quota || sending.isOver()) {
+          if (tokens <= keptForOthers
+              || events.size() == quota
+              || sending.isOver()
+              || excessBytes >= LongValues.MOST_EXCESS_BYTES) {
             return false;
           }
           sending.charge(saved.event(), List.of(transfer.rule));
-          int bytes = bytesOf(saved.event(), transfer.rule.rule);
+          int bytes = LongValues.bytesOf(saved.event(), transfer.rule.rule.columns());
           double cost = Math.max(1, bytes / BYTES_PER_TOKEN);
           unusedTokens += Math.max(0, 1 - (bytes + PUSH_BYTES) / BYTES_PER_TOKEN);
+          excessBytes += LongValues.excessOf(bytes);
           tokens -= cost;
           transfer.spent += cost;
           return events.add(saved);
@@ -200,11 +206,5 @@ final class PacedAnswers {
     return events.isEmpty() && (firstMs > fromMs || endMs < untilMs)
         ? null
         : new Slice(pull, events, firstMs, endMs);
-  }
-
-  private static int bytesOf(Event event, LaneRule rule) {
-    ByteWriter values = new ByteWriter();
-    rule.columns().apply(event.values()).forEach(values::writeValue);
-    return values.size();
   }
 }

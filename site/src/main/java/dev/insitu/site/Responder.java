@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Statement;
@@ -32,12 +33,6 @@ final class Responder {
 
   /** All other keys wait behind an answer, so a large key is sent in several rounds. */
   private static final int MOST_PER_ANSWER = 8_192;
-
-  /**
-   * The same by {@link EventStore#excessBytesOf}. Long values may not compress at all, and a site's
-   * line can take a quarter of a second for this much.
-   */
-  static final int MOST_EXCESS_BYTES = 32 << 10;
 
   private final LaneCache cache;
   private final List<RuleFilter> rules;
@@ -72,7 +67,7 @@ final class Responder {
       filter.pushes().exhibit(rule.rule(), pull.fromMs(), pull.untilMs());
       filter.pushes().markPulled(rule.rule());
     } else if (pull.level() == Level.NONE) {
-      long untilMs = withinQuota(pull, unsent);
+      long untilMs = withinQuota(rule.rule(), pull, unsent);
       limit(rule, pull.fromMs(), untilMs, Level.NONE);
       filter.pushes().exhibit(rule.rule(), pull.fromMs(), untilMs);
       filter.pushes().markPulled(rule.rule());
@@ -118,14 +113,16 @@ final class Responder {
     return unsent.peak(pull.fromMs(), Time.MAX_TIME) <= Level.weight(pull.level());
   }
 
-  private long withinQuota(Request.Pull pull, UnsentEvents unsent) {
+  private long withinQuota(LaneRule rule, Request.Pull pull, UnsentEvents unsent) {
     int quota = pull.quota() > 0 ? Math.min(pull.quota(), MOST_PER_ANSWER) : MOST_PER_ANSWER;
     long bytes = 0;
     long excessBytes = 0;
     for (int i = unsent.indexOf(pull.fromMs()); i < unsent.size(); i++) {
       bytes += cache.store().bytesOf(unsent.get(i).seq());
-      excessBytes += cache.store().excessBytesOf(unsent.get(i).seq());
-      if (--quota == 0 || bytes >= Reporter.BYTES_PER_REPORT || excessBytes >= MOST_EXCESS_BYTES) {
+      excessBytes += LongValues.excessOf(cache, unsent.get(i).seq(), rule.columns());
+      if (--quota == 0
+          || bytes >= Reporter.BYTES_PER_REPORT
+          || excessBytes >= LongValues.MOST_EXCESS_BYTES) {
         return Math.min(pull.untilMs(), unsent.timeMs(i) + 1);
       }
     }

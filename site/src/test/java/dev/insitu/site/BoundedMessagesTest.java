@@ -76,6 +76,36 @@ class BoundedMessagesTest {
   }
 
   @Test
+  void noAnswerOnAWideMillisecondTakesHalfASecondOfTheLine() {
+    saveWide(LongStream.range(0, 25).map(i -> 1_000));
+    mostBytes = 125 * 500;
+
+    checkThatAllComeBack(25);
+  }
+
+  @Test
+  void longValuesThatNoRuleReadsTakeNoFurtherRoundTrips() {
+    WideSite narrow =
+        new WideSite(
+            """
+            CREATE STREAM texts (sender TEXT, link TEXT);
+            CREATE RULE r ON texts PARTITION BY sender WITHIN 10 MINUTES
+            HAVING COUNT(*) >= 1000000;""");
+    for (int timeMs = 0; timeMs < 200; timeMs++) {
+      narrow.save(0, List.of(event(timeMs, text(KEY), text("x".repeat(1_000)))));
+    }
+
+    for (Request request :
+        List.of(
+            new Request.Pull(LANE, KEY, 0, 0, UNTIL_MS, Level.NONE, 0),
+            new Request.Fetch(LANE, KEY, 0, UNTIL_MS, true))) {
+      narrow.harness.said.clear();
+      narrow.ask(request);
+      assertThat(narrow.harness.said).filteredOn(Statement.Push.class::isInstance).hasSize(200);
+    }
+  }
+
+  @Test
   void wideEventsOfOneMillisecondArePulledAnew() {
     saveWide(LongStream.range(0, 300).map(i -> i < 290 ? 1_000 : 100 * (i - 285)));
 
