@@ -332,6 +332,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  boolean isIdentified() {
+    return peer != null;
+  }
+
   /** Closes below TLS, which would first try to say goodbye. */
   void drop() {
     if (channel.isOpen()) {

@@ -14,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Links implements Network, AutoCloseable {
 
-  /** Accepted beyond two for each peer. A stranger holds one only until its handshake fails. */
+  /** So many callers, beyond two for each peer, may be in their handshakes at once. */
   static final int SPARE_CONNECTIONS = 256;
 
   private record PeerId(String node, TrafficClass trafficClass) {}
@@ -51,7 +52,9 @@ public final class Links implements Network, AutoCloseable {
   private final EventLoopGroup thread;
   private final EventLoop loop;
   private volatile Topology topology;
-  private int accepted;
+
+  /** The connections whose callers may have yet to show who they are, oldest first. */
+  private final Set<Connection> strangers = new LinkedHashSet<>();
 
   private final ExecutorService codecThreads =
       Executors.newFixedThreadPool(
@@ -227,20 +230,23 @@ public final class Links implements Network, AutoCloseable {
             });
   }
 
-  private boolean admit(Channel channel) {
-    accepted++;
-    channel.closeFuture().addListener(closed -> accepted--);
-    return accepted <= 2 * peers.size() + SPARE_CONNECTIONS;
+  /** To refuse the newest instead would let a stranger keep all peers out. */
+  private void noteStranger(Channel channel, Connection connection) {
+    strangers.add(connection);
+    channel.closeFuture().addListener(closed -> strangers.remove(connection));
+    while (strangers.size() > 2 * peers.size() + SPARE_CONNECTIONS) {
+      Connection oldest = strangers.iterator().next();
+      strangers.remove(oldest);
+      if (!oldest.isIdentified()) {
+        oldest.drop();
+      }
+    }
   }
 
   private ChannelInitializer<Channel> pipeline(@Nullable Peer dialed) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        if (dialed == null && !admit(channel)) {
-          channel.close();
-          return;
-        }
         Inbox inbox = new Inbox(() -> topology, executor, receiver, interceptor, channel);
 
         Connection connection =
@@ -264,6 +270,9 @@ public final class Links implements Network, AutoCloseable {
                     ? security.newHandler(channel, false)
                     : security.newDialer(channel, dialed.trafficClass.serverName()))
             .addLast(new Frames(), connection);
+        if (dialed == null) {
+          noteStranger(channel, connection);
+        }
       }
     };
   }

@@ -230,19 +230,24 @@ class LinksTest {
   }
 
   @Test
-  void strangersGetOnlySoManyConnections() throws Exception {
-    nodes.open("s1a");
+  void strangersGetOnlySoManyConnectionsAndKeepNoPeerOut() throws Exception {
+    End site = nodes.open("s1a");
     Address link = nodes.addresses.get("s1a").link();
     List<Socket> strangers = new ArrayList<>();
     try {
       while (strangers.size() <= 2 + Links.SPARE_CONNECTIONS) {
         strangers.add(new Socket(link.host(), link.port()));
       }
-      assertThat(strangers.get(strangers.size() - 1).getInputStream().read()).isNegative();
-      Socket admitted = strangers.get(strangers.size() - 2);
+      // That is half of what a handshake may take.
+      strangers.get(0).setSoTimeout(5_000);
+      strangers.get(0).getInputStream().readAllBytes();
+      Socket admitted = strangers.get(1);
       admitted.setSoTimeout(100);
       assertThatThrownBy(admitted.getInputStream()::read)
           .isInstanceOf(SocketTimeoutException.class);
+
+      nodes.open("c0").links().send("s1a", new Ping(1));
+      assertThat(site.next()).isEqualTo(new Received("c0", new Ping(1)));
     } finally {
       for (Socket stranger : strangers) {
         stranger.close();
