@@ -200,6 +200,10 @@ final class ShardProcessor {
     for (int step = 0; step < items(STEPS_PER_TURN) && revisions.hasDue(); step++) {
       revisions.advanceNext();
     }
+    if (revisions.hasDue()) {
+      // They may wait for a rule that lags, and would else leave no worker idle for its backlog.
+      workWhileIdle();
+    }
     boolean listing = list();
     for (int step = 0; step < items(STEPS_PER_TURN) && queries.hasDue(); step++) {
       queries.advanceNext();

@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
@@ -148,6 +149,32 @@ class LaggingRuleFaultsTest {
 
     assertThat(keysOf("busy")).isEmpty();
     assertThat(stage.gaps()).extracting(Command.Gap::site).containsOnly("s2");
+  }
+
+  /** With one step in a turn, the revisions that are looked at in each beat fill all of it. */
+  @Test
+  void revisionsThatWaitForARuleDoNotKeepItFromCatchingUp() {
+    stage.world.pieceLimits = new PieceLimits(1, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    install(SLIP);
+    stage.cut("s0");
+    throttle(5);
+    stage.pass(3_000);
+    stage.call("s0", 1, 0);
+    stage.save("s0", phones(500), 0, nowMs());
+    stage.pass(2_000);
+    for (int call = 0; call < 600; call++) {
+      stage.call("s1", 1, 0, nowMs() - call);
+    }
+    stage.pass(10_000);
+    stage.heal("s0");
+    stage.pass(60_000);
+    throttle(3_000);
+    stage.pass(60_000);
+
+    assertThat(keysOf("slip")).containsAll(phones(500));
+    assertThat(status("slip").lagMs()).isZero();
   }
 
   /** The match is 58 minutes old, and at a site that keeps up. A negative delay means never. */
