@@ -80,6 +80,9 @@ public final class RecoveryScheduler {
   /** A lighter suspect is seldom a match, and is looked up like any other key. */
   private static final double LEAST_SUSPECT_WEIGHT = 0.5;
 
+  /** While the list of pending windows waits for the replays, so many sites may send at once. */
+  private static final int HURRIED_SITES = 4;
+
   /** The bulk scan that a site is to go on with. */
   private record Turn(SiteStream site, ScanCursor scan, long rank, int shard) {}
 
@@ -110,6 +113,7 @@ public final class RecoveryScheduler {
   private final Map<Integer, Long> dueReplays = new TreeMap<>();
 
   private long replayBegunMs = Time.MIN_TIME;
+  private long pendingAskedMs = Time.MIN_TIME;
 
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
   private long replayBeat;
@@ -202,6 +206,11 @@ public final class RecoveryScheduler {
     suspects.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
     dueReplays.clear();
     replayBegunMs = nowMs;
+  }
+
+  /** A client has asked for the list of pending windows. */
+  public void onPendingAsked(long nowMs) {
+    pendingAskedMs = nowMs;
   }
 
   public void lookUp(int slot, boolean urgent) {
@@ -301,12 +310,33 @@ public final class RecoveryScheduler {
     suspectLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, PART_BYTES, send));
     slowLookups.forEachCursor(
         (stream, cursor) -> askIfHeard(stream, cursor, partBytes(lookupWindow), send));
+    if (Math.abs(nowMs - pendingAskedMs) < CATCH_UP_MS
+        && delayMs < Timeouts.ALERT_DEADLINE_MS / 4
+        && streams.all().stream().anyMatch(site -> !site.heard)) {
+      hurryReplays(sites, send);
+    }
     scan(sites, longReplay, site -> open && !(onlySuspects && site.suspects.isDone()), send);
   }
 
+  /**
+   * While a site is unheard, the list of pending windows is not answered until the replays are in.
+   * They only name keys, so they need not wait for the window, or for the lookups of those keys.
+   */
+  private void hurryReplays(List<SiteStream> sites, BiConsumer<SiteId, Message> send) {
+    long asked = sites.stream().filter(site -> site.replay.isAsked()).count();
+    sites.stream()
+        .filter(site -> !site.bulk().isAsked() && site.replay.wantsMore(PAUSE_MS, nowMs))
+        .sorted(Comparator.comparingLong(site -> site.replay.askedMs()))
+        .limit(Math.max(0, HURRIED_SITES - asked))
+        .forEach(site -> ask(site, site.replay, limits.bytes(largestPartBytes()), send));
+  }
+
   private int partBytes(BulkWindow window) {
-    int shards = Long.bitCount(dispatcher.owned());
-    return Math.min(limits.bytes(window.bytes()), PART_BYTES * Math.max(8, shards) / Shards.COUNT);
+    return Math.min(limits.bytes(window.bytes()), largestPartBytes());
+  }
+
+  private int largestPartBytes() {
+    return PART_BYTES * Math.max(8, Long.bitCount(dispatcher.owned())) / Shards.COUNT;
   }
 
   private void lookUpSuspects(double leastWeight) {
