@@ -90,13 +90,15 @@ final class PendingLister {
     OpenKey key = lane.openKey(name);
     List<PendingWindow> found = List.of();
     if (key == null ? isParked(name) : key.background.containsKey(rule.id())) {
-      // It will be evaluated again.
+      // It will be evaluated again. One that was parked before its turn here must not wait for
+      // room.
+      lane.resume(name);
       return ends.lastMs();
     } else if (key != null && !lane.context().unheard().isEmpty()) {
       try {
         found = find(rule, key, new Span(ends.firstMs(), lastMs));
       } catch (WorkBudget.Exceeded overrun) {
-        listLastKnownEnd(rule, key);
+        listAsEvaluating(rule, key, ends);
         return ends.lastMs();
       }
     }
@@ -125,19 +127,33 @@ final class PendingLister {
         WorkBudget.of(4 * BackgroundWork.INLINE_UNITS));
   }
 
-  /** One window stands for all those of a costly key, and nothing is known of its probability. */
-  private void listLastKnownEnd(LaneRule rule, OpenKey key) {
+  /**
+   * One window stands for those of a key that are too costly to list, and says so. It is the first
+   * if it can be, since all are listed anew when that one is decided or expires.
+   */
+  private void listAsEvaluating(LaneRule rule, OpenKey key, Span costly) {
+    Span live = Span.from(lane.context().horizonMs());
     if (key.pending == null
-        || lastListedMs(rule, key, Span.from(lane.context().horizonMs())) > Time.MIN_TIME) {
+        || read(rule, key.state.key, live, ROWS_PER_STEP).stream()
+            .anyMatch(window -> window.evaluating() && evaluator.isUndecided(rule, window))) {
       return;
     }
-    Span ends = key.pending.within(rule.fromMs(), rule.untilMs() - 1);
+    Span ends = costly.within(key.pending.firstMs(), key.pending.lastMs());
     List<PushedEvent> events =
-        PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
+        ends.isEmpty()
+            ? List.of()
+            : PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
     if (!events.isEmpty()) {
-      long endMs = lastOf(events).timeMs();
       List<String> sites = lane.context().unheardNames();
-      listed.change(List.of(new PendingWindow(rule.rule().name(), key.state.key, endMs, 0, sites)));
+      listed.change(
+          Stream.of(events.get(0), lastOf(events))
+              .map(
+                  end ->
+                      new PendingWindow(
+                          rule.rule().name(), key.state.key, end.timeMs(), 0, sites, true))
+              .filter(window -> evaluator.isUndecided(rule, window))
+              .limit(1)
+              .toList());
     }
   }
 
@@ -190,7 +206,12 @@ final class PendingLister {
             .distinct()
             .toList();
     return new PendingWindow(
-        old.rule(), old.key(), old.endMs(), Math.max(old.atLeast(), later.atLeast()), sites);
+        old.rule(),
+        old.key(),
+        old.endMs(),
+        Math.max(old.atLeast(), later.atLeast()),
+        sites,
+        old.evaluating());
   }
 
   private List<PendingWindow> read(LaneRule rule, String key, Span ends, int limit) {

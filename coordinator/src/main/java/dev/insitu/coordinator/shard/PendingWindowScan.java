@@ -159,7 +159,7 @@ final class PendingWindowScan {
                 window.endMs(),
                 window.atLeast(),
                 own.isEmpty() ? unheard : own,
-                found.containsKey(window.cursor())));
+                window.evaluating() || found.containsKey(window.cursor())));
       }
     }
   }

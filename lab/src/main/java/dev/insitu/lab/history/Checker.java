@@ -85,6 +85,7 @@ public final class Checker {
       Evidence evidence = new Evidence(history, events, term, log, endMs);
       new TruthCheck(evidence, violations).run();
       new HeldCheck(history, evidence).run(violations);
+      new ListingCheck(history, evidence).run(violations);
       DeadlineCheck deadlines = new DeadlineCheck(evidence);
       checks.add(deadlines);
       new LagStatusCheck(history, evidence, violations).run(deadlines);

@@ -58,6 +58,18 @@ class CostlyVerdictTest {
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("heavy");
   }
 
+  @Test
+  void heldWindowsThatAreTooCostlyToListShowAsEvaluating() {
+    Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM + " WAIT FOR ALL SITES"));
+    stage.cut("s1");
+    save(stage, longCalls(stage));
+    stage.pass(30_000);
+
+    assertThat(stage.pending(stage.active(), 10))
+        .singleElement()
+        .matches(window -> window.evaluating() && window.waitingFor().equals(List.of("s1")));
+  }
+
   /** A pending verdict shows that the work has left the shard's turn. */
   @Test
   void aSmallWindowThatIsCostlyToRuleOutIsEvaluatedInTheBackground() {

@@ -17,7 +17,7 @@ class PendingInAStormTest {
   private static final int MATCHES = 300;
 
   private final List<String> phones =
-        IntStream.range(0, PHONES).mapToObj(i -> "+3859" + (100_000 + i)).toList();
+      IntStream.range(0, PHONES).mapToObj(i -> "+3859" + (100_000 + i)).toList();
   private int batches;
 
   @Test
@@ -47,7 +47,8 @@ class PendingInAStormTest {
   @Test
   void theListDoesNotWaitForTheLookupsOfALongReplay() {
     Stage stage =
-        new Stage(Stage.RULES.replace(">= 2 ", ">= 20 "), 1, Plan.CENTRAL, hardware(6), world -> {});
+        new Stage(
+            Stage.RULES.replace(">= 2 ", ">= 20 "), 1, Plan.CENTRAL, hardware(6), world -> {});
     storm(stage, 30_000);
     for (int takeover = 1; takeover <= 6; takeover++) {
       CoordinatorMachine owner = stage.active();
@@ -82,7 +83,10 @@ class PendingInAStormTest {
 
   private static CompletableFuture<List<PendingWindow>> ask(Stage stage) {
     CoordinatorMachine reader =
-        stage.world.coordinators.stream().filter(CoordinatorMachine::isReady).findFirst().orElseThrow();
+        stage.world.coordinators.stream()
+            .filter(CoordinatorMachine::isReady)
+            .findFirst()
+            .orElseThrow();
     return reader.coordinator().pending("", PendingWindow.Cursor.START, PAGE, reader.nowMs());
   }
 

@@ -261,6 +261,7 @@ public final class CommandCodec {
       out.writeList(window.waitingFor(), this::name);
       if (!window.waitingFor().isEmpty()) {
         out.writeDouble(window.atLeast());
+        out.writeBoolean(window.evaluating());
       }
     }
 
@@ -434,7 +435,9 @@ public final class CommandCodec {
       String key = in.readKey();
       long endMs = time();
       List<String> sites = in.readList(this::name);
-      return new PendingWindow(rule, key, endMs, sites.isEmpty() ? 0 : in.readDouble(), sites);
+      return sites.isEmpty()
+          ? new PendingWindow(rule, key, endMs, 0, sites)
+          : new PendingWindow(rule, key, endMs, in.readDouble(), sites, in.readBoolean());
     }
 
     private long beat() {

@@ -355,7 +355,15 @@ final class Samples {
 
   private PendingWindow loggedWindow() {
     PendingWindow window = window();
-    return window.waitingFor().isEmpty() ? window.decided() : window;
+    return window.waitingFor().isEmpty()
+        ? window.decided()
+        : new PendingWindow(
+            window.rule(),
+            window.key(),
+            window.endMs(),
+            window.atLeast(),
+            window.waitingFor(),
+            flag());
   }
 
   private PendingWindow window() {

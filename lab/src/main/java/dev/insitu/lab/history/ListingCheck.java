@@ -1,0 +1,190 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.Evidence.Seen;
+import dev.insitu.lab.history.History.PendingPage;
+import dev.insitu.lab.history.History.Saved;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.PendingWindow.Cursor;
+import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Promise 5: a page of the pending list is true, and has every window that must wait for a site
+ * which is cut off, if the events that the coordinators have or can get make a hit of it.
+ */
+final class ListingCheck {
+  /** Of a key with more events in a window, some other window may be listed in its place. */
+  private static final int HOT = 256;
+
+  /** A larger window would take too long to check for each page. */
+  private static final int MOST_EVENTS = 1_000;
+
+  /** A page, and the rule's sites that were cut off from 2 s before it until its answer. */
+  private record Occasion(PendingPage page, Set<String> cut) {}
+
+  private final History history;
+  private final Evidence evidence;
+  private final HeldCheck held;
+  private final Rule rule;
+
+  ListingCheck(History history, Evidence evidence) {
+    this.history = history;
+    this.evidence = evidence;
+    this.held = new HeldCheck(history, evidence);
+    this.rule = evidence.rule;
+  }
+
+  void run(List<Violation> violations) {
+    checkTruth(violations);
+    List<Occasion> occasions =
+        history.pendingPages.stream()
+            .filter(page -> evidence.term.fromMs() <= dueMs(page) && !mayBeLate(page))
+            .map(page -> new Occasion(page, cutOff(page)))
+            .filter(occasion -> !occasion.cut().isEmpty())
+            .toList();
+    if (!occasions.isEmpty()) {
+      evidence.eventsByKey.keySet().forEach(key -> checkKey(key, occasions, violations));
+    }
+  }
+
+  private void checkTruth(List<Violation> violations) {
+    Set<PendingWindow> checked = new HashSet<>();
+    for (PendingPage page : history.pendingPages) {
+      for (PendingWindow window : page.windows()) {
+        if (!window.rule().equals(rule.name())
+            || !isOwn(window.endMs())
+            || mayFlood(window.key(), page)) {
+          continue;
+        } else if (!window.waitingFor().stream().allMatch(site -> mayBeSilent(site, page))) {
+          violations.add(new Violation(Kind.STATUS, page + " names a site without a fault"));
+        }
+        // A window that is dated ahead may have been listed under the version before.
+        if (window.atLeast() > 0
+            && window.endMs() > evidence.term.fromMs() + Time.EARLIEST_MS + Fault.DEADLINE_MS
+            && checked.add(window)
+            && isOverstated(window)) {
+          violations.add(new Violation(Kind.STATUS, window + " has too high a probability"));
+        }
+      }
+    }
+  }
+
+  private boolean isOverstated(PendingWindow listed) {
+    List<Saved> window = evidence.window(listed.key(), listed.endMs());
+    return window.size() <= MOST_EVENTS
+        && listed.atLeast()
+            > evidence.reference.probability(Evidence.select(window, any -> true))
+                + TruthCheck.ACCURACY;
+  }
+
+  private void checkKey(String key, List<Occasion> occasions, List<Violation> violations) {
+    List<Saved> events = evidence.relevantEvents(key);
+    for (long endMs : events.stream().mapToLong(Saved::timeMs).distinct().toArray()) {
+      List<Saved> window = evidence.window(events, endMs);
+      if (!isOwn(endMs) || window.size() > MOST_EVENTS) {
+        continue;
+      }
+      long alertedMs = alertedMs(key, endMs);
+      List<Saved> noHit = List.of();
+      for (Occasion occasion : occasions) {
+        PendingPage page = occasion.page();
+        if (alertedMs <= page.answeredMs() + Fault.DEADLINE_MS
+            || endMs < page.answeredMs() - Time.LATEST_MS
+            || mayFlood(key, page)
+            || !page.reachesPast(new Cursor(rule.name(), key, Time.MAX_TIME))) {
+          continue;
+        }
+        List<Saved> known = window.stream().filter(it -> isKnown(key, it, occasion)).toList();
+        if (known.equals(noHit)
+            || !mustWait(known, endMs, occasion)
+            || lists(occasion, key, known)) {
+          continue;
+        } else if (evidence.reference.isHit(Evidence.select(known, any -> true))) {
+          String detail = "%s leaves out %s/%s/%d, which waits for %s";
+          violations.add(
+              new Violation(
+                  Kind.STATUS, detail.formatted(page, rule.name(), key, endMs, occasion.cut())));
+          return;
+        }
+        noHit = known;
+      }
+    }
+  }
+
+  private boolean mustWait(List<Saved> known, long endMs, Occasion occasion) {
+    return !known.isEmpty()
+        && known.get(known.size() - 1).timeMs() == endMs
+        && (rule.waitsForAllSites()
+            || known.stream().anyMatch(event -> occasion.cut().contains(event.site())));
+  }
+
+  /** A mark tells only of the first and the last of a site's events, so those are not demanded. */
+  private boolean lists(Occasion occasion, String key, List<Saved> known) {
+    Saved last = known.get(known.size() - 1);
+    boolean anyWillDo =
+        occasion.cut().contains(last.site()) || evidence.window(key, last.timeMs()).size() > HOT;
+    return occasion.page().windows().stream()
+        .filter(window -> window.rule().equals(rule.name()) && window.key().equals(key))
+        .anyMatch(window -> anyWillDo || window.evaluating() || window.endMs() == last.timeMs());
+  }
+
+  /** Whether its site had sent it before a cut, or has had the time to. */
+  private boolean isKnown(String key, Saved event, Occasion occasion) {
+    PendingPage page = occasion.page();
+    if (event.ackedAtMs() > dueMs(page)) {
+      return false;
+    } else if (occasion.cut().contains(event.site())) {
+      return held.wasSent(key, event, dueMs(page));
+    }
+    return evidence.faults.stream()
+        .filter(fault -> fault.delaysItsSite() && fault.site().equals(event.site()))
+        .noneMatch(fault -> fault.showsBetween(dueMs(page), page.answeredMs()));
+  }
+
+  /** When the first alert that stands for this end was seen. */
+  private long alertedMs(String key, long endMs) {
+    return evidence.allVersionsByKey.getOrDefault(key, List.of()).stream()
+        .filter(seen -> Math.abs(seen.alert().endMs() - endMs) < rule.quietMs())
+        .mapToLong(Seen::atMs)
+        .reduce(Time.MAX_TIME, Math::min);
+  }
+
+  private Set<String> cutOff(PendingPage page) {
+    return evidence.faults.stream()
+        .filter(fault -> fault.kind() == Fault.Kind.SITE_CUT && rule.covers(fault.site()))
+        .filter(cut -> cut.fromMs() <= dueMs(page) && page.answeredMs() <= cut.untilMs())
+        .map(Fault::site)
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether an alert of the rule might be late too at that time. */
+  private boolean mayBeLate(PendingPage page) {
+    return evidence.hindrances.stream()
+        .filter(fault -> fault.delaysEverything() || fault.kind() == Fault.Kind.THROTTLE)
+        .anyMatch(fault -> fault.showsBetween(dueMs(page), page.answeredMs()));
+  }
+
+  private boolean mayBeSilent(String site, PendingPage page) {
+    return evidence.faults.stream()
+        .anyMatch(fault -> fault.maySilence(site, page.askedMs(), page.answeredMs()));
+  }
+
+  /** {@link DeadlineCheck} sees to the listing of such a key. */
+  private boolean mayFlood(String key, PendingPage page) {
+    return evidence.allowedDelayMs(key, page.answeredMs()) > 0;
+  }
+
+  private boolean isOwn(long endMs) {
+    return evidence.term.fromMs() <= endMs && endMs < evidence.term.untilMs();
+  }
+
+  /** What was so by this instant must show on the page. */
+  private static long dueMs(PendingPage page) {
+    return page.askedMs() - Fault.DEADLINE_MS;
+  }
+}
