@@ -384,6 +384,16 @@ public sealed interface Command {
   /** Retention removes the records of the alert log before this offset. */
   record Trim(long firstOffset) implements Command {}
 
-  /** Every site's events are judged up to this beat, but for those listed with their own. */
-  record Settled(long beat, Map<String, Long> laggards) implements Command {}
+  /**
+   * Every site's events are judged up to this beat, but for those listed with their own.
+   *
+   * @param firstOpenBeats for sites that only a lagging rule holds back, the beat before which none
+   *     of their undecided windows ends, however old the events are
+   */
+  record Settled(long beat, Map<String, Long> laggards, Map<String, Long> firstOpenBeats)
+      implements Command {
+    public Settled(long beat, Map<String, Long> laggards) {
+      this(beat, laggards, Map.of());
+    }
+  }
 }

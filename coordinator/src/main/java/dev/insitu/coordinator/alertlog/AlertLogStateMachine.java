@@ -256,6 +256,12 @@ public final class AlertLogStateMachine {
     return last.laggards().getOrDefault(site, last.beat());
   }
 
+  /** No window that needs the site's unsettled events ends before this instant. */
+  public long firstOpenMs(String site) {
+    Long beat = lastSettled().firstOpenBeats().get(site);
+    return beat == null ? Time.MIN_TIME : topology.timeOf(beat);
+  }
+
   /** The sites, after all the changes that any coordinator's deployment file has told of. */
   public SiteList siteList() {
     Command.ListSites last = listed.get(LATEST);

@@ -4,6 +4,7 @@ import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Shards;
@@ -155,7 +156,10 @@ public final class GapTracker {
 
   /** Notes the oldest event that the site's latest reports account for. */
   void note(SiteStream stream, int lateMinutes, long nowMs) {
-    long eventMs = topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS;
+    long eventMs =
+        Math.max(
+            topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS,
+            alertLog.firstOpenMs(stream.site.name()));
     boolean matters = eventMs < oldestMs || !stream.heard || isTooOld(eventMs, nowMs);
     if (matters && stream.closedBeat > alertLog.settledBeat(stream.site.name())) {
       oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.EVALUATED_MS));
@@ -173,6 +177,7 @@ public final class GapTracker {
   private void settle(ShardDispatcher shards, long nowMs) {
     long beat = topology.beatOf(nowMs - MINUTE_MS / 2);
     Map<String, Long> laggards = new TreeMap<>();
+    Map<String, Long> firstOpenBeats = new TreeMap<>();
     List<EvaluationContext> contexts = shards.contexts(nowMs);
     List<Command.Checkpoint> checkpoints = checkpointsOf(Shards.ALL);
     long checkpointedBeat =
@@ -194,9 +199,16 @@ public final class GapTracker {
         laggards.put(stream.site.name(), settledBeat);
       } else if (reachedBeat < beat) {
         laggards.put(stream.site.name(), Math.max(settledBeat, reachedBeat));
+        // What was saved earlier matters only to the rules that lag, and so only from their start.
+        long unjudgedMs =
+            topology.timeOf(Math.min(beat, checkpointedBeat)) - Time.LATEST_MS - 2 * MINUTE_MS;
+        long firstOpenMs = Math.min(unjudgedMs, laggingFromMs(contexts, stream.site));
+        if (laggingBeat < Long.MAX_VALUE && firstOpenMs > Time.MIN_TIME / 2) {
+          firstOpenBeats.put(stream.site.name(), topology.beatOf(firstOpenMs) - 1);
+        }
       }
     }
-    proposer.propose(new Command.Settled(beat, laggards));
+    proposer.propose(new Command.Settled(beat, laggards, firstOpenBeats));
   }
 
   private List<Command.Checkpoint> checkpointsOf(long shards) {
@@ -219,6 +231,16 @@ public final class GapTracker {
       }
     }
     return beat;
+  }
+
+  /** The first end that a rule of this site answers for which lags anywhere. */
+  private static long laggingFromMs(List<EvaluationContext> contexts, SiteId site) {
+    return contexts.stream()
+        .filter(context -> context.lane().covers(site.name()))
+        .map(context -> context.endsOfLaggingRules(Span.from(Time.MIN_TIME)))
+        .filter(Objects::nonNull)
+        .mapToLong(Span::firstMs)
+        .reduce(Time.MAX_TIME, Math::min);
   }
 
   /** Returns whether the site is back, and the log has all that it should of its absence. */

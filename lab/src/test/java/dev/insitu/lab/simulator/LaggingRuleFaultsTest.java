@@ -151,6 +151,20 @@ class LaggingRuleFaultsTest {
     assertThat(stage.gaps()).extracting(Command.Gap::site).containsOnly("s2");
   }
 
+  @Test
+  void aTakeoverWhileARuleLagsLeavesNoGapForTimesBeforeThatRule() {
+    install(SLIP);
+    throttle(1);
+    stage.save("s0", phones(1_200), 0, nowMs());
+    stage.pass(60_000);
+    stage.call("s1", 1, 0.1, nowMs() - Time.LATEST_MS + 60_000);
+    stage.pass(600_000);
+    stage.restartCoordinators();
+    stage.pass(30_000);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
   /** With one step in a turn, the revisions that are looked at in each beat fill all of it. */
   @Test
   void revisionsThatWaitForARuleDoNotKeepItFromCatchingUp() {

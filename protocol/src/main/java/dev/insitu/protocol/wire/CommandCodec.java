@@ -221,6 +221,7 @@ public final class CommandCodec {
         out.writeByte(SETTLED);
         out.writeSignedLong(settled.beat());
         laggards(settled.beat(), settled.laggards());
+        laggards(settled.beat(), settled.firstOpenBeats());
       }
     }
 
@@ -486,7 +487,7 @@ public final class CommandCodec {
 
     private Command.Settled settled() {
       long beat = in.readSignedLong();
-      return new Command.Settled(beat, laggards(beat));
+      return new Command.Settled(beat, laggards(beat), laggards(beat));
     }
 
     private Command.Checkpoint checkpoint() {

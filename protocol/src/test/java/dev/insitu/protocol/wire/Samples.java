@@ -310,7 +310,9 @@ final class Samples {
               : new Command.Register(text(), new Message.Incarnation(time(), time()), time());
       case 5 ->
           flag()
-              ? flag() ? new Command.Settled(number(), laggards()) : new Command.Heard(laggards())
+              ? flag()
+                  ? new Command.Settled(number(), laggards(), laggards())
+                  : new Command.Heard(laggards())
               : new Command.ListSites(
                   new SiteList(few(() -> new Topology.Group(text(), texts())), texts()), time());
 
