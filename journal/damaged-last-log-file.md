@@ -34,4 +34,4 @@ The test of the power cut used to take for granted that no mark had been synced.
 
 ## Cost
 
-Two more syncs a second on each member. Each write to a site's log takes two syncs in turn, where it took one, so an acknowledgement waits for one more. A power cut that leaves a later part of the last write without an earlier one, on two members at once, now stops the site.
+Two more syncs a second on each member. Each write to a site's log takes two syncs in turn, where it took one, so an acknowledgement waits for one more. At four sites of 5,000 events a second, on a machine with fast syncs, the median acknowledgement took 9 ms against 8, and the 99th percentile 19 ms either way (the medians of three runs). A slow disk will show more. A power cut that leaves a later part of the last write without an earlier one, on two members at once, now stops the site.
