@@ -216,8 +216,16 @@ public sealed interface Command {
   /**
    * Begins to prepare a new version of a rule, while the version in force stays. The text that is
    * in force instead cancels a preparation, or clears a refusal.
+   *
+   * @param askedMs the earliest instant at which the request may have reached its coordinator, or 0
+   *     if that was not noted. A change that was asked for long before another has no effect after
+   *     it.
    */
-  record PutRule(String text, long atMs) implements Command {}
+  record PutRule(String text, long atMs, long askedMs) implements Command {
+    public PutRule(String text, long atMs) {
+      this(text, atMs, 0);
+    }
+  }
 
   /**
    * Makes a preparing version answer for the windows that end from {@code fromMs} on. The version
@@ -243,7 +251,12 @@ public sealed interface Command {
     public static final double UNMEASURED = -1;
   }
 
-  record DeleteRule(String name, long fromMs) implements Command {}
+  /** See {@link PutRule} for {@code askedMs}. */
+  record DeleteRule(String name, long fromMs, long askedMs) implements Command {
+    public DeleteRule(String name, long fromMs) {
+      this(name, fromMs, 0);
+    }
+  }
 
   /** Ends a member of a lane, and starts another with the same rule and this filter. */
   record Refilter(int lane, int rule, int filter, long fromMs) implements Command {}

@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RuleHistory {
   private static final String NAMES = "rule name/";
+  private static final String ASKED = "rule asked/";
   private static final byte[] FORGOTTEN = {};
+
+  /** Two coordinators' readings of cluster time are closer than this. */
+  private static final long CLOCKS_DIFFER_MS = 2 * Time.CLOCK_TOLERANCE_MS;
 
   record VersionId(String name, int version) {}
 
@@ -106,6 +110,25 @@ final class RuleHistory {
         Rows.of(
             old.lastVersion(), Math.max(old.requestedMs(), requestedMs), changedMs, old.reachMs()));
     return changedMs;
+  }
+
+  /** See {@link RuleSet#lastAskedMs}. */
+  long lastAskedMs(String name) {
+    byte[] row = get(ASKED + name);
+    return row == null ? 0 : Rows.number(row, 1);
+  }
+
+  /**
+   * Whether a change that was asked for at this instant would undo one that was asked for later.
+   */
+  boolean isOvertaken(String name, long askedMs) {
+    return lastAskedMs(name) > askedMs + CLOCKS_DIFFER_MS;
+  }
+
+  void noteAsked(String name, long askedMs) {
+    if (askedMs > lastAskedMs(name)) {
+      unwritten.put(ASKED + name, Rows.of(askedMs));
+    }
   }
 
   /**

@@ -40,4 +40,14 @@ public record RuleSet(
   public long readableSince(long siteVersion) {
     return siteVersion == catalog.version() ? siteVersion : history.readableSince(siteVersion);
   }
+
+  /** When the latest change of this rule was asked for, or 0. */
+  public long lastAskedMs(String name) {
+    return history.lastAskedMs(name);
+  }
+
+  /** Whether the log would ignore a change that was asked for at this instant. */
+  public boolean isOvertaken(String name, long askedMs) {
+    return history.isOvertaken(name, askedMs);
+  }
 }

@@ -146,13 +146,17 @@ final class Rulebook {
 
   void put(Command.PutRule put) {
     Rule rule = parse(put.text()).orElse(null);
-    if (rule == null || rules.named(rule.name()).isAlready(rule.text())) {
+    if (rule == null
+        || rules.named(rule.name()).isAlready(rule.text())
+        || history.isOvertaken(rule.name(), put.askedMs())) {
       return;
     }
     if (rules.named(rule.name()).hasCurrent(rule.text())) {
+      history.noteAsked(rule.name(), put.askedMs());
       rules.dropCandidate(rule.name());
       publish(put.atMs());
     } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()) {
+      history.noteAsked(rule.name(), put.askedMs());
       rules.prepare(rules.enter(rule, put.atMs()));
       publish(put.atMs());
     }
@@ -169,7 +173,9 @@ final class Rulebook {
   }
 
   void delete(Command.DeleteRule delete) {
-    if (rules.all().containsKey(delete.name())) {
+    if (rules.all().containsKey(delete.name())
+        && !history.isOvertaken(delete.name(), delete.askedMs())) {
+      history.noteAsked(delete.name(), delete.askedMs());
       long fromMs =
           rules.named(delete.name()).current() == null
               ? delete.fromMs()

@@ -51,10 +51,14 @@ public interface CoordinatorApi extends NodeApi {
   /** Creates a stream or adds columns to it, and gives the stream as it then is. */
   CompletableFuture<Schema> putStream(Schema stream);
 
-  /** Gives the number of the version with this text, which may still be preparing. */
-  CompletableFuture<Integer> putRule(Rule rule);
+  /**
+   * Gives the number of the version with this text, which may still be preparing.
+   *
+   * @param arrivedMs the earliest reading of the monotonic clock at which the request may have come
+   */
+  CompletableFuture<Integer> putRule(Rule rule, long arrivedMs);
 
-  CompletableFuture<Deletion> deleteRule(String name);
+  CompletableFuture<Deletion> deleteRule(String name, long arrivedMs);
 
   /** Completes when this coordinator knows of every change that was confirmed before the call. */
   CompletableFuture<?> catchUp();

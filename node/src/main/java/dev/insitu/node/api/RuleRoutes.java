@@ -123,15 +123,16 @@ final class RuleRoutes {
   private CompletableFuture<Reply> put(Request request) {
     String name = request.arguments().get(0);
     byte[] text = request.body();
-    return coordinator.catchUp().thenComposeAsync(current -> put(name, parse(text)));
+    long arrivedMs = request.arrival().earliestMs();
+    return coordinator.catchUp().thenComposeAsync(current -> put(name, parse(text), arrivedMs));
   }
 
-  private CompletableFuture<Reply> put(String name, Rule rule) {
+  private CompletableFuture<Reply> put(String name, Rule rule, long arrivedMs) {
     if (!rule.name().equals(name)) {
       throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
     }
     return coordinator
-        .putRule(rule)
+        .putRule(rule, arrivedMs)
         .thenApply(
             version ->
                 Reply.json(
@@ -177,7 +178,9 @@ final class RuleRoutes {
 
   private CompletableFuture<Reply> delete(Request request) {
     String name = request.arguments().get(0);
-    return coordinator.deleteRule(name).thenApply(change -> deleted(name, change));
+    return coordinator
+        .deleteRule(name, request.arrival().earliestMs())
+        .thenApply(change -> deleted(name, change));
   }
 
   private static Reply deleted(String name, CoordinatorApi.Deletion change) {

@@ -447,8 +447,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Integer> putRule(Rule rule) {
-    return ruleChanges.put(rule);
+  public CompletableFuture<Integer> putRule(Rule rule, long arrivedMs) {
+    return ruleChanges.put(rule, arrivedMs);
   }
 
   @Override
@@ -457,8 +457,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Deletion> deleteRule(String name) {
-    return ruleChanges.delete(name);
+  public CompletableFuture<Deletion> deleteRule(String name, long arrivedMs) {
+    return ruleChanges.delete(name, arrivedMs);
   }
 
   @Override

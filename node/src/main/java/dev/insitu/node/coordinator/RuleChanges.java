@@ -33,6 +33,9 @@ final class RuleChanges {
   private static final String UNCONFIRMED =
       "the coordinators did not confirm the change in time; it is safe to send it again";
 
+  private static final String CROSSED =
+      "another change of this rule crossed this one, which has no effect; send it again";
+
   private final Chassis chassis;
   private final Supplier<AlertLogStateMachine> alertLog;
   private final PutPacer pacer = new PutPacer();
@@ -73,12 +76,12 @@ final class RuleChanges {
   }
 
   /** Answers with the version that has this text. Putting the same text again changes nothing. */
-  CompletableFuture<Integer> put(Rule rule) {
+  CompletableFuture<Integer> put(Rule rule, long arrivedMs) {
     checkSites(rule);
     long waitMs = pacer.reserve(rule, chassis.monotonicMs());
     return new CompletableFuture<Rule>()
         .completeOnTimeout(rule, waitMs, MILLISECONDS)
-        .thenCompose(this::putNow);
+        .thenCompose(paced -> putNow(paced, arrivedMs));
   }
 
   /** Call it whenever the rules may have changed. */
@@ -86,13 +89,14 @@ final class RuleChanges {
     pacer.note(rules.held(), chassis.monotonicMs());
   }
 
-  private CompletableFuture<Integer> putNow(Rule rule) {
+  private CompletableFuture<Integer> putNow(Rule rule, long arrivedMs) {
     return readLatest(
             before -> {
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
                 requireRoom(before.ruleSet(), rule, chassis.nowMs());
               }
-              return new Command.PutRule(rule.text(), chassis.nowMs());
+              return new Command.PutRule(
+                  rule.text(), chassis.nowMs(), askedMs(before, rule.name(), arrivedMs));
             })
         .thenCompose(
             put ->
@@ -112,12 +116,7 @@ final class RuleChanges {
     if (version.isEmpty()) {
       requireRoom(after, rule, putMs);
     }
-    return version
-        .orElseThrow(
-            () ->
-                Problem.conflict(
-                    "another change of this rule crossed this one, which has no effect; send it again"))
-        .version();
+    return version.orElseThrow(() -> Problem.conflict(CROSSED)).version();
   }
 
   private static Optional<RuleVersion> runningVersion(Rule rule, RuleSet rules) {
@@ -197,13 +196,47 @@ final class RuleChanges {
             });
   }
 
-  CompletableFuture<Deletion> delete(String name) {
+  CompletableFuture<Deletion> delete(String name, long arrivedMs) {
+    record Planned(int version, Command.DeleteRule command) {}
     return readLatest(
-            before -> new Deletion(deletedVersion(find(before, name)), chassis.nowMs() + NOTICE_MS))
+            before ->
+                new Planned(
+                    deletedVersion(find(before, name)),
+                    new Command.DeleteRule(
+                        name, chassis.nowMs() + NOTICE_MS, askedMs(before, name, arrivedMs))))
         .thenCompose(
-            change ->
-                append(new Command.DeleteRule(name, change.fromMs()))
-                    .thenCompose(appended -> readLatest(after -> change)));
+            planned ->
+                append(planned.command)
+                    .thenCompose(
+                        appended ->
+                            readLatest(
+                                after ->
+                                    outcome(planned.version, planned.command, after.ruleSet()))));
+  }
+
+  static Deletion outcome(int version, Command.DeleteRule delete, RuleSet after) {
+    if (after.isOvertaken(delete.name(), delete.askedMs())) {
+      throw Problem.conflict(CROSSED);
+    }
+    return new Deletion(version, delete.fromMs());
+  }
+
+  private long askedMs(AlertLogStateMachine before, String name, long arrivedMs) {
+    return askedMs(before.ruleSet(), name, chassis.nowMs(), chassis.monotonicMs() - arrivedMs);
+  }
+
+  /**
+   * Dates a change by its request. One that has waited here, as in a paused process, may have been
+   * given up by its client, which has then gone on to make other changes elsewhere.
+   */
+  static long askedMs(RuleSet rules, String name, long nowMs, long waitedMs) {
+    // A date that lies ahead is from before cluster time was set back, and must not block the rule.
+    long askedMs = rules.isOvertaken(name, nowMs) ? rules.lastAskedMs(name) : nowMs - waitedMs;
+    if (rules.isOvertaken(name, askedMs)) {
+      throw Problem.unavailable(
+          "this rule was changed while the request may have been held up, so it has no effect; it is safe to send it again");
+    }
+    return askedMs;
   }
 
   private static int deletedVersion(NamedRule rule) {

@@ -16,11 +16,14 @@ public final class ArrivalClock {
    * A reading of the monotonic clock, and whether it was taken as soon as the request came.
    *
    * @param pause the longest of the last minute, whose requests may still be waiting
+   * @param earliestMs the reading before which the request can't have come
    */
-  public record Arrival(long monotonicMs, boolean prompt, SenderClocks.Pause pause) {}
+  public record Arrival(
+      long monotonicMs, boolean prompt, SenderClocks.Pause pause, long earliestMs) {}
 
   private final LongSupplier monotonicMs;
   private long tickedMs;
+  private long doubtedFromMs;
   private long doubtedUntilMs;
   private SenderClocks.Pause pause = SenderClocks.Pause.NONE;
 
@@ -35,6 +38,7 @@ public final class ArrivalClock {
     if (isPause(nowMs)) {
       // Reading all that waited takes longer after a longer pause, but senders can't wait for ever.
       long aftermathMs = Math.min(nowMs - tickedMs, SenderClocks.TRUSTED_MS);
+      doubtedFromMs = tickedMs < doubtedUntilMs ? doubtedFromMs : tickedMs;
       doubtedUntilMs = Math.max(doubtedUntilMs, nowMs + aftermathMs);
       if (!pause.isRecent(nowMs) || nowMs - tickedMs > pause.untilMs() - pause.fromMs()) {
         pause = new SenderClocks.Pause(tickedMs, nowMs);
@@ -52,6 +56,8 @@ public final class ArrivalClock {
 
   Arrival read() {
     long nowMs = monotonicMs.getAsLong();
-    return new Arrival(nowMs, !isPause(nowMs) && nowMs >= doubtedUntilMs, pause);
+    boolean prompt = !isPause(nowMs) && nowMs >= doubtedUntilMs;
+    long heldFromMs = tickedMs < doubtedUntilMs ? doubtedFromMs : tickedMs;
+    return new Arrival(nowMs, prompt, pause, prompt ? nowMs : heldFromMs);
   }
 }

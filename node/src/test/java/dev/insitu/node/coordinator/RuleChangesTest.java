@@ -78,4 +78,42 @@ class RuleChangesTest {
             .formatted(site),
         STREAMS);
   }
+
+  @Test
+  void aRequestThatWasHeldUpUndoesNoLaterChange() {
+    apply(new Command.PutRule(rule(1).text(), 9_000, 9_000));
+
+    assertThatExceptionOfType(Problem.class)
+        .isThrownBy(() -> RuleChanges.askedMs(log.ruleSet(), "r", 20_000, 19_000))
+        .satisfies(problem -> assertThat(problem.status()).isEqualTo(503));
+    assertThat(RuleChanges.askedMs(log.ruleSet(), "r", 20_000, 5_000)).isEqualTo(15_000);
+    assertThat(RuleChanges.askedMs(log.ruleSet(), "other", 20_000, 19_000)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aChangeThatWasHeldUpOnItsWayToTheLogUndoesNoLaterOne() {
+    Command.DeleteRule oldDelete = new Command.DeleteRule("r", 3_000, 1_000);
+    Command.PutRule oldPut = new Command.PutRule(rule(2).text(), 1_000, 1_000);
+    apply(new Command.PutRule(rule(1).text(), 9_000, 9_000));
+    apply(oldDelete);
+    apply(oldPut);
+
+    assertThat(outcome(1)).isOne();
+    assertThatExceptionOfType(Problem.class)
+        .isThrownBy(() -> RuleChanges.outcome(1, oldDelete, log.ruleSet()))
+        .satisfies(problem -> assertThat(problem.status()).isEqualTo(409));
+
+    apply(new Command.DeleteRule("r", 12_000, 10_000));
+    log.load();
+    apply(oldPut);
+    assertThat(log.ruleSet().named()).isEmpty();
+  }
+
+  @Test
+  void aChangeThatWasDatedAheadBlocksNoOther() {
+    apply(new Command.PutRule(rule(1).text(), 9_000_000, 9_000_000));
+    apply(new Command.DeleteRule("r", 3_000, RuleChanges.askedMs(log.ruleSet(), "r", 1_000, 0)));
+
+    assertThat(log.ruleSet().named()).isEmpty();
+  }
 }

@@ -2,6 +2,7 @@ package dev.insitu.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,5 +19,17 @@ class ArrivalClockTest {
       nowMs += ArrivalClock.TICK_MS;
     }
     assertThat(nowMs - resumedMs).isEqualTo(doubtMs);
+  }
+
+  @Test
+  void aRequestThatIsReadAfterAPauseMayHaveComeAtItsStart() {
+    long stoppedMs = nowMs;
+    nowMs += 20_000;
+    assertThat(clock.read().earliestMs()).isEqualTo(stoppedMs);
+    for (clock.tick(); !clock.read().prompt(); clock.tick()) {
+      assertThat(clock.read().earliestMs()).isEqualTo(stoppedMs);
+      nowMs += ArrivalClock.TICK_MS;
+    }
+    assertThat(clock.read().earliestMs()).isEqualTo(nowMs);
   }
 }

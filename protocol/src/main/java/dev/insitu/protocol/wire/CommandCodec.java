@@ -144,6 +144,7 @@ public final class CommandCodec {
         out.writeByte(PUT_RULE);
         out.writeString(put.text());
         time(put.atMs());
+        time(put.askedMs());
       } else if (command instanceof Command.ActivateRule activate) {
         out.writeByte(ACTIVATE_RULE);
         name(activate.name());
@@ -166,6 +167,7 @@ public final class CommandCodec {
         out.writeByte(DELETE_RULE);
         name(delete.name());
         time(delete.fromMs());
+        time(delete.askedMs());
       } else if (command instanceof Command.Refilter refilter) {
         out.writeByte(REFILTER);
         out.writeVarLong(refilter.lane());
@@ -375,14 +377,14 @@ public final class CommandCodec {
         case RESTORED -> new Command.Restored(in.readVarLong(), in.readVarLong(), time());
         case SECRET -> new Command.Secret(in.readSignedLong(), in.readSignedLong());
         case WITNESSED -> new Command.Witnessed(in.readSignedLong(), in.readSignedLong(), time());
-        case PUT_RULE -> new Command.PutRule(in.readString(), time());
+        case PUT_RULE -> new Command.PutRule(in.readString(), time(), time());
         case ACTIVATE_RULE -> new Command.ActivateRule(name(), in.readVarInt(), time());
         case REFUSE_RULE ->
             new Command.RefuseRule(name(), in.readVarInt(), in.readString(), time());
         case RULE_PROGRESS ->
             new Command.RuleProgress(
                 name(), in.readVarInt(), in.readVarInt(), in.readSignedLong(), in.readDouble());
-        case DELETE_RULE -> new Command.DeleteRule(name(), time());
+        case DELETE_RULE -> new Command.DeleteRule(name(), time(), time());
         case REFILTER ->
             new Command.Refilter(in.readVarInt(), in.readVarInt(), in.readVarInt(), time());
         case POSTED -> new Command.Posted(in.readVarLong(), in.readList(in::readVarLong));

@@ -1,0 +1,23 @@
+# A paused coordinator carried out a change of a rule long after it was given up
+
+## How it showed
+
+An independent tester of the clients found it on real processes. One coordinator was paused for 20 s. `insitu rules delete` got no answer from it, asked the next one, and succeeded. So did a `rules put` of the same name.
+The first coordinator then woke, read the abandoned request from its socket, and deleted the new version. Later matches had no alert and no `gap`.
+
+## Cause
+
+A change was dated when a coordinator got round to it, and applied to whatever version was there by then.
+
+## Fix
+
+A change carries the earliest instant at which its request may have arrived, which after a pause is the start of that pause. The log remembers the latest such instant for each rule,
+and ignores a put or a deletion that was asked for over half a second before it. So it does not matter where in the coordinator, or on the way to the log, the change was held up.
+
+## Test
+
+`RuleChangesTest.aRequestThatWasHeldUp…` and `aChangeThatWasHeldUp…`, and `ArrivalClockTest.aRequestThatIsReadAfterAPause…`.
+
+## Cost
+
+One more time in two commands, and a row for each name of a rule. For a few seconds after a pause, a coordinator answers 503 to a change of a rule that was changed elsewhere during that pause.
