@@ -37,6 +37,9 @@ public final class RulesCommand {
   int put(
       @Mixin Target target,
       @Mixin Output output,
+      // Saves waiting for the preparation, which takes up to a minute. It is off because a refusal
+      // then goes unnoticed. Turn it on in a script that checks the rules' status itself. The gain
+      // was not measured. See journal/lagging-rules.md for the preparation.
       @Option(names = "--no-wait", description = "Returns while the rules are still preparing.")
           boolean noWait,
       @Parameters(paramLabel = "FILE", description = "A rules file, or one CREATE RULE.") Path file,

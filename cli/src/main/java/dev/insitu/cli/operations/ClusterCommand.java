@@ -57,6 +57,9 @@ public final class ClusterCommand {
   @Command(description = "Silently stops all traffic between one place and the others.")
   void cut(
       @Mixin Folder folder,
+      // Tests a fault that the place itself can't see. It is off because most outages cut both
+      // ways, so turn it on to try the other kind. The gain was not measured. See
+      // journal/independent-check.md for runs with such cuts.
       @Option(names = "--one-way", description = "Stop only what the place sends.") boolean oneWay,
       @Parameters(paramLabel = "SITE", description = PLACE) String place)
       throws IOException {
