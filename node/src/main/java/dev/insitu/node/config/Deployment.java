@@ -100,6 +100,15 @@ public record Deployment(
     return Objects.requireNonNull(addresses.get(node), node);
   }
 
+  /**
+   * The file keeps the names of removed coordinators and sites, but not of those sites' members.
+   */
+  boolean mayHaveRemoved(String node) {
+    return !addresses.containsKey(node)
+        && (topology.membership().removed().contains(node)
+            || !topology.siteList().removed().isEmpty());
+  }
+
   /** The addresses of a node that a setting mentions. */
   Endpoints listed(String node, Setting mention) {
     Endpoints endpoints = addresses.get(node);

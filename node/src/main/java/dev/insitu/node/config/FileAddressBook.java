@@ -63,8 +63,14 @@ final class FileAddressBook implements AddressBook {
         .map(Setting::fields)
         .orElse(Map.of())
         .forEach(
-            (peer, detour) ->
-                later.put(peer, deployment.listed(peer, detour).overriddenBy(detour)));
+            (peer, detour) -> {
+              if (deployment.mayHaveRemoved(peer)) {
+                LOG.warn(
+                    "{} says where to dial {}, which is not in the deployment", nodeFile, peer);
+              } else {
+                later.put(peer, deployment.listed(peer, detour).overriddenBy(detour));
+              }
+            });
     addresses.putAll(later);
   }
 

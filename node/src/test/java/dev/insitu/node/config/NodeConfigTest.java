@@ -59,6 +59,29 @@ class NodeConfigTest {
     assertThat(List.of(config.listen(), config.peers().of("c0"))).containsExactly(listen, detour);
   }
 
+  @ParameterizedTest
+  @CsvSource({"s1a", "c3"})
+  void aDetourToANodeThatWasRemovedHarmsNothing(String peer) throws IOException {
+    Path file = folder.deploymentFile();
+    folder.save(
+        Deployment.read(file).withCoordinator("c3", "west", Endpoints.startingAt("x", 7403)));
+    folder.reroute(
+        "s0b",
+        Endpoints.startingAt("127.0.0.1", 100),
+        Map.of(peer, Endpoints.startingAt("proxy", 200)));
+    NodeConfig running = NodeConfig.read(folder.nodeFile("s0b"));
+    Deployment before = Deployment.read(file);
+    Deployment after =
+        peer.equals("c3")
+            ? before.draining(peer).withoutCoordinator(peer)
+            : before.withoutSite("s1");
+    folder.save(after.replacing("a", "n"));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+
+    assertThat(running.peers().of("s0a")).isEqualTo(Endpoints.startingAt("n", 7400));
+    assertThat(NodeConfig.read(folder.nodeFile("s0b")).topology()).isEqualTo(after.topology());
+  }
+
   @Test
   void aRunningNodeFollowsAReplacementAndIgnoresABrokenFile() throws IOException {
     NodeConfig config = NodeConfig.read(folder.nodeFile("s0b"));
