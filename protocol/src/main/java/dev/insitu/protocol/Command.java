@@ -210,6 +210,9 @@ public sealed interface Command {
   /** Seals the marks that witnesses keep of the alert log. Only the first one counts. */
   record Secret(long high, long low) implements Command {}
 
+  /** Names the authority behind a coordinator's signatures. Sites need new ones when it changes. */
+  record Signer(String node, long authority) implements Command {}
+
   /** A witness shows that this record was published. A log that lacks it has gone back in time. */
   record Witnessed(long offset, long checksum, long atMs) implements Command {}
 

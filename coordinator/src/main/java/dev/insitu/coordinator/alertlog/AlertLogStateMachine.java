@@ -51,6 +51,9 @@ public final class AlertLogStateMachine {
    */
   private static final long OFFSETS_PER_MS = 1000;
 
+  /** No rule is edited more often than this for long. */
+  private static final long MS_PER_VERSION = 10_000;
+
   /** A match that is this close to expiring may do so before a replay reaches it. */
   private static final long REPLAY_MS = 60_000;
 
@@ -79,6 +82,7 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Heard> doubted = map("doubted", Command.Heard.class);
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Secret> secret = map("secret", Command.Secret.class);
+  private final CommandMap<Command.Signer> signers = map("signers", Command.Signer.class);
   private final CommandMap<Command.Restored> restored = map("restored", Command.Restored.class);
   private final CommandMap<Command.Register> sites = map("sites", Command.Register.class);
   private final CommandMap<Command.ListSites> listed = map("site list", Command.ListSites.class);
@@ -322,6 +326,12 @@ public final class AlertLogStateMachine {
     return last == null ? OptionalLong.empty() : OptionalLong.of(last.raisedAtMs());
   }
 
+  /** The authority that this coordinator was last logged to sign under, or 0. */
+  public long authorityOf(String node) {
+    Command.Signer signer = signers.get(node);
+    return signer == null ? 0 : signer.authority();
+  }
+
   public Optional<Command.Secret> secret() {
     return Optional.ofNullable(secret.get(LATEST));
   }
@@ -475,6 +485,8 @@ public final class AlertLogStateMachine {
       noteRestore(batch, restore);
     } else if (command instanceof Command.Witnessed witnessed) {
       noteWitness(batch, witnessed);
+    } else if (command instanceof Command.Signer signer) {
+      noteSigner(batch, signer);
     } else if (command instanceof Command.Secret first) {
       secret.put(batch, LATEST, secret().orElse(first));
     } else if (command instanceof Command.Settled later) {
@@ -482,6 +494,15 @@ public final class AlertLogStateMachine {
     } else {
       changeRules(batch, command);
     }
+  }
+
+  /** A site is sent a signature only with a new version, so a new authority needs one. */
+  private void noteSigner(Batch batch, Command.Signer signer) {
+    if (signer.authority() != authorityOf(signer.node())
+        && signers.values().stream().anyMatch(old -> old.authority() != signer.authority())) {
+      changeRules(batch, signer);
+    }
+    signers.put(batch, signer.node(), signer);
   }
 
   /** An owner that has yet to learn of a new site has passed over that site's events. */
@@ -551,6 +572,10 @@ public final class AlertLogStateMachine {
       lossFoundMs().ifPresent(lossMs -> noteForgotten(batch, register, lossMs));
     }
     if (next.followsLoss()) {
+      if (records.written() == 0 && incarnationOf(site).isEmpty()) {
+        // This log may have been emptied, and can't find that out before the site is admitted.
+        records.skipTo(batch, register.atMs() * OFFSETS_PER_MS);
+      }
       // What was never settled may be part of an earlier loss, of which the site could not tell.
       long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settledBeat(site)));
       publish(batch, gapForEvents(site, savedFromMs, next.sinceMs(), register.atMs()));
@@ -619,9 +644,9 @@ public final class AlertLogStateMachine {
     } else if (command instanceof Command.PutStream put) {
       rulebook.put(put);
     } else if (command instanceof Command.Recover recover) {
-      rulebook.recover(recover);
+      rulebook.recover(recover, records.written() == 0);
     } else if (command instanceof Command.PutRule put) {
-      rulebook.put(put);
+      rulebook.put(put, leastVersionAt(put.atMs()));
     } else if (command instanceof Command.ActivateRule activate) {
       rulebook.activate(activate);
     } else if (command instanceof Command.RefuseRule refuse) {
@@ -632,9 +657,22 @@ public final class AlertLogStateMachine {
       rulebook.refilter(change);
     } else if (command instanceof Command.Register) {
       rulebook.reopenLanes();
+    } else if (command instanceof Command.Signer) {
+      rulebook.publishAgain();
     } else if (command instanceof Command.Settled later) {
       rulebook.expire(topology.timeOf(later.beat()));
     }
+  }
+
+  /**
+   * A site that has not been heard since a loss may bring back versions whose alerts were
+   * published. Until then, new versions are numbered by the time, as offsets are, to leave those
+   * their numbers.
+   */
+  private int leastVersionAt(long atMs) {
+    long lossBeat = lossFoundMs().stream().map(topology::beatOf).findAny().orElse(Long.MIN_VALUE);
+    boolean someUnheard = siteList().names().stream().anyMatch(site -> heardBeat(site) < lossBeat);
+    return someUnheard ? (int) (atMs / MS_PER_VERSION) : 1;
   }
 
   private void settle(Batch batch, Command.Settled later) {

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * The versions of each rule of the {@link Rulebook}, which it keeps in step with the lanes.
@@ -29,6 +30,9 @@ import java.util.stream.Collectors;
 final class RuleTable {
   /** Refusals count against no limit, so only those of the latest puts are kept. */
   static final int MAX_REFUSALS = 100;
+
+  /** The span of ends for which a version answers, under any filter. */
+  private record Tenure(Rule rule, int version, long fromMs, long untilMs) {}
 
   private final Map<String, NamedRule> rules = new LinkedHashMap<>();
   private final RuleHistory history;
@@ -78,7 +82,11 @@ final class RuleTable {
 
   /** Gives a rule the next version of its name. */
   RuleVersion enter(Rule rule, long fromMs) {
-    int version = history.of(rule.name()).lastVersion() + 1;
+    return enter(rule, fromMs, 1);
+  }
+
+  RuleVersion enter(Rule rule, long fromMs, int leastVersion) {
+    int version = Math.max(leastVersion, history.of(rule.name()).lastVersion() + 1);
     history.put(rule, version);
     return new RuleVersion(rule, version, fromMs);
   }
@@ -159,32 +167,77 @@ final class RuleTable {
   /** Takes the lost catalog's rules, and then repeats the changes that were made after it. */
   void rebaseOnto(Message.Catalog lost) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
+    List<Tenure> tenures = tenures();
     rules.clear();
-    lanes.reopen(
-        lost.lanes().stream()
-            .map(this::readopt)
-            .filter(lane -> !lane.members().isEmpty())
-            .toList());
+    lanes.reopen(readopt(lost.lanes()));
     history
         .changedAfter(lost.changedMs())
         .forEach(
-            (name, fromMs) -> {
-              remove(name, fromMs);
-              RuleVersion later = own.getOrDefault(name, NamedRule.none(name)).current();
-              if (later != null) {
-                putInForce(later);
-              }
-            });
+            (name, lastMs) ->
+                repeat(
+                    name,
+                    tenures.stream().filter(it -> it.rule.name().equals(name)).toList(),
+                    lost.changedMs(),
+                    lastMs));
     for (NamedRule rule : own.values()) {
       RuleVersion later = rule.preparing();
       if (later != null && later.fromMs() > lost.changedMs()) {
         dropCandidate(rule.name());
         if (!named(rule.name()).hasCurrent(later.rule().text())) {
-          history.put(later.rule(), later.version());
-          prepare(later);
+          prepare(reenter(later.rule(), later.version(), later.fromMs()));
         }
       }
     }
+  }
+
+  /** The versions that the lanes hold and that have been live, in the order in which they were. */
+  private List<Tenure> tenures() {
+    Map<RuleHistory.VersionId, Tenure> found = new LinkedHashMap<>();
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      for (Rule rule : parser.apply(member.text()).stream().toList()) {
+        found.merge(
+            new RuleHistory.VersionId(rule.name(), member.version()),
+            new Tenure(rule, member.version(), member.fromMs(), member.untilMs()),
+            (one, other) ->
+                new Tenure(
+                    rule,
+                    one.version,
+                    Math.min(one.fromMs, other.fromMs),
+                    Math.max(one.untilMs, other.untilMs)));
+      }
+    }
+    return found.values().stream().sorted(Comparator.comparingLong(Tenure::fromMs)).toList();
+  }
+
+  /** From a rule's first change after {@code afterMs} on, its own versions stay as they were. */
+  private void repeat(String name, List<Tenure> tenures, long afterMs, long lastChangeMs) {
+    long firstChangeMs =
+        tenures.stream()
+            .flatMapToLong(it -> LongStream.of(it.fromMs, it.untilMs))
+            .filter(timeMs -> timeMs > afterMs)
+            .reduce(lastChangeMs, Math::min);
+    remove(name, firstChangeMs);
+    for (Tenure tenure : tenures) {
+      if (tenure.untilMs > firstChangeMs) {
+        putInForce(reenter(tenure.rule, tenure.version, tenure.fromMs));
+        if (tenure.untilMs != Time.MAX_TIME) {
+          remove(name, tenure.untilMs);
+        }
+      }
+    }
+  }
+
+  /** A version keeps its number, unless it has had to give that up to a lost one. */
+  private RuleVersion reenter(Rule rule, int version, long fromMs) {
+    if (isTaken(rule, version)) {
+      return enter(rule, fromMs);
+    }
+    history.put(rule, version);
+    return new RuleVersion(rule, version, fromMs);
+  }
+
+  private boolean isTaken(Rule rule, int version) {
+    return !history.rule(rule.name(), version).orElse(rule).text().equals(rule.text());
   }
 
   void keep(NamedRule rule) {
@@ -197,13 +250,26 @@ final class RuleTable {
 
   /**
    * A rule keeps its version, and so its alerts keep their ids, unless the number was used again.
+   * All such numbers are claimed first, so that a version which must move displaces no other.
    */
+  private List<LaneSpec> readopt(List<LaneSpec> lost) {
+    for (LaneSpec lane : lost) {
+      for (LaneSpec.Member member : lane.members()) {
+        parser
+            .apply(member.text())
+            .filter(rule -> history.rule(rule.name(), member.version()).isEmpty())
+            .ifPresent(rule -> history.put(rule, member.version()));
+      }
+    }
+    return lost.stream().map(this::readopt).filter(lane -> !lane.members().isEmpty()).toList();
+  }
+
   private LaneSpec readopt(LaneSpec lane) {
     List<LaneSpec.Member> members = new ArrayList<>();
     for (LaneSpec.Member member : lane.members()) {
       for (Rule rule : parser.apply(member.text()).stream().toList()) {
         int version = member.version();
-        while (!history.rule(rule.name(), version).orElse(rule).text().equals(rule.text())) {
+        while (isTaken(rule, version)) {
           version++;
         }
         if (history.rule(rule.name(), version).isEmpty()) {

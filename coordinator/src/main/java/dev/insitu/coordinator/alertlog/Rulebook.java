@@ -144,7 +144,8 @@ final class Rulebook {
     }
   }
 
-  void put(Command.PutRule put) {
+  /** A new version gets at least the number {@code leastVersion}. */
+  void put(Command.PutRule put, int leastVersion) {
     Rule rule = parse(put.text()).orElse(null);
     if (rule == null
         || rules.named(rule.name()).isAlready(rule.text())
@@ -157,7 +158,7 @@ final class Rulebook {
       publish(put.atMs());
     } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()) {
       history.noteAsked(rule.name(), put.askedMs());
-      rules.prepare(rules.enter(rule, put.atMs()));
+      rules.prepare(rules.enter(rule, put.atMs(), leastVersion));
       publish(put.atMs());
     }
   }
@@ -225,6 +226,13 @@ final class Rulebook {
     }
   }
 
+  /** Gives the catalog a new version with the same content. */
+  void publishAgain() {
+    if (isFounded()) {
+      publish(catalog.changedMs());
+    }
+  }
+
   /** Drops the members, and then the lanes, whose last window is no longer judged. */
   void expire(long nowMs) {
     long floorMs = nowMs - Time.KEPT_MS;
@@ -238,8 +246,10 @@ final class Rulebook {
   /**
    * Takes back what the log has lost from a site's catalog. Afterwards no lane has the id of one of
    * that catalog's, so nothing that a site said under it can be taken for something else.
+   *
+   * @param logIsEmpty whether this log has published nothing, so that no id names its own versions
    */
-  void recover(Command.Recover recover) {
+  void recover(Command.Recover recover, boolean logIsEmpty) {
     Message.Catalog lost = recover.catalog();
     if (!isFounded() || history.readableSince(lost.version()) != Long.MAX_VALUE) {
       return;
@@ -252,7 +262,7 @@ final class Rulebook {
       streams.clear();
     }
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
-    if (onlyFiles) {
+    if (onlyFiles || (newest && logIsEmpty)) {
       lost.lanes().stream()
           .flatMap(lane -> lane.members().stream())
           .forEach(

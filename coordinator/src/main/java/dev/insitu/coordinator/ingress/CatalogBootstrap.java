@@ -70,9 +70,18 @@ public final class CatalogBootstrap {
     this.proposer = proposer;
   }
 
-  /** Votes for this node's rules file, until the log has that vote or has been founded. */
+  /**
+   * Votes for this node's rules file, until the log has that vote or has been founded. From then
+   * on, it tells the log under which authority this node signs.
+   */
   public void poll(long nowMs) {
-    if (alertLog.isFounded() || (vote != null && !vote.isDone())) {
+    if (vote != null && !vote.isDone()) {
+      return;
+    }
+    if (alertLog.isFounded()) {
+      if (alertLog.authorityOf(node) != signer.authority()) {
+        vote = proposer.propose(new Command.Signer(node, signer.authority()));
+      }
       return;
     }
     List<String> voters = topology.voters();

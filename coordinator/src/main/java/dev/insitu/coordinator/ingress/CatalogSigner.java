@@ -24,6 +24,11 @@ public interface CatalogSigner {
   /** The same catalog with this coordinator's signature. */
   Message.Catalog sign(Message.Catalog catalog);
 
+  /** Stands for the authority that certifies this coordinator's signatures, or is 0. */
+  default long authority() {
+    return 0;
+  }
+
   /** Whether some coordinator of this cluster has signed exactly this catalog. */
   boolean isGenuine(Message.Catalog catalog);
 }

@@ -1,22 +1,30 @@
 package dev.insitu.coordinator.alertlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams, founding and recovery, as commands of the log. */
 class RulebookTest {
   private static final String COLUMNS = "a TEXT, b TEXT";
+  private static final Command ONE_SITE =
+      new Command.ListSites(
+          new SiteList(List.of(new Topology.Group("s0", List.of("s0a"))), List.of("s0")), 10);
 
   /** A log whose state is rebuilt from its store after every command, as after a restart. */
   private static final class Log {
@@ -252,7 +260,7 @@ class RulebookTest {
             .recover(lost.state.catalog(), 40);
 
     assertThat(log.state.catalog().streams()).containsExactly(stream(COLUMNS + ", c TEXT NULL"));
-    assertThat(log.rules()).containsExactlyInAnyOrder("first/2", "kept/1");
+    assertThat(log.rules()).containsExactlyInAnyOrder("first/3", "kept/1");
     assertThat(log.state.rules()).anyMatch(rule -> rule.rule().text().contains("'z'"));
   }
 
@@ -271,5 +279,117 @@ class RulebookTest {
     List<String> edited = List.of(rule("first", "b = 'y'"));
     Log log = new Log().then(new Command.Found("c0", 1, Plan.ADAPTIVE, lost.streams(), edited, 30));
     assertThat(log.recover(lost, 40).rules()).containsExactly("first/2");
+  }
+
+  @Test
+  void everyVersionThatWasLiveSinceTheRestoreKeepsItsWindows() {
+    Message.Catalog lost = founded().put("other", "b = 'o'", 20).state.catalog();
+    Log log =
+        founded()
+            .put("first", "b = 'y'", 30)
+            .put("brief", "b = 'b'", 31)
+            .put("first", "b = 'x'", 40)
+            .then(new Command.DeleteRule("brief", 45))
+            .put("first", "b = 'z'", 50)
+            .recover(lost, 60);
+
+    assertThat(log.members())
+        .extracting(
+            LaneSpec.Member::text,
+            LaneSpec.Member::version,
+            LaneSpec.Member::fromMs,
+            LaneSpec.Member::untilMs)
+        .containsExactlyInAnyOrder(
+            tuple(rule("first", "b = 'x'"), 1, Time.MIN_TIME, 30L),
+            tuple(rule("first", "b = 'y'"), 2, 30L, 40L),
+            tuple(rule("first", "b = 'x'"), 3, 40L, 50L),
+            tuple(rule("first", "b = 'z'"), 4, 50L, Time.MAX_TIME),
+            tuple(rule("brief", "b = 'b'"), 1, 31L, 45L),
+            tuple(rule("other", "b = 'o'"), 1, 20L, Time.MAX_TIME));
+    assertThat(log.rules()).containsExactlyInAnyOrder("first/4", "other/1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostVersionsKeepTheirNumbersThoughTheRuleIsPutBeforeTheirSiteReturns(boolean fromACopy) {
+    Message.Catalog lost =
+        founded().put("first", "b = 'y'", 20).put("first", "b = 'z'", 30).state.catalog();
+    Log log = founded().then(ONE_SITE);
+    if (fromACopy) {
+      log.then(new Command.Restored(5, 1, 90_000));
+    }
+    log.put("first", "b = 'n'", 100_000).recover(lost, 110_000);
+
+    assertThat(log.members())
+        .extracting(LaneSpec.Member::text, LaneSpec.Member::version)
+        .containsExactlyInAnyOrder(
+            tuple(rule("first", "b = 'x'"), 1),
+            tuple(rule("first", "b = 'y'"), 2),
+            tuple(rule("first", "b = 'z'"), 3),
+            tuple(rule("first", "b = 'n'"), fromACopy ? 10 : 4));
+  }
+
+  @Test
+  void versionsCountOnOnceEverySiteIsHeardAfterARestore() {
+    Log log =
+        founded()
+            .then(ONE_SITE)
+            .then(new Command.Restored(5, 1, 90_000))
+            .then(new Command.Heard(Map.of("s0", 190L)));
+
+    assertThat(log.put("first", "b = 'n'", 100_000).rules()).containsExactly("first/2");
+  }
+
+  @Test
+  void aLostVersionThatMustTakeAnotherNumberDisplacesNoOther() {
+    Message.Catalog lost =
+        founded().put("first", "b = 'y'", 20).put("first", "b = 'z'", 30).state.catalog();
+    Log log =
+        founded()
+            .then(new Command.Gap("s0", 1, 2, 3))
+            .put("first", "b = 'n'", 40)
+            .recover(lost, 50);
+
+    assertThat(log.members())
+        .filteredOn(member -> member.text().contains("'z'"))
+        .extracting(LaneSpec.Member::version)
+        .containsExactly(3);
+  }
+
+  @Test
+  void aSitesOldLossTakesNoOffsetThatAnEmptiedLogHadUsed() {
+    Log log = founded().then(new Command.Register("s0", new Message.Incarnation(5, 1), 90_000));
+
+    assertThat(log.gaps()).isOne();
+    assertThat(log.state.records().nextOffset()).isEqualTo(90_000_001);
+  }
+
+  @Test
+  void theCatalogGetsANewVersionWhenACoordinatorSignsUnderANewAuthority() {
+    Log log = founded();
+    Message.Catalog first = log.state.catalog();
+    log.then(new Command.Signer("c0", 7)).then(new Command.Signer("c1", 7));
+    assertThat(log.state.catalog()).isEqualTo(first);
+
+    long second = log.then(new Command.Signer("c0", 8)).state.catalog().version();
+    assertThat(second).isGreaterThan(first.version());
+    assertThat(log.then(new Command.Signer("c0", 8)).state.catalog().version()).isEqualTo(second);
+    // Until now, c1 may have signed with its old certificate.
+    assertThat(log.then(new Command.Signer("c1", 8)).state.catalog().version())
+        .isGreaterThan(second);
+    assertThat(log.state.catalog().lanes()).isEqualTo(first.lanes());
+  }
+
+  @Test
+  void aRuleThatWasPutAgainStillAlertsWhenItsLostPreparationReturns() {
+    Message.Catalog lost = founded().prepare("second", "b = 'y'", 20).state.catalog();
+    Log log =
+        founded()
+            .then(new Command.Gap("s0", 1, 2, 3))
+            .put("second", "b = 'y'", 30)
+            .recover(lost, 40);
+
+    assertThat(log.rules()).containsExactly("first/1", "second/1");
+    assertThat(log.state.ruleSet().history().rule("second", 1)).isPresent();
   }
 }

@@ -16,6 +16,9 @@ import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Signs catalogs with the key that a coordinator has for its links. A signature comes with the
@@ -26,6 +29,9 @@ public final class CertifiedCatalogs implements CatalogSigner {
   /** Keeps a signature of a catalog from passing for one of anything else. */
   private static final String PURPOSE = "Insitu catalog";
 
+  private static final Logger LOG = LoggerFactory.getLogger(CertifiedCatalogs.class);
+
+  private final long authority;
   private final PrivateKey key;
   private final X509Certificate certificate;
   private final List<X509Certificate> authorities;
@@ -40,6 +46,17 @@ public final class CertifiedCatalogs implements CatalogSigner {
     } catch (GeneralSecurityException unusable) {
       throw new IOException("can't sign with the key " + files.key(), unusable);
     }
+    CRC32C checksum = new CRC32C();
+    authorities.stream()
+        .filter(candidate -> hasIssued(candidate, certificate))
+        .findFirst()
+        .ifPresent(issuer -> checksum.update(issuer.getPublicKey().getEncoded()));
+    authority = checksum.getValue() + 1;
+  }
+
+  @Override
+  public long authority() {
+    return authority;
   }
 
   @Override
@@ -70,8 +87,13 @@ public final class CertifiedCatalogs implements CatalogSigner {
           (X509Certificate)
               CertificateFactory.getInstance("X.509")
                   .generateCertificate(new ByteArrayInputStream(base64.decode(parts[0])));
-      if (authorities.stream().noneMatch(authority -> hasIssued(authority, signer))
-          || !isCoordinator(LinkSecurity.nameIn(signer))) {
+      if (authorities.stream().noneMatch(trusted -> hasIssued(trusted, signer))) {
+        LOG.error(
+            "A site has rules that the alert log lacks, but their signature is from an unknown authority, so the site can't be heard."
+                + " If the authority was changed, add the old one's certificate to authority.pem on the coordinators, and restart them.");
+        return false;
+      }
+      if (!isCoordinator(LinkSecurity.nameIn(signer))) {
         return false;
       }
       Signature signature = Signature.getInstance(algorithmFor(signer));

@@ -52,6 +52,7 @@ public final class CommandCodec {
   private static final int RESTORED = 40;
   private static final int SECRET = 41;
   private static final int WITNESSED = 42;
+  private static final int SIGNER = 43;
   private static final int SENT = 50;
   private static final int COUNTED = 60;
   private static final int PENDING = 61;
@@ -135,6 +136,10 @@ public final class CommandCodec {
         out.writeByte(SECRET);
         out.writeSignedLong(secret.high());
         out.writeSignedLong(secret.low());
+      } else if (command instanceof Command.Signer signer) {
+        out.writeByte(SIGNER);
+        out.writeString(signer.node());
+        out.writeSignedLong(signer.authority());
       } else if (command instanceof Command.Witnessed witnessed) {
         out.writeByte(WITNESSED);
         out.writeSignedLong(witnessed.offset());
@@ -376,6 +381,7 @@ public final class CommandCodec {
         case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
         case RESTORED -> new Command.Restored(in.readVarLong(), in.readVarLong(), time());
         case SECRET -> new Command.Secret(in.readSignedLong(), in.readSignedLong());
+        case SIGNER -> new Command.Signer(in.readString(), in.readSignedLong());
         case WITNESSED -> new Command.Witnessed(in.readSignedLong(), in.readSignedLong(), time());
         case PUT_RULE -> new Command.PutRule(in.readString(), time(), time());
         case ACTIVATE_RULE -> new Command.ActivateRule(name(), in.readVarInt(), time());

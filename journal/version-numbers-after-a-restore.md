@@ -1,0 +1,27 @@
+# Alerts were raised again under another id after a restore
+
+## How it showed
+
+An independent tester of the operator's tools found it on real processes. A rule was edited twice after the last backup. After the restore it was put again before its site was back. The site's matches were then raised as version 4, where they had been published as version 3, so a reader that drops known ids counted them twice.
+
+## Cause
+
+The restored log gave out the number 2 again. The lost version 2 had to move to 3, which moved the lost version 3 to 4.
+
+## Fix
+
+- While some site has not been heard since a restore, a new version takes its number from the time, in tens of seconds, so no lost version can have it.
+- An emptied log can't know of its loss before a site reports, but it has then published nothing. So its own versions move, and the lost ones keep their numbers.
+- If a lost version must still move, it displaces no other.
+
+## Test
+
+`RulebookTest.lostVersionsKeepTheirNumbers…` and `aLostVersionThatMustTakeAnotherNumber…`. `changesMadeAfterTheRestoreWin` had expected an empty log's own version to keep the number of a lost one, and now expects it to move.
+
+## Cost
+
+A rule that is put in that time has a version of nine digits from then on. On emptied disks, a version can end up with a higher number than its put was answered with.
+
+## What is left
+
+A lost version still moves if a log that has published records gives out its number without knowing of the loss, as just after a rollback in place.
