@@ -11,7 +11,7 @@ Only the leader reports, and only the links within the site decided who led.
 ## Fix
 
 A gateway that misses a site's reports keeps subscribing at all its members. A follower now probes the coordinator that brought the subscription, and passes
-the answer on to the leader, which then probes all coordinators that it has links to. If none answers for 0.7 s while a follower goes on getting answers,
+the answer on to the leader, which then probes all coordinators that it has links to. If none answers for [0.4 to 0.7 s](first-moment-of-a-cut.md) while a follower goes on getting answers,
 the leader has the Raft library transfer the leadership to that follower (`Handover`).
 
 An answer proves that the path works both ways. So a site that is wholly cut off, even one way, keeps its leader and goes on saving. A leader tries at most once in 10 s.

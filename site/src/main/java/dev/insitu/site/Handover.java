@@ -16,8 +16,10 @@ import java.util.Optional;
  * leader.
  */
 final class Handover {
-  /** How long the leader's probes may go unanswered. It spans two further subscriptions. */
-  private static final long PATIENCE_MS = 700;
+  /** The leader's probes may go unanswered for twice as long as the last took, within these. */
+  private static final long LEAST_PATIENCE_MS = 400;
+
+  private static final long MOST_PATIENCE_MS = 700;
 
   /** A follower that has passed on no answer for so long no longer gets any. */
   private static final long MOST_GAP_MS = 1_000;
@@ -31,6 +33,7 @@ final class Handover {
   private final int site;
   private final Network network;
   private long unansweredSinceMs = Time.MAX_TIME;
+  private long patienceMs = MOST_PATIENCE_MS;
   private long probedMs = Time.MIN_TIME;
   private long triedMs = Time.MIN_TIME;
   private Optional<String> successor = Optional.empty();
@@ -60,6 +63,10 @@ final class Handover {
       return;
     }
     if (Topology.indexOf(topology.teams(), from) >= 0) {
+      if (unansweredSinceMs != Time.MAX_TIME) {
+        long tookMs = nowMs - unansweredSinceMs;
+        patienceMs = Math.max(LEAST_PATIENCE_MS, Math.min(MOST_PATIENCE_MS, 2 * tookMs));
+      }
       unansweredSinceMs = Time.MAX_TIME;
     } else if (topology.sites().get(site).members().contains(from)
         && Math.abs(nowMs - probedMs) >= PROBE_EVERY_MS) {
@@ -69,7 +76,7 @@ final class Handover {
       topology.teams().stream()
           .flatMap(team -> topology.gateways(team, site).stream())
           .forEach(gateway -> network.send(gateway, new Message.Probe()));
-      if (nowMs - unansweredSinceMs >= PATIENCE_MS && Math.abs(nowMs - triedMs) >= RETRY_MS) {
+      if (nowMs - unansweredSinceMs >= patienceMs && Math.abs(nowMs - triedMs) >= RETRY_MS) {
         triedMs = nowMs;
         successor = Optional.of(from);
       }

@@ -29,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single links break, while every machine lives and some others still hear it. */
 class BrokenLinkTest {
@@ -114,9 +113,6 @@ class BrokenLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A broken link is noticed later than a death.",
-      withExceptions = AssertionError.class)
   void aMatchInTheFirstMomentOfACutIsAlertedInTime() {
     start("1 1 1");
     cut(leaderOf("s0"), CoordinatorMachine.class::isInstance, Ways.IN);
