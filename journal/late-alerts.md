@@ -6,5 +6,11 @@
 | --- | --- | --- |
 | Faults that strike together take up to 2.5 s. | Their delays add up. | `noAlertIsLateWhenFaultsStrikeTogether` |
 | Hundreds of one key's held windows take over 5 s. | One thread works them off. | `aBusyKeysHeldWindows…` |
+| A live match waits behind hundreds of late events of its key (`ordeal --apart --seed 1051500426`). | Windows are alerted in order, and each few need a round trip for their evidence. | None. |
 | One fault in a storm at 50 sites took up to 2.9 s, and the loss of three sites 6.2 s. | It is not known. | None: it shows only on real machines. |
 | Very many slow readers, or costly verdicts, delayed other alerts to 2.5 s on a busy machine. | It is not known. | None: it shows only on real processes. |
+
+## What was tried for the busy key
+
+In the seed of that test, each alert costs about 7 ms by the simulator's measure. Over half of that goes to choosing a pattern's evidence. A shorter search for evidence helped that seed a little and made seed 1009070714
+three seconds later. Trying the next window before searching the rest changed nothing. We kept neither.
