@@ -12,6 +12,7 @@ import dev.insitu.node.http.Request;
 import dev.insitu.node.http.Route;
 import dev.insitu.protocol.Time;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -33,6 +34,9 @@ final class AlertRoutes {
 
   /** An idle stream gets a comment this often, which finds readers that are gone. */
   private static final long HEARTBEAT_MS = 10_000;
+
+  /** A reader who waits for one key has its spellings worked out again this often. */
+  private static final long SPELLING_MS = 1000;
 
   private final CoordinatorApi coordinator;
   private final RecordJson recordJson;
@@ -70,7 +74,34 @@ final class AlertRoutes {
           .records(filter, resumed, 1, 0)
           .thenApply(unused -> new Reply.Endless(EVENT_STREAM, new EventStream(filter, resumed)));
     }
-    return coordinator.records(filter, offset, limit, waitMs).thenApply(this::reply);
+    return records(filter, offset, limit, waitMs).thenApply(this::reply);
+  }
+
+  /** A rule that is put while a reader waits may spell the key in a new way. */
+  private CompletableFuture<AlertPage> records(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    if (filter.key() == null) {
+      return coordinator.records(filter, offset, limit, waitMs);
+    }
+    AlertFilter spelled = spelled(filter);
+    long leftMs = Math.max(0, waitMs - SPELLING_MS);
+    return coordinator
+        .records(spelled, offset, limit, waitMs - leftMs)
+        .thenCompose(
+            page -> {
+              if (!spelled.equals(spelled(filter))) {
+                return records(filter, offset, limit, leftMs);
+              }
+              return page.items().isEmpty() && leftMs > 0
+                  ? records(filter, page.next(), limit, leftMs)
+                  : CompletableFuture.completedFuture(page);
+            });
+  }
+
+  private AlertFilter spelled(AlertFilter filter) {
+    String key = Objects.requireNonNull(filter.key());
+    Set<String> spellings = KeySpelling.all(coordinator.heldRules(), filter.rule(), key);
+    return new AlertFilter(filter.rule(), key, filter.sinceMs(), filter.untilMs(), true, spellings);
   }
 
   private AlertFilter filterOf(Request request) {
@@ -81,9 +112,7 @@ final class AlertRoutes {
     }
     String rule = request.parameter("rule").orElse(null);
     String key = request.parameter("key").orElse(null);
-    Set<String> spellings =
-        key == null ? Set.of() : KeySpelling.all(coordinator.heldRules(), rule, key);
-    return new AlertFilter(rule, key, sinceMs, untilMs, true, spellings);
+    return new AlertFilter(rule, key, sinceMs, untilMs, true);
   }
 
   private Reply reply(AlertPage page) {
@@ -142,8 +171,7 @@ final class AlertRoutes {
           .get(
               new Position(filter, from),
               () ->
-                  coordinator
-                      .records(filter, from, CHUNK_RECORDS, HEARTBEAT_MS)
+                  records(filter, from, CHUNK_RECORDS, HEARTBEAT_MS)
                       .thenApply(page -> chunk(page, from)))
           .thenApply(
               chunk -> {

@@ -94,19 +94,26 @@ public final class KeySpelling {
 
   private static Value value(PartitionKey.Part part, String text) {
     if (part.type() == Schema.Type.TEXT) {
-      return folded(part.value(), new Predicate.Literal(new Value.Text(text))).value();
+      Predicate.Literal written = new Predicate.Literal(new Value.Text(text));
+      // Only a text that was copied from an alert has been through LOWER already.
+      boolean isKey = folded(part.value(), written, true).equals(written);
+      return isKey ? written.value() : folded(part.value(), written, false).value();
     }
     return part.type() == Schema.Type.BOOLEAN ? truth(text) : number(text, part.scale());
   }
 
   /** Puts the text through the LOWER and the LEFT that the rule puts an event's text through. */
-  private static Predicate.Literal folded(Predicate.Operand operand, Predicate.Literal text) {
+  private static Predicate.Literal folded(
+      Predicate.Operand operand, Predicate.Literal text, boolean lowered) {
     if (!(operand instanceof Predicate.Call call)) {
       return text;
     }
     Predicate.Operand[] arguments = call.arguments().toArray(Predicate.Operand[]::new);
     Predicate.Literal inner =
-        folded(arguments[0], call.function() == ScalarFunction.LOWER ? unexpanded(text) : text);
+        folded(
+            arguments[0],
+            lowered && call.function() == ScalarFunction.LOWER ? unexpanded(text) : text,
+            lowered);
     arguments[0] = inner;
     return Expressions.call(call.function(), arguments) instanceof Predicate.Literal result
         ? result

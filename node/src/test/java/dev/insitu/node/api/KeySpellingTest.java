@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.http.HttpLimits;
 import dev.insitu.node.http.HttpServer;
+import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -11,7 +12,9 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.io.IOException;
+import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +31,46 @@ class KeySpellingTest {
       String key = rule.keyOf(new Event(0, "s0", List.of(new Value.Text(shop), new Value.Int(1))));
 
       assertThat(KeySpelling.of(rule.key(), key)).isEqualTo(key);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LOWER(shop)", "LOWER(LEFT(shop, 3))", "LEFT(LOWER(shop), 3)"})
+  void anEventsOwnTextMeansItsKey(String partition) {
+    Rule rule = rule(partition);
+    for (String shop : List.of("İstanbul", "i\u0307stanbul", "Ai\u0307i\u0307x", "ΟΔΟΣ")) {
+      Event event = new Event(0, "s0", List.of(new Value.Text(shop), new Value.Int(1)));
+
+      assertThat(KeySpelling.of(rule.key(), shop)).isEqualTo(rule.keyOf(event));
+    }
+  }
+
+  @Test
+  void aStreamOfOneKeyGetsTheAlertsOfALaterRuleThatSpellsItDifferently() throws IOException {
+    List<Rule> held = new CopyOnWriteArrayList<>();
+    FakeCoordinator coordinator =
+        new FakeCoordinator() {
+          @Override
+          public List<Rule> heldRules() {
+            return held;
+          }
+        };
+    coordinator.publish(List.of(new Command.Gap("s0", 1, 2, 3)));
+    String follow =
+        "GET /v1/alerts?key=12.5 HTTP/1.1\r\n"
+            + TestClient.AUTHORIZATION
+            + "Accept: text/event-stream\r\n\r\n";
+    try (HttpServer server =
+            Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), coordinator);
+        Socket socket = new TestClient(server).open(follow)) {
+      TestClient.readThrough(socket, "}\n\n");
+      held.add(rule("price"));
+      coordinator.publish(
+          List.of(
+              new Command.Alert(false, "r", 1, "sales", "12.50", 9, 1, 9, 9, List.of(), List.of()),
+              new Command.Gap("s0", 4, 5, 6)));
+
+      assertThat(TestClient.readThrough(socket, "}\n\n")).contains("\"key\":\"12.50\"");
     }
   }
 
