@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.node.http.Json;
 import dev.insitu.protocol.Command;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
 public final class RecordJson {
+  private static final int ABRIDGED_KEY = 1024;
+
   private final Supplier<List<Schema>> streams;
 
   /** A stream only gains columns at its end, so its latest version names those of any record. */
@@ -22,6 +26,52 @@ public final class RecordJson {
   /** The record as one line of JSON, without a line break. */
   public String render(long offset, Command.Published record) {
     return new String(Json.object(json -> writeFields(json, offset, record)), UTF_8);
+  }
+
+  /**
+   * The record for a reader that takes no large ones. Its events have no columns, a long key is cut
+   * short in {@code key} and {@code id}, and {@code abridged} says so.
+   */
+  public String renderAbridged(long offset, Command.Alert whole) {
+    Command.Alert alert = abridged(whole);
+    byte[] line =
+        Json.object(
+            json -> {
+              writeFields(json, offset, alert);
+              json.writeBooleanField("abridged", true);
+            });
+    return new String(line, UTF_8);
+  }
+
+  /** A key that is cut short ends in a digest, so that ids stay distinct. */
+  public static Command.Alert abridged(Command.Alert alert) {
+    String key = alert.key();
+    if (key.codePointCount(0, key.length()) > ABRIDGED_KEY) {
+      key =
+          key.substring(0, key.offsetByCodePoints(0, ABRIDGED_KEY))
+              + "…"
+              + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+    }
+    List<Command.Exhibit> bare =
+        alert.evidence().stream()
+            .map(
+                it ->
+                    new Command.Exhibit(
+                        it.seq(), new Event(it.event().time(), it.event().site(), List.of())))
+            .toList();
+    return new Command.Alert(
+        alert.revision(),
+        alert.rule(),
+        alert.version(),
+        alert.stream(),
+        key,
+        alert.endMs(),
+        alert.probability(),
+        alert.asOfMs(),
+        alert.raisedAtMs(),
+        alert.unheard(),
+        bare,
+        alert.seats());
   }
 
   void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {

@@ -28,6 +28,9 @@ import org.apache.kafka.common.TopicPartition;
 public final class KafkaSink implements Connector {
   private static final int RECORDS_PER_TRANSACTION = 500;
 
+  /** With its headers, this stays under the 1 MiB that clients and brokers take by default. */
+  private static final int MOST_RECORD_BYTES = 1_000_000;
+
   private final KafkaSettings kafka;
   private final String topic;
   private final String id;
@@ -108,13 +111,7 @@ public final class KafkaSink implements Connector {
     producer.beginTransaction();
     for (AlertPage.Item item : page.items()) {
       newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
-      String key =
-          item.record() instanceof Command.Alert alert ? alert.id() : "gap/" + item.offset();
-      producer.send(
-          new ProducerRecord<>(
-              topic,
-              key.getBytes(UTF_8),
-              json.render(item.offset(), item.record()).getBytes(UTF_8)));
+      producer.send(recordOf(topic, item, json));
     }
     producer.sendOffsetsToTransaction(
         Map.of(
@@ -123,5 +120,20 @@ public final class KafkaSink implements Connector {
                 page.next(), newestCopiedMs > 0 ? Long.toString(newestCopiedMs) : "")),
         clients.consumer().groupMetadata());
     producer.commitTransaction();
+  }
+
+  /** A record that the broker refuses would hold up all later ones for ever. */
+  static ProducerRecord<byte[], byte[]> recordOf(
+      String topic, AlertPage.Item item, RecordJson json) {
+    byte[] value = json.render(item.offset(), item.record()).getBytes(UTF_8);
+    if (!(item.record() instanceof Command.Alert alert)) {
+      return new ProducerRecord<>(topic, ("gap/" + item.offset()).getBytes(UTF_8), value);
+    }
+    byte[] key = alert.id().getBytes(UTF_8);
+    if (key.length + value.length > MOST_RECORD_BYTES) {
+      key = RecordJson.abridged(alert).id().getBytes(UTF_8);
+      value = json.renderAbridged(item.offset(), alert).getBytes(UTF_8);
+    }
+    return new ProducerRecord<>(topic, key, value);
   }
 }
