@@ -1,11 +1,13 @@
 package dev.insitu.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.insitu.cli.Output;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -14,6 +16,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -22,6 +25,8 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +123,7 @@ public final class Nodes {
             .map(
                 url ->
                     http.sendAsync(request(url, path).build(), HttpResponse.BodyHandlers.ofString())
+                        .orTimeout(2 * CALL_LIMIT.toMillis(), MILLISECONDS)
                         .handle(
                             (response, failure) ->
                                 response != null && response.statusCode() == 200
@@ -138,7 +144,7 @@ public final class Nodes {
   }
 
   private JsonNode send(HttpRequest request) throws IOException, InterruptedException {
-    HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    HttpResponse<byte[]> response = exchange(request);
     JsonNode answer = EXACT_JSON.readTree(response.body());
     if (response.statusCode() == 200) {
       return answer;
@@ -150,6 +156,37 @@ public final class Nodes {
       throw new IOException(answer.path("detail").asText());
     }
     throw new Refused(answer);
+  }
+
+  /** A request's own timeout ends with the answer's head, so this also watches the body arrive. */
+  private HttpResponse<byte[]> exchange(HttpRequest request)
+      throws IOException, InterruptedException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    CompletableFuture<HttpResponse<byte[]>> answer =
+        http.sendAsync(
+            request,
+            head ->
+                HttpResponse.BodySubscribers.mapping(
+                    HttpResponse.BodySubscribers.ofByteArrayConsumer(
+                        part -> part.ifPresent(body::writeBytes)),
+                    whole -> body.toByteArray()));
+    try {
+      for (int seen = 0; ; seen = body.size()) {
+        try {
+          return answer.get(CALL_LIMIT.toMillis(), MILLISECONDS);
+        } catch (TimeoutException slow) {
+          if (body.size() == seen) {
+            throw new HttpTimeoutException("request timed out");
+          }
+        }
+      }
+    } catch (ExecutionException failed) {
+      throw failed.getCause() instanceof IOException cause
+          ? cause
+          : new IOException(failed.getCause());
+    } finally {
+      answer.cancel(true);
+    }
   }
 
   private static SSLContext trusting(Path authority) throws IOException {
