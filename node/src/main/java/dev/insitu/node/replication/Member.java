@@ -238,6 +238,7 @@ final class Member {
   private void maintain(long trimBefore) {
     try {
       store.syncMark();
+      store.renewMarks();
       raft.orElseThrow().trimBefore(trimBefore);
       scrubber.step();
       snapshotScrubber.step();

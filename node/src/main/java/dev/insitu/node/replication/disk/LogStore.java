@@ -247,6 +247,22 @@ public final class LogStore implements AutoCloseable {
   }
 
   /**
+   * Writes the marks again if something like {@code chown} has touched them. While the files that
+   * are open are still the ones in the folder, this member knows that they are its own. If an older
+   * copy was written over them, the new marks name entries that it lacks.
+   */
+  public void renewMarks() throws IOException {
+    if (current
+        && (!intactMark.isValid() || WriteMark.wasPutBack(markFile()))
+        && mark.isInPlace()
+        && endMark.isInPlace()) {
+      updateMark();
+      syncMark();
+      intactMark.write();
+    }
+  }
+
+  /**
    * Notes that the operator has forced this member's vote, and tells whether that is durable. The
    * note outlives a crash, and a rebuild of damaged files, until {@link #clearForced}.
    */

@@ -74,6 +74,11 @@ final class WriteMark implements AutoCloseable {
     }
   }
 
+  /** Whether its path still leads to the file that is open. */
+  boolean isInPlace() throws IOException {
+    return Files.exists(path) && identityOf(path) == identity;
+  }
+
   void sync() throws IOException {
     file.getFD().sync();
   }

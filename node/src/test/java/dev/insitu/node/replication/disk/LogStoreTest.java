@@ -3,7 +3,10 @@ package dev.insitu.node.replication.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +26,42 @@ class LogStoreTest {
     try (LogStore last = open()) {
       assertThat(last.term()).isEqualTo(5);
       assertThat(last.vote()).isEqualTo("m1");
+    }
+  }
+
+  @Test
+  void aRunningMemberRenewsTheMarksThatAChangeOfOwnerHasVoided() throws Exception {
+    try (LogStore store = open()) {
+      store.markAsCurrent();
+      touchAll();
+      store.renewMarks();
+    }
+    try (LogStore store = open()) {
+      assertThat(store.isIntact()).isTrue();
+    }
+  }
+
+  @Test
+  void aRunningMemberDoesNotVouchForFilesThatWerePutInPlaceOfItsOwn() throws Exception {
+    try (LogStore store = open()) {
+      store.markAsCurrent();
+      touchAll();
+      Path mark = new LogFolder(root).current().resolve("mark");
+      Files.move(Files.copy(mark, root.resolve("copy")), mark, StandardCopyOption.REPLACE_EXISTING);
+      store.renewMarks();
+    }
+    try (LogStore store = open()) {
+      assertThat(store.isIntact()).isFalse();
+    }
+  }
+
+  private void touchAll() throws Exception {
+    // Longer than a tick of the clock that stamps files.
+    Thread.sleep(50);
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.toList()) {
+        Files.setOwner(file, Files.getOwner(file));
+      }
     }
   }
 
