@@ -360,9 +360,19 @@ final class OpenKey {
         || fresh.firstMs() >= Time.floor(pulled.firstMs()) && fresh.firstMs() <= pulled.lastMs();
   }
 
-  /** Notes whether the rule's latest decision has held an alert back for its evidence. */
-  void noteExhibits(LaneRule rule, Decision decision, long nowMs) {
-    if (!decision.alerts().isEmpty() || lackOfExhibits(rule, nowMs) == null) {
+  /**
+   * Notes whether the rule's latest decision has held an alert back for its evidence. The wait
+   * begins anew while an asked site's reports are behind, as no answer can pass them. A site that
+   * stays behind is left out.
+   */
+  void noteExhibits(LaneRule rule, Decision decision, EvaluationContext context) {
+    long nowMs = context.nowMs();
+    boolean behind =
+        decision.exhibits().stream()
+            .anyMatch(
+                event ->
+                    context.positionOf(event.site()).closedBeat() < nowMs / context.beatMs() - 2);
+    if (behind || !decision.alerts().isEmpty() || lackOfExhibits(rule, nowMs) == null) {
       lackedExhibits.remove(rule.id());
     }
     if (!decision.exhibits().isEmpty()) {

@@ -54,7 +54,7 @@ final class SiteRequests {
       // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
       key.pulls.remove(rule.id());
     }
-    key.noteExhibits(rule, decision, context.nowMs());
+    key.noteExhibits(rule, decision, context);
     askForExhibits(key, rule, decision.exhibits());
     if (pull != null) {
       pull.settlesAll =

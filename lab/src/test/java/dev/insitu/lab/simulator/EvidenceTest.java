@@ -6,6 +6,7 @@ import dev.insitu.lab.history.Violation;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,28 +42,13 @@ class EvidenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPatternsAlertShowsEachStep(boolean requestsAreLost) {
-    Stage stage =
-        new Stage(
-            """
-            CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
-            CREATE RULE steps ON calls PARTITION BY caller WITHIN 10 MINUTES
-            PATTERN (here there here there)
-            DEFINE here AS premium AND site = 's0', there AS premium AND site = 's1'
-            WITH PROBABILITY >= 0.8 QUIET 10 MINUTES;
-            """);
+    Stage stage = stageOfSteps();
     stage.world.fabric.lose(
         (to, message) ->
             requestsAreLost
                 && message instanceof Message.Requests asked
                 && asked.requests().stream().anyMatch(Request.Exhibit.class::isInstance));
-    long nowMs = stage.active().nowMs();
-    for (int call = 0; call < 40; call++) {
-      stage.call("s1", 1, 1, nowMs - 200_000 + call);
-      stage.call("s0", 1, 1, nowMs - 100_000 + call);
-    }
-    stage.call("s1", 1, 0.99, nowMs - 50_000);
-    stage.call("s0", 1, 0.99, nowMs - 40_000);
-    stage.call("s1", 1, 0.99, nowMs - 30_000);
+    long nowMs = saveSteps(stage);
     stage.pass(requestsAreLost ? 6_000 : 2_000);
 
     assertThat(stage.alerts()).hasSize(1);
@@ -71,6 +57,56 @@ class EvidenceTest {
           .extracting(exhibit -> exhibit.event().time() - nowMs)
           .contains(-50_000L, -40_000L, -30_000L);
     }
+  }
+
+  /** The sites still answer probes, so they are not left out. */
+  @Test
+  void timeInWhichTheSitesReportNothingDoesNotCountAgainstTheSteps() {
+    Stage stage = stageOfSteps();
+    long[] muteUntilMs = {Time.MIN_TIME};
+    stage.world.fabric.lose(
+        (to, message) -> {
+          long nowMs = stage.world.timeline.nowMs();
+          Message content = message instanceof Message.Relay relay ? relay.message() : message;
+          if (muteUntilMs[0] == Time.MIN_TIME
+              && content instanceof Message.Requests asked
+              && asked.requests().stream().anyMatch(Request.Exhibit.class::isInstance)) {
+            muteUntilMs[0] = nowMs + 3_500;
+          }
+          return nowMs < muteUntilMs[0]
+              && (content instanceof Message.Requests || content instanceof Message.Reports);
+        });
+    long nowMs = saveSteps(stage);
+    stage.pass(8_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(stage.alerts().get(0).evidence())
+        .extracting(exhibit -> exhibit.event().time() - nowMs)
+        .contains(-50_000L, -40_000L, -30_000L);
+  }
+
+  private static Stage stageOfSteps() {
+    return new Stage(
+        """
+            CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+            CREATE RULE steps ON calls PARTITION BY caller WITHIN 10 MINUTES
+            PATTERN (here there here there)
+            DEFINE here AS premium AND site = 's0', there AS premium AND site = 's1'
+            WITH PROBABILITY >= 0.8 QUIET 10 MINUTES;
+            """);
+  }
+
+  /** Returns the instant from which the calls are dated. */
+  private static long saveSteps(Stage stage) {
+    long nowMs = stage.active().nowMs();
+    for (int call = 0; call < 40; call++) {
+      stage.call("s1", 1, 1, nowMs - 200_000 + call);
+      stage.call("s0", 1, 1, nowMs - 100_000 + call);
+    }
+    stage.call("s1", 1, 0.99, nowMs - 50_000);
+    stage.call("s0", 1, 0.99, nowMs - 40_000);
+    stage.call("s1", 1, 0.99, nowMs - 30_000);
+    return nowMs;
   }
 
   /** Its pattern compares sites, and the likeliest events of all steps are at one. */
