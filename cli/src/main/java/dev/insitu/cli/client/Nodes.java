@@ -10,7 +10,6 @@ import dev.insitu.cli.Output;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -88,7 +87,6 @@ public final class Nodes {
   public JsonNode call(String method, String path, String body, String... headers)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    boolean mayBeDone = false;
     for (int attempt = 1; ; attempt++) {
       String url = urls.get(preferred);
       HttpRequest.Builder request =
@@ -96,10 +94,7 @@ public final class Nodes {
       try {
         return send((headers.length == 0 ? request : request.headers(headers)).build());
       } catch (IOException failure) {
-        if (!(failure instanceof Overloaded overloaded)) {
-          mayBeDone |= !(failure instanceof ConnectException);
-        } else if (overloaded.maxEvents > 0 && !mayBeDone) {
-          // Parts have keys of their own, so they would double what an earlier attempt had saved.
+        if (failure instanceof Overloaded overloaded && overloaded.maxEvents > 0) {
           throw overloaded;
         }
         preferNext();

@@ -21,6 +21,7 @@ import java.util.UUID;
 final class Shipment {
   private static final int MOST_ROWS = 5_000;
   private static final int MOST_CHARACTERS = 1 << 20;
+  private static final int KEY_IS_TAKEN = 422;
 
   /** A site refused a batch. The message has the line of the file. */
   static final class Rejected extends IllegalArgumentException {
@@ -92,9 +93,43 @@ final class Shipment {
   }
 
   private void send(Batch batch) throws IOException, InterruptedException {
-    String[] headers = {
-      "Content-Type", format.mediaType(), "Idempotency-Key", UUID.randomUUID().toString()
-    };
+    try {
+      if (!send(batch, UUID.randomUUID().toString())) {
+        throw new IOException("the site has saved another batch under this one's key");
+      }
+    } catch (IOException unconfirmed) {
+      inDoubt = true;
+      throw unconfirmed;
+    }
+  }
+
+  /**
+   * Returns false if another batch was saved under this key. A batch's first part has the batch's
+   * own key, so an unanswered try of the whole and its parts are never both saved.
+   */
+  private boolean send(Batch batch, String key) throws IOException, InterruptedException {
+    try {
+      return post(batch, key);
+    } catch (Nodes.Overloaded tooCostly) {
+      int count = batch.rows.size();
+      int most = tooCostly.maxEvents;
+      if (most >= count) {
+        throw new Rejected(Objects.requireNonNull(tooCostly.getMessage()));
+      }
+      if (!send(new Batch(batch.site, batch.members, batch.rows.subList(0, most)), key)) {
+        return post(batch, key);
+      }
+      for (int from = most; from < count; from += most) {
+        send(
+            new Batch(
+                batch.site, batch.members, batch.rows.subList(from, Math.min(count, from + most))));
+      }
+      return true;
+    }
+  }
+
+  private boolean post(Batch batch, String key) throws IOException, InterruptedException {
+    String[] headers = {"Content-Type", format.mediaType(), "Idempotency-Key", key};
     // If the file names no site, all of it must at least go where its first batch went.
     String site = batch.site.isEmpty() ? saved.keySet().stream().findAny().orElse("") : batch.site;
     String query = site.isEmpty() ? "" : "?site=" + Nodes.segment(site);
@@ -102,20 +137,12 @@ final class Shipment {
     try {
       JsonNode receipt = batch.members.call("POST", path + query, body, headers);
       saved.merge(receipt.get("site").asText(), receipt.get("count").asLong(), Long::sum);
+      return true;
     } catch (Nodes.Refused refused) {
+      if (refused.problem.path("status").asInt() == KEY_IS_TAKEN) {
+        return false;
+      }
       throw new Rejected(describe(refused.problem, batch));
-    } catch (Nodes.Overloaded tooCostly) {
-      int count = batch.rows.size();
-      if (tooCostly.maxEvents >= count) {
-        throw new Rejected(Objects.requireNonNull(tooCostly.getMessage()));
-      }
-      for (int from = 0; from < count; from += tooCostly.maxEvents) {
-        List<Row> part = batch.rows.subList(from, Math.min(count, from + tooCostly.maxEvents));
-        send(new Batch(batch.site, batch.members, part));
-      }
-    } catch (IOException unconfirmed) {
-      inDoubt = true;
-      throw unconfirmed;
     }
   }
 
