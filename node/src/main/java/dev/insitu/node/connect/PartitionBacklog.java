@@ -4,8 +4,8 @@ import dev.insitu.node.ingest.Intake;
 import dev.insitu.site.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +14,8 @@ final class PartitionBacklog {
   private final String name;
   private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
 
-  /** The offsets of those that have gone to the dead letters. */
-  private final NavigableSet<Long> reported = new TreeSet<>();
+  /** By offset, why those were refused that have gone to the dead letters. They stay refused. */
+  private final NavigableMap<Long, String> reported = new TreeMap<>();
 
   private long bookmark;
   private int mostRecords = Integer.MAX_VALUE;
@@ -39,12 +39,15 @@ final class PartitionBacklog {
   PartitionBatch next(Intake intake) {
     return refusal != null
         ? PartitionBatch.refusing(records.get(0), refusal)
-        : PartitionBatch.of(records.subList(0, Math.min(mostRecords, records.size())), intake);
+        : PartitionBatch.of(
+            records.subList(0, Math.min(mostRecords, records.size())), intake, reported);
   }
 
   /** The batch's dead letters, but for those that an earlier try has sent. */
   List<PartitionBatch.DeadLetter> takeDeadLetters(PartitionBatch batch) {
-    return batch.deadLetters().stream().filter(it -> reported.add(it.record().offset())).toList();
+    return batch.deadLetters().stream()
+        .filter(it -> reported.putIfAbsent(it.record().offset(), it.reason()) == null)
+        .toList();
   }
 
   Batch.Bookmark move(PartitionBatch batch) {
@@ -54,7 +57,7 @@ final class PartitionBacklog {
   void onSaved(PartitionBatch batch) {
     records.subList(0, batch.records()).clear();
     bookmark = batch.nextOffset();
-    reported.headSet(bookmark).clear();
+    reported.headMap(bookmark).clear();
     refusal = null;
     // Batches grow back, since it may have been only a few records that were costly.
     mostRecords = (int) Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 4L + 1);

@@ -10,6 +10,7 @@ import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -47,6 +48,12 @@ record PartitionBatch(
 
   /** As many of the records, from the first on, as make one batch. */
   static PartitionBatch of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
+    return of(fetched, intake, Map.of());
+  }
+
+  /** The records with the offsets in {@code refused} are dead letters, whatever they hold. */
+  static PartitionBatch of(
+      List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake, Map<Long, String> refused) {
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
     int taken = 0;
@@ -59,7 +66,10 @@ record PartitionBatch(
       long untimedMs =
           record.timestamp() < 0 ? intake.nowMs() : Math.min(record.timestamp(), intake.nowMs());
       try {
-        if (value.length > MAX_BYTES) {
+        String reason = refused.get(record.offset());
+        if (reason != null) {
+          deadLetters.add(new DeadLetter(record, reason));
+        } else if (value.length > MAX_BYTES) {
           deadLetters.add(new DeadLetter(record, "the record has over " + MAX_BYTES + " bytes"));
         } else {
           events.addAll(BatchFormat.NDJSON.decode(value, intake.withUntimedMs(untimedMs)));

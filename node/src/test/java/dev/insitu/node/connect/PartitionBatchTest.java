@@ -15,12 +15,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionBatchTest {
   private static final long NOW_MS = 1_000_000_000_000L;
   private static final String GOOD = "{\"n\":1}";
   private static final Schema STREAM = Script.parse("CREATE STREAM s (n INT);").streams().get(0);
   private static final Intake INTAKE = new Intake("s0", STREAM, NegativeSums.NONE, NOW_MS, 0);
+  private static final Intake LATER =
+      new Intake("s0", STREAM, NegativeSums.NONE, NOW_MS + 10_000, 0);
 
   @Test
   void anEventWithoutATimeHasItsRecordsButNeverAFutureOne() {
@@ -50,6 +53,33 @@ class PartitionBatchTest {
             reason -> assertThat(reason).startsWith("line 2: unknown column 'm'"),
             reason -> assertThat(reason).contains("no events"),
             reason -> assertThat(reason).contains("too old"));
+  }
+
+  @Test
+  void aDeadLetterIsNotSavedByALaterTry() {
+    PartitionBacklog backlog = backlogAheadOfTime();
+    assertThat(backlog.takeDeadLetters(backlog.next(INTAKE))).hasSize(1);
+
+    PartitionBatch again = backlog.next(LATER);
+    assertThat(again.events()).isEmpty();
+    assertThat(backlog.takeDeadLetters(again)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the reader that wrote a dead letter knows of it",
+      withExceptions = AssertionError.class)
+  void aDeadLetterIsNotSavedByTheNextReader() {
+    PartitionBacklog first = backlogAheadOfTime();
+    first.takeDeadLetters(first.next(INTAKE));
+
+    assertThat(backlogAheadOfTime().next(LATER).events()).isEmpty();
+  }
+
+  private static PartitionBacklog backlogAheadOfTime() {
+    PartitionBacklog backlog = new PartitionBacklog("calls-0", 0);
+    backlog.add(record(0, NOW_MS, "{\"n\":1,\"time\":" + (NOW_MS + 65_000) + "}"));
+    return backlog;
   }
 
   @Test
