@@ -14,3 +14,5 @@
 
 In the seed of that test, each alert costs about 7 ms by the simulator's measure. Over half of that goes to choosing a pattern's evidence. A shorter search for evidence helped that seed a little and made seed 1009070714
 three seconds later. Trying the next window before searching the rest changed nothing. We kept neither.
+In seed 1009070714 nearly all the work goes to comparing the steps of a pattern, which grows with the square of the events that an evaluation reads.
+A key whose hits are worked off in this way [is listed as evaluating](slow-key-is-not-listed.md) meanwhile.

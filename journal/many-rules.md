@@ -53,6 +53,14 @@ So some rules lagged for over five minutes, and had not caught up when the run e
 - Afterward the site's leader is busy with a whole core. We guess that it reads the same keys again and again: a load that is brought up to date no longer covers
   the events that a lagging rule has yet to pass. We did not confirm that.
 
+The first has been mended since: each rule has a pass of its own. We then ran two sites in the simulator with a tenth of the traffic, and charged them ten times the processor time that they took.
+The coordinators stayed near 10% of their cores, and the site's thread was full from the twentieth rule on. After 160 puts, 115 rules were preparing or lagging. When hardly any of that time was charged, none was after 120.
+
+- The guess was wrong: under 5% of the keys were read for events that had just come, until the end of the first minute. Each rule's backlog shrank steadily, and was done in about 35 s.
+- A rule that joins in the middle of a round needs the next round too, so it waits for about 2.3 readings of each key. Each reading costs more with each rule that shares it.
+
+So it is plain work, two thirds of it in `Rescanner`, and we found no small change that would spare most of it. There is no test, since the simulator does not charge a site for this work.
+
 Until this is mended, put a large rulebook in the starting file. We did not find the pace of puts that a site can follow.
 
 The check itself takes two minutes on 16 cores for 4.7 million events under 200 rules.
