@@ -7,7 +7,7 @@ Found by a review of the code for large keys, which ran the ordeal with a flood 
 
 ## Cause
 
-A key was listed once one wait had lasted long enough: a pull of a flood for a second, or a costly evaluation for a round trip. But a slow key goes through many short waits in turn, for a slice, its evidence, a beat or the next evaluation.
+A key was listed once one wait had lasted long enough: a pull of a flood for a second, or a costly evaluation for a round trip. But a slow key goes through many short waits in turn, for a slice, its evidence, a beat, the next evaluation or the next version of its rule.
 Each of them began the count anew.
 
 ## Fix
@@ -16,7 +16,7 @@ A key's delay now begins with a pull of a flood or with a costly evaluation that
 
 ## Test
 
-`SlowKeyListingTest`, whose two cases failed before it was mended.
+`SlowKeyListingTest`, whose cases failed before it was mended.
 
 ## Cost
 

@@ -210,10 +210,15 @@ final class KeyBacklog {
     return fetchesAll;
   }
 
-  /** Notes whether an evaluation has left its rule waiting for a flood. */
+  /**
+   * Notes whether an evaluation has left its rule waiting for a flood.
+   *
+   * @param blockedMs since when the key has waited, perhaps for an earlier version of the rule
+   */
   void note(
       KeyEvaluation.Input input,
       Decision decision,
+      long blockedMs,
       ShardEnvironment environment,
       EvaluationContext context) {
     int rule = input.key().rule().id();
@@ -241,7 +246,8 @@ final class KeyBacklog {
       return;
     }
     Delay before = delays.get(rule);
-    long sinceMs = before == null ? context.nowMs() : before.sinceMs();
+    long startMs = isOverdue(ends, context.nowMs()) ? blockedMs : context.nowMs();
+    long sinceMs = before == null ? startMs : before.sinceMs();
     delays.put(rule, new Delay(input.key().rule().rule().name(), ends, sinceMs));
     if (isExpiring(ends.firstMs(), context)) {
       long nowMs = context.nowMs();
@@ -263,9 +269,13 @@ final class KeyBacklog {
   /** Between two slices or evaluations a key may wait for a beat, the log or its evidence. */
   private void keepIfOverdue(int rule, @Nullable Span ends, long nowMs) {
     Delay before = delays.remove(rule);
-    if (before != null && ends != null && ends.firstMs() < nowMs - Timeouts.ALERT_DEADLINE_MS) {
+    if (before != null && ends != null && isOverdue(ends, nowMs)) {
       delays.put(rule, new Delay(before.rule(), ends, before.sinceMs()));
     }
+  }
+
+  private static boolean isOverdue(Span ends, long nowMs) {
+    return ends.firstMs() < nowMs - Timeouts.ALERT_DEADLINE_MS;
   }
 
   /** A window that waits behind a flood may be a match of other sites alone. */

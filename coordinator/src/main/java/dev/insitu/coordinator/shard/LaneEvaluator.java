@@ -491,7 +491,7 @@ final class LaneEvaluator {
       state.recordPending(key.state, key.pending);
       key.hasStalePending |= key.listedRules.add(rule.id());
     }
-    key.backlog.note(input, decision, environment, context);
+    key.backlog.note(input, decision, key.unblockedMs, environment, context);
     if (key.backlog.delayOf(rule.id()) != null) {
       key.rules.leaveBacklog(rule);
     }

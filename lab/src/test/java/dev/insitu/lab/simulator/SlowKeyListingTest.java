@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.site.FloodLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,24 @@ class SlowKeyListingTest {
     call(stage, 300, 0.9);
 
     assertListedUntilTheLastAlert(stage);
+  }
+
+  @Test
+  void whileOneVersionOfItsRuleHandsOverToTheNext() {
+    String rules = RULES.formatted("WHERE premium HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5");
+    Stage stage = new Stage(rules, 1, world -> world.floodLimits = new FloodLimits(16, 16));
+    stage.pass(5_000);
+    String next = rules.substring(rules.indexOf("CREATE RULE")).replace("0.5", "0.6");
+    Command put = new Command.PutRule(next, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(10_000);
+    long startMs = stage.active().nowMs() - 12_000;
+    for (int call = 0; call < 200; call++) {
+      stage.call("s0", 1, 0.9, startMs + 50 * call);
+    }
+
+    assertListedUntilTheLastAlert(stage);
+    assertThat(stage.alerts()).map(Command.Alert::version).contains(1, 2);
   }
 
   private static void call(Stage stage, int count, double premium) {
