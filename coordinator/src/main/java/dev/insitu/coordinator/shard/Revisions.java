@@ -5,6 +5,7 @@ import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.UnrevisedAlerts;
 import dev.insitu.coordinator.evaluation.CountedParts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -237,7 +238,7 @@ final class Revisions {
     if (back.stream().noneMatch(task.window::involves)) {
       ruleOut(task, back);
     } else {
-      revise(task, back, recalled.keySet(), context);
+      revise(task, back, recalled.keySet(), returnedMs, context);
     }
   }
 
@@ -260,7 +261,7 @@ final class Revisions {
         && task.window.hasAllOf(site);
   }
 
-  private void revise(Task task, Set<SiteId> back, Set<SiteId> recalled, EvaluationContext live) {
+  private void revise(Task task, Set<SiteId> back, Set<SiteId> recalled, long returnedMs, EvaluationContext live) {
     boolean certain = task.logged.isCertain() && !recalled.isEmpty();
     List<SiteId> lost =
         live.unheard().stream()
@@ -279,9 +280,15 @@ final class Revisions {
                 || finding.context().asOfBeat() < context.asOfBeat());
     boolean staysCertain =
         certain && task.alert.unheard().containsAll(finding.revision().unheard());
+    // No further revision would follow for the events that these sites came back with.
+    boolean wouldLeaveOut =
+        back.stream().anyMatch(finding.savedLater()::contains)
+            && finding.context().asOfMs() < returnedMs
+            && finding.context().asOfBeat() < counting(task, List.of(), recalled, live).asOfBeat()
+            && finding.probability() < KeyEvaluation.CERTAIN;
     if (tookPart
         && !finding.missesKnownEvent()
-        && (staysCertain || !certain && task.window.isHit(finding))) {
+        && (staysCertain || !certain && !wouldLeaveOut && task.window.isHit(finding))) {
       double probability = Math.max(finding.probability(), certain ? task.alert.probability() : 0);
       propose(task, finding.revision().withProbability(probability), finding);
     } else if (!tookPart && !finding.awaitsBeat()) {

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one window in full from the heard sites, for a revision or for a client that asked. */
@@ -42,7 +43,12 @@ final class WindowFetch {
       boolean isTooLarge,
       Command.Alert revision,
       boolean missesKnownEvent,
-      boolean awaitsBeat) {
+      Set<SiteId> savedLater) {
+    /** Whether the window has events that were saved too late to count yet. */
+    boolean awaitsBeat() {
+      return !savedLater.isEmpty();
+    }
+
     double probability() {
       return revision.probability();
     }
@@ -344,7 +350,7 @@ final class WindowFetch {
               counted instanceof PagedList,
               context.alert(true, member, key, span.lastMs(), probability, counted, budget),
               window.stream().anyMatch(event -> !context.hears(event.site())),
-              window.stream().anyMatch(event -> event.savedBeat() > context.asOfBeat()));
+              window.stream().filter(event -> event.savedBeat() > context.asOfBeat()).map(PushedEvent::site).collect(Collectors.toSet()));
         };
     try {
       return work.apply(WorkBudget.of(BackgroundWork.INLINE_UNITS));

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -20,6 +21,35 @@ class RevisionTest {
       """;
 
   private Stage stage = new Stage(Stage.RULES);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevisionWaitsForAllThatItsSiteCameBackWith(boolean takeover) {
+    Stage cuts = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    cuts.cut("s2");
+    long thenMs = cuts.active().nowMs();
+    cuts.call("s2", 1, 0.1, thenMs);
+    cuts.pass(3_000);
+    cuts.call("s0", 1, 0.8, thenMs + 2_000);
+    cuts.call("s1", 1, 0.8, thenMs + 2_000);
+    cuts.pass(5_000);
+    cuts.cut("s1");
+    cuts.pass(5_000);
+    cuts.call("s2", 1, 0.9, thenMs + 1_000);
+    cuts.pass(2_000);
+    cuts.heal("s2");
+    cuts.pass(20_000);
+    if (takeover) {
+      cuts.active().kill();
+      cuts.pass(10_000);
+    }
+    cuts.heal("s1");
+    cuts.pass(30_000);
+
+    Command.Alert last = cuts.alerts().get(cuts.alerts().size() - 1);
+    assertThat(last.unheard()).isEmpty();
+    assertThat(last.probability()).isCloseTo(0.9348, within(1e-9));
+  }
 
   @Test
   void aRevisionOutlivesATakeoverBetweenTheReturnsOfItsTwoSites() {
