@@ -16,6 +16,9 @@ If a key's windows are too costly to work out in a turn, one row stands for them
 A new owner has the rows from its first moment. It reopens their keys at leisure, and so does any owner when the unheard sites change (`ListedKeyScan`). It keeps a row that it can't work out again for want of a lost site's reports.
 The last owner may have died before it logged a row. So the new one answers only once it has the names of the keys that were spoken of since the checkpoint: from the heard sites' replays, and from the lost sites' [marks](window-is-not-held.md).
 
+A site can be overdue for seconds before it is called unreachable, as on starved machines. The list was then answered as if all were well, which a later promise check found.
+A question now waits until it is known who is heard, or gets 503, as the list of rules already did.
+
 ## Test
 The tests of `SentEventsAreForgottenTest` and `KnownEventsAndLongWindowsTest` that read the list after a takeover, `PendingListTest`, and `CostlyVerdictTest.heldWindowsThatAreTooCostlyToListShowAsEvaluating`. The ordeal now holds each page against the history (`ListingCheck`).
 

@@ -238,11 +238,16 @@ public final class Coordinator {
   /** Empty while it is not known which sites can be heard, as for a moment during a takeover. */
   public Optional<List<RuleStatus>> ruleStatuses(long nowMs) {
     ClusterView latest = liveness.view();
-    if (nowMs - topology.timeOf(latest.heardBeat())
-        > Timeouts.ALERT_DEADLINE_MS - Timeouts.ROUND_TRIP_MS) {
+    if (!knowsWhoIsHeard(latest, nowMs)) {
       return Optional.empty();
     }
     return Optional.of(RuleStatus.ofAll(alertLog, latest.unheard(), nowMs));
+  }
+
+  /** It does not while some site is long overdue, and has yet to be called unreachable. */
+  private boolean knowsWhoIsHeard(ClusterView latest, long nowMs) {
+    return nowMs - topology.timeOf(latest.heardBeat())
+        <= Timeouts.ALERT_DEADLINE_MS - Timeouts.ROUND_TRIP_MS;
   }
 
   /** The verdict on a key's last window. It fails if the key's owner does not answer in time. */
@@ -344,7 +349,7 @@ public final class Coordinator {
     receiver.poll();
     recovery.passOnProgress();
     dispatcher.poll(nowMs);
-    queryClient.poll(view.assignment(), nowMs);
+    queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
     receiveFromSelf(nowMs);
     queryServer.poll(nowMs);
     receiveFromSelf(nowMs);

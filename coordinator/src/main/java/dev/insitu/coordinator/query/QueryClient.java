@@ -81,9 +81,10 @@ public final class QueryClient {
     }
   }
 
-  public void poll(Assignment assignment, long nowMs) {
-    keys.values().removeIf(question -> repeat(question, assignment, nowMs));
-    pages.values().removeIf(question -> repeat(question, assignment, nowMs));
+  /** A page is not asked for unless it is known who is heard, as it would lack a site's windows. */
+  public void poll(Assignment assignment, boolean knowsWhoIsHeard, long nowMs) {
+    keys.values().removeIf(question -> repeat(question, assignment, true, nowMs));
+    pages.values().removeIf(question -> repeat(question, assignment, knowsWhoIsHeard, nowMs));
   }
 
   static boolean isGivenUp(long sinceMs, long nowMs) {
@@ -116,13 +117,13 @@ public final class QueryClient {
   }
 
   /** Returns whether the question is given up. */
-  private boolean repeat(Question<?> question, Assignment assignment, long nowMs) {
+  private boolean repeat(Question<?> question, Assignment assignment, boolean mayAsk, long nowMs) {
     if (isGivenUp(question.sinceMs, nowMs)) {
       question.answer.completeExceptionally(
           new IllegalStateException("no active coordinator answered"));
       return true;
     }
-    if (nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS) {
+    if (mayAsk && nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS) {
       question.askedMs = nowMs;
       assignment.members().stream()
           .filter(member -> (assignment.shardsOf(member) & question.unanswered) != 0)

@@ -261,7 +261,8 @@ final class Revisions {
         && task.window.hasAllOf(site);
   }
 
-  private void revise(Task task, Set<SiteId> back, Set<SiteId> recalled, long returnedMs, EvaluationContext live) {
+  private void revise(
+      Task task, Set<SiteId> back, Set<SiteId> recalled, long returnedMs, EvaluationContext live) {
     boolean certain = task.logged.isCertain() && !recalled.isEmpty();
     List<SiteId> lost =
         live.unheard().stream()

@@ -350,7 +350,10 @@ final class WindowFetch {
               counted instanceof PagedList,
               context.alert(true, member, key, span.lastMs(), probability, counted, budget),
               window.stream().anyMatch(event -> !context.hears(event.site())),
-              window.stream().filter(event -> event.savedBeat() > context.asOfBeat()).map(PushedEvent::site).collect(Collectors.toSet()));
+              window.stream()
+                  .filter(event -> event.savedBeat() > context.asOfBeat())
+                  .map(PushedEvent::site)
+                  .collect(Collectors.toSet()));
         };
     try {
       return work.apply(WorkBudget.of(BackgroundWork.INLINE_UNITS));

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alertlog.PendingRows;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Script;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,31 @@ class PendingListTest {
     stage.pass(2_500);
 
     assertThat(listedKeys(stage)).hasSameSizeAs(phones);
+  }
+
+  /** The site still answers probes, so it takes long to be left out. */
+  @Test
+  void noPageLacksAWindowWhileItsSiteIsOverdue() {
+    Stage stage = new Stage(WAITING);
+    for (Machine member : stage.world.sites.get("s0")) {
+      for (Machine coordinator : stage.world.coordinators) {
+        stage.world.fabric.loseBetween(
+            member.name, coordinator.name, message -> !(message instanceof Message.ProbeAck));
+      }
+    }
+    stage.call("s1", 2, 0.9);
+    stage.pass(2_000);
+    List<Integer> sizes = new ArrayList<>();
+    for (int turn = 0; turn < 40; turn++) {
+      CoordinatorMachine reader = stage.active();
+      reader
+          .coordinator()
+          .pending("", PendingWindow.Cursor.START, 10, reader.nowMs())
+          .thenAccept(page -> sizes.add(page.size()));
+      stage.pass(500);
+    }
+
+    assertThat(sizes).containsOnly(1);
   }
 
   @Test
