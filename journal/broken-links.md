@@ -1,5 +1,7 @@
 # One broken link stopped the alerts
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Each of these lasted for as long as the fault did, often while the rules said `live`.

@@ -1,5 +1,7 @@
 # A healthy site with a busy line was named as unheard
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 A site saved a batch with thousands of long, random keys, which its line needed seconds to report. It was called unreachable, and alerts named it as `unheard`.
 So were the other sites, if those keys had to be pulled from them.

@@ -1,5 +1,7 @@
 # Keys that were chosen to collide
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 20,000 light calls from numbers with one `String.hashCode` hung all three members of a site, and did so again after a restart. Whoever dials

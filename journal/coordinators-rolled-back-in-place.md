@@ -1,5 +1,7 @@
 # A rollback in place of the coordinators went unnoticed
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 The voters' file systems were rolled back without a reboot. Offsets were used again with no `gap`, and a reader that resumed from its offset missed alerts.

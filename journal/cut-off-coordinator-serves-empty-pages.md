@@ -1,5 +1,7 @@
 # A cut-off coordinator served empty pages for ever
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 `insitu alerts --follow` stayed with a coordinator that was cut off, and showed none of the alerts that the others had served for 30 s.

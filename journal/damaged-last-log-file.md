@@ -1,5 +1,7 @@
 # Damage in a site's last log file
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Two members held a batch. One came back with an empty disk, and the other with one flipped bit in its last log file. The site went on by itself with 6 of 60

@@ -1,5 +1,7 @@
 # Deleting a lagging rule dropped fresh matches
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A rule that lagged was deleted. Ten seconds later its backlog was dropped, with matches that were only seconds old, and a `gap` record reached back up to 67 minutes.

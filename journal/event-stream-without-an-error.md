@@ -1,5 +1,7 @@
 # An event stream ended without saying why
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 By reading: a stream that retention overtook ended like any whole answer.

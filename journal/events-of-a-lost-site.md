@@ -1,5 +1,7 @@
 # A lost site's events exhausted the coordinators' heap
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 700 keys had one pushed event of 64 KB each, within the memory budget of coordinators with 128 MB. Their site then went down, and the active

@@ -1,5 +1,7 @@
 # One member of a site could move cluster time
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 With the files of one follower, a process answered restarting coordinators with a time 100 days ahead. All sites followed, and their events and the alert log expired.

@@ -1,5 +1,7 @@
 # A fast wall clock made a site drop its events
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A cut-off site lost power, and one member or all booted with wall clocks two hours ahead. Acknowledged events were gone, with

@@ -1,5 +1,7 @@
 # A site's member could fill the coordinators' memory
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 In the simulator, a stolen follower pushed sound events of ever new keys. The active coordinator kept them all, at 80 times its budget. A real one would have run out of heap.
 An honest site could do the same with the backlog of a cut.

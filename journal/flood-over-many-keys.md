@@ -1,5 +1,7 @@
 # A flood over many keys
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 A flood of suspicious events over many keys filled a coordinator's budget, and its source was then refused until those events expired, for up to 80 minutes after the flood had ended.
 Across a takeover the same flood took twice the budget.

@@ -1,5 +1,7 @@
 # A forced voter that then lost its disk skipped the gap
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A voter was forced, let a lagging one lead, and lost its disk before it had recorded the restore. 20 of 21 published offsets then held other records, with no `gap`.

@@ -1,5 +1,7 @@
 # One message from a site's member changed all rules
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 With the files of any one member of a site, a process sent the coordinators a catalog that nobody had asked for. All of the cluster's rules were
 deleted. A catalog that named a filter which its rule lacked stopped every coordinator, and again at every start, since it was in the alert log.

@@ -1,5 +1,7 @@
 # One member could claim that its site had lost its log
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 A process with one follower's files named an incarnation that began in ten years. From the next takeover on the site was refused, and
 `force-vote` could not mend that. When it named a new one every 50 ms, all sites indexed their events again each time, and no rule raised an alert.

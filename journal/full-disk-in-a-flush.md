@@ -1,5 +1,7 @@
 # A full disk during a flush ended a coordinator
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 The documents say that a member with a full disk rejoins by itself. That held for the replicated log. But if RocksDB met the full disk first, the process ended.

@@ -1,5 +1,7 @@
 # A gap that named healthy sites
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 In ordeal seed 1051300387 a site returned after 70 minutes. The log then got a `gap` for that site, and also for sites that had never been away.

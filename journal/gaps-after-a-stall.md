@@ -1,5 +1,7 @@
 # Matches that expired in a stall had no gap
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 In the simulator, a match was completed every minute while no alert could be raised for 80 minutes. With two voters down, four of them then had neither an alert nor a `gap`.

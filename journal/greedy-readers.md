@@ -1,5 +1,7 @@
 # What a token that may only read could do
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 One `POST /v1/explain` froze a coordinator's API for minutes. Long polls whose clients hung up exhausted its heap. Questions about made-up keys of 8 KB delayed alerts by a minute on a line of 1 Mbit/s. Long polls with bodies made a change of rules get 429.

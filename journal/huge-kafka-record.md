@@ -1,5 +1,7 @@
 # One Kafka record could exhaust a heap
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 A record of 56 MB of spaces takes a few kilobytes in its topic, and the source allocated over 100 MB for it. A larger one would have ended each member of a site in turn.

@@ -1,5 +1,7 @@
 # Kafka records that killed, blocked or stalled a site
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Records that took under a megabyte in a topic and 2.5 GB unpacked killed a site's members in turn. A poll whose events outgrew a log entry with their defaults blocked its topic for ever. A backlog of costly events delayed other rules.

@@ -1,5 +1,7 @@
 # A matching key was called clear in another spelling
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 `12.5` was `clear` while `12.50` matched, and so was `["ana", 7]` beside `["ana",7]`. The empty key could not be asked for.

@@ -1,5 +1,7 @@
 # A fraud could hide under its own flood
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A window with more events of one key than a quarter of a coordinator's budget holds stayed pending for an hour, and then got a `gap` in place of its verdict.

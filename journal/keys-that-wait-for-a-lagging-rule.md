@@ -1,5 +1,7 @@
 # Keys that waited for a lagging rule filled a coordinator's memory
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 One rule lagged while another went on matching, with a budget of 60 KB. After five minutes the coordinator held over one and a half times its budget, and that grew with each new key.

@@ -1,5 +1,7 @@
 # Large events were missing from an alert's evidence
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 A pattern of three steps, on events of 2 KB, was alerted with only one or two of them. With events of over 4 KB, the alert of any rule showed none at all.

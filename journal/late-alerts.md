@@ -1,5 +1,7 @@
 # Open: alerts that are right, but late
 
+They were found by the review of commit 6c9dd5b, by the promise check and by the ordeal.
+
 [Held matches after a takeover](held-matches-after-a-takeover.md) have a file of their own. The figures are of 6c9dd5b. The tests are in `LateAlertsTest`, and are expected to fail.
 
 | how it shows | cause | test |

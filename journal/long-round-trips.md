@@ -1,5 +1,7 @@
 # Nodes never learned the time over long lines
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 With round trips of 450 ms, a new cluster did not become ready, and `saved_at` stayed 15 s behind.

@@ -1,5 +1,7 @@
 # A rule that reaches back to expired events
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A rule of three hours was put into a cluster that had run for 90 minutes. With no fault at all, an alert said 0.81 and `unheard: []` where the truth was 0.9, and a key that matched was called `clear`.

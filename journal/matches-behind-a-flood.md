@@ -1,5 +1,7 @@
 # A key's later matches waited behind its flood
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A phone made more calls than a coordinator holds of one key. Half an hour later it made two calls that are a match by themselves, and they had no alert until the flood's windows had expired.

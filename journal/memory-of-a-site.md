@@ -1,5 +1,7 @@
 # Valid input exhausted a site's heap
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Four kinds of input, each within all limits, killed every member of a site without a 429, and most did so again at each start:

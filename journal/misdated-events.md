@@ -1,5 +1,7 @@
 # Events were saved at wrong times
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 1. A member whose machine had been frozen for 20 s was ready, and dated events 20 s early.

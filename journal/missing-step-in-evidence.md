@@ -1,5 +1,7 @@
 # A pattern's alert lacked a step in its evidence
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 After a takeover or a cut, alerts of `probe_then_pump` showed the two long calls but not the probe: 91 alerts in 13 runs on real processes.
 The probability was right. Once the ordeal checked for it, it also showed in seeds 20, 29, 62, 64 and 68.

@@ -1,5 +1,7 @@
 # A message that was too large was tried for ever
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 900 events of 16 KB for one key, and then a takeover, stopped the alerts of the whole cluster. With no fault at all, 70,000 events of a key

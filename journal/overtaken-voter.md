@@ -1,5 +1,7 @@
 # A voter kept a history that the others had lost
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 Two voters went on from copies after a forced vote, while the third was only cut off. Once its links were back it never took another entry, although it knew the leader.

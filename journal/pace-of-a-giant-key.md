@@ -1,5 +1,7 @@
 # A giant key was sent more slowly than it could be
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 A key with 45,000 events at one site had its alert after 10.6 s. It had once taken under 8 s. A flood of 4,000 calls a second was never caught up with while it lasted.

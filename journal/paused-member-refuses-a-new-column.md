@@ -1,5 +1,7 @@
 # A paused member refused a valid batch for good
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A member that was paused while a column was added answered 400 to a batch that its site had just accepted, so the sender dropped it.

@@ -1,5 +1,7 @@
 # Functions that cost far more than their price
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Under a rule with `LOWER`, one batch of 600 texts of Greek capitals stalled a site for 14 to 31 s.

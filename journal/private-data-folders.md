@@ -1,5 +1,7 @@
 # Data folders that every local user could read
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Outside the systemd unit, a node's folder and files had the modes 755 and 644.

@@ -1,5 +1,7 @@
 # A key is alerted again within QUIET after a restore, while a site is cut off
 
+It was found by the review of commit 6c9dd5b.
+
 This is still open, and can't be mended without giving up another promise.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Raising QUIET alerted a key twice
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A key had an alert under `QUIET 10 MINUTES`. 82 minutes later the rule was replaced by one with `QUIET 1 DAY`, and the key's next hit was alerted, although

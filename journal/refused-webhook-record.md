@@ -1,5 +1,7 @@
 # A record that the webhook always refuses held up all others
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 By reading: a receiver that answered 400 to one alert never got a later one.

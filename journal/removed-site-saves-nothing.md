@@ -1,5 +1,7 @@
 # A removed site went on acknowledging events
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A site that had been removed, but whose nodes were still running, answered every batch with a receipt. No coordinator would ever look at those events.

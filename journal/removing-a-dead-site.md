@@ -1,5 +1,7 @@
 # Removing a dead site lost the alerts that waited for it
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A site was killed, and 5,000 matches of a rule that waits for all sites became pending. The site was then removed as the operations guide says. 1,928 of the matches had no alert, no `gap` and nothing pending.

@@ -1,5 +1,7 @@
 # A reused idempotency key split a site
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A sender used an `Idempotency-Key` again long after its hour. One member of the site had restarted since the log was trimmed. From then on

@@ -1,5 +1,7 @@
 # One rotten bit in the alert store spread to every coordinator
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 One bit was flipped in a table file of the log's leader, and the two other voters were then rebuilt, one after the other. All three

@@ -1,5 +1,7 @@
 # Outcomes that sum to just under 1
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 With three outcomes of 0.3333333331 in each of 100 events, the engine and the reference differed by 3e-8, and only one of them alerted at a threshold of 1.

@@ -1,5 +1,7 @@
 # Short rules that compiled to hundreds of megabytes
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Four accepted rules of 59 KB, each with an `IN` of 11,500 numbers and 100 aggregates, exhausted a heap of 1 GB at every coordinator, and again at each start.

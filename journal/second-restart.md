@@ -1,5 +1,7 @@
 # A second restart while another member is down
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 One member of a site was dead. Another was killed, started on its own disk, killed again just after it had opened its log, and started again. The site then saved nothing until `force-vote`.

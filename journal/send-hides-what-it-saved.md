@@ -1,5 +1,7 @@
 # `send` did not say what it had saved
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 After a bad row at line 6,002, `send` named the row, but not the 5,000 events that were saved, so a second run doubled them.

@@ -1,5 +1,7 @@
 # Any token could shift another sender's events
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 One request with another token, an honest sender's `Source` and a `Sent-At` 50 minutes ahead moved that sender's next events 50 minutes back.

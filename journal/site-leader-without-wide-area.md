@@ -1,5 +1,7 @@
 # A site's leader lost the wide area, and hid its site
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 Only the machine that led a site lost its links to the coordinators. Its followers kept theirs and held every event, but the site stayed unreachable.

@@ -1,5 +1,7 @@
 # A site that is rolled back in place
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 The disks of all three members were rolled back, as `zfs rollback` does, past events that had been alerted on. The site started as after any crash, gave out the same `seq` again, and left no `gap`.

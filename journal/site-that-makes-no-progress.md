@@ -1,5 +1,7 @@
 # A site that was alive but made no progress held back all alerts
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 A member sent reports that never closed a later beat. Matches that lay wholly at other sites got no alert for as long as that lasted, and the rules said `live`.
 A site that answered probes but reported nothing did the same, with no ill will: its link had stayed congested.

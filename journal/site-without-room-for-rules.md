@@ -1,5 +1,7 @@
 # A site at 85% of its cache budget silenced rules, and was never heard again
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 A site whose cache was between 85 and 100% of its budget took every batch, and looked well. After a new rule and a cut of 5 s it was never heard again.
 Coordinators that restarted never became ready. A change of a threshold from 0.8 to 0.81 silenced the rule at all sites, and so did the coordinators' own change

@@ -1,5 +1,7 @@
 # Coordinators disagreed on which sites there are
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 - A coordinator whose machine was off while a site was added took over, and left that site out. Its matches had no alert, and `status` exited with 0.

@@ -1,5 +1,7 @@
 # Commands changed text on its way in and out
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 `send` and `reference` read "Müller" and "Möller" in Windows-1252 as one key, which raised a false alert. In the C locale, results had a `?` for each letter beyond ASCII. `alerts --json` rounded decimals of more than 15 digits.

@@ -1,5 +1,7 @@
 # Cluster time moved at restarts
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 When all coordinators were restarted, cluster time stepped ahead by 160 ms. A site that had restarted while cut off stepped 150 ms more when its link returned.

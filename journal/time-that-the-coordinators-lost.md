@@ -1,5 +1,7 @@
 # Coordinators lost time that the sites had kept
 
+It was found by a developer while the fixes after 6c9dd5b were written and reviewed. Which one was not recorded.
+
 ## How it showed
 
 In the simulator, all coordinators were frozen while the sites ran on. In another run all machines but those of a cut-off site booted with slow wall clocks.

@@ -1,5 +1,7 @@
 # Two locations did not outlive the lone voter
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 With two locations, one has two of the alert log's three voters and the other has one. When the lone voter failed, the log kept its majority, but all alerts stopped if that

@@ -1,5 +1,7 @@
 # Two histories of one log
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A site started once without its volumes. The operator put the disks back one by one, as `/ready` advised, and the site then served 30 of 90 acknowledged events, with no `gap`.

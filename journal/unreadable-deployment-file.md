@@ -1,5 +1,7 @@
 # A deployment file that was unreadable for a moment was never read again
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 A new `deployment.json` was put in place before its owner was set. The node went on with the old coordinators and addresses for good, and logged nothing.

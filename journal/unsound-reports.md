@@ -1,5 +1,7 @@
 # A site's malformed report stopped the coordinators, or silenced the site
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 A pushed event with too few values ended the coordinator that got it, and then each one that took over. One empty report that closed a beat a year
 ahead made the gateway ignore the site's true leader from then on, while its rules said `live`.

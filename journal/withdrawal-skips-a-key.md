@@ -1,5 +1,7 @@
 # A withdrawn allowance skipped every 512th key
 
+It was found by the review of commit 6c9dd5b.
+
 ## How it showed
 
 With no fault at all, 9 of 5,000 matches had no alert, and their keys were called `clear`. Their light events lay at a site that had
