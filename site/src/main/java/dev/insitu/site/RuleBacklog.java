@@ -21,10 +21,13 @@ final class RuleBacklog {
 
   private final SiteState site;
 
-  /** A key's latest pull, and the beat since which one has been waiting. */
+  /** A pull, and the beat since which it or one that it repeats has been waiting. */
   record WaitingPull(Request.Pull pull, long sinceBeat) {}
 
-  private final Map<String, WaitingPull> pulls = new LinkedHashMap<>();
+  /** Verdicts, revisions and clients pull different windows of a key, and each needs its answer. */
+  private record Question(String key, long fromMs, int level) {}
+
+  private final Map<Question, WaitingPull> pulls = new LinkedHashMap<>();
 
   private long pushes;
 
@@ -38,9 +41,12 @@ final class RuleBacklog {
   void add(Request.Pull pull) {
     if (pulls.size() < MOST_PULLS) {
       pulls.merge(
-          pull.key(),
+          new Question(pull.key(), pull.fromMs(), pull.level()),
           new WaitingPull(pull, site.closedBeat()),
-          (first, next) -> new WaitingPull(pull, first.sinceBeat()));
+          (first, next) ->
+              pull.untilMs() < first.pull().untilMs()
+                  ? first
+                  : new WaitingPull(pull, first.sinceBeat()));
     }
   }
 

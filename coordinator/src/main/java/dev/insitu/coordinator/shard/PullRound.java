@@ -80,7 +80,7 @@ final class PullRound {
     }
     // A site that has yet to open the rule drops its pulls.
     if (context.lags(rule) && !context.isOpening(rule)) {
-      requests.expectQueueing();
+      requests.expectQueueing(rule);
     }
   }
 

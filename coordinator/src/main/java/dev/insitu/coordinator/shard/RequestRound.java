@@ -5,6 +5,7 @@ import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.Time;
 import java.util.HashSet;
@@ -21,9 +22,10 @@ final class RequestRound {
 
   private final Set<SiteId> unanswered = new HashSet<>();
   private final long askedMs;
-  private long timeoutMs;
+  private final long timeoutMs;
   private final int earlierTries;
   private boolean timedOut;
+  private @Nullable LaneRule queuedFor;
 
   /** Sends the requests. Each try that timed out before doubles the time that this one gets. */
   RequestRound(
@@ -76,13 +78,20 @@ final class RequestRound {
         : new RequestRound(fetches, true, last.tries(), context.nowMs(), output);
   }
 
-  /** The sites answer at their own pace, so asking again soon would only fill their lines. */
-  void expectQueueing() {
-    timeoutMs = 2 * Request.LINGER_MS;
+  /**
+   * While this rule lags, the sites answer at their own pace, and asking again soon would only fill
+   * their lines. Once it has caught up, no pull is queued any more.
+   */
+  void expectQueueing(LaneRule rule) {
+    queuedFor = rule;
   }
 
   void answeredBy(SiteId site) {
     unanswered.remove(site);
+  }
+
+  void answeredBy(Predicate<SiteId> sites) {
+    unanswered.removeIf(sites);
   }
 
   boolean awaits(SiteId site) {
@@ -102,17 +111,18 @@ final class RequestRound {
   boolean isUnderWay(EvaluationContext context) {
     unanswered.removeIf(site -> !context.hears(site));
     return !unanswered.isEmpty()
-        && unanswered.stream()
-            .noneMatch(site -> mayBeLost(context.positionOf(site), context.nowMs()));
+        && unanswered.stream().noneMatch(site -> mayBeLost(context.positionOf(site), context));
   }
 
   /**
    * While a site is sending in bulk the answer is likely queued, and asking again would add to
    * that.
    */
-  private boolean mayBeLost(SitePosition site, long nowMs) {
+  private boolean mayBeLost(SitePosition site, EvaluationContext context) {
+    long allowedMs =
+        queuedFor != null && context.lags(queuedFor) ? 2 * Request.LINGER_MS : timeoutMs;
     long queuedMs = Math.min(Math.max(0, site.busyMs() - askedMs), Timeouts.ALERT_DEADLINE_MS);
-    timedOut |= Math.abs(nowMs - askedMs) > queuedMs + timeoutMs;
+    timedOut |= Math.abs(context.nowMs() - askedMs) > queuedMs + allowedMs;
     return timedOut || site.reconnectedMs() > askedMs;
   }
 }

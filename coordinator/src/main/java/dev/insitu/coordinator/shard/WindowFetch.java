@@ -13,11 +13,13 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Steps;
+import dev.insitu.protocol.Time;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,6 +67,10 @@ final class WindowFetch {
 
   private @Nullable RequestRound fetch;
   private @Nullable PullRound pull;
+
+  /** For each site, the first instant of the window that it had yet to send at the last pull. */
+  private Map<SiteId, Long> pulledFromMs = Map.of();
+
   private @Nullable BackgroundWork background;
   private @Nullable Finding foundInBackground;
   private boolean foundComplete;
@@ -297,7 +303,7 @@ final class WindowFetch {
     foundInBackground = null;
     if (finding != null) {
       complete = foundComplete;
-    } else if (!complete && pull != null && pull.requests.isUnderWay(lane.context())) {
+    } else if (!complete && pull != null && awaitsAnswers(pull)) {
       return null;
     } else if (complete || pull != null || !mayGather(urgent)) {
       finding = evaluate(pushed(), context, complete);
@@ -312,9 +318,10 @@ final class WindowFetch {
       KeyBacklog.oweGapIfExpiring(holdersOfFlood(), span.lastMs(), lane.context(), environment);
     } else if (background == null) {
       if (pull != null) {
-        // Answers are not tracked here, so each further pull counts as the next round.
+        // Even a pull that seems lost counts as a round, so that the next asks for more.
         unseen.forEach(pull.requests::answeredBy);
       }
+      pulledFromMs = unseenFromMs();
       pull =
           new PullRound(
               lane.peek(key),
@@ -327,10 +334,26 @@ final class WindowFetch {
     return null;
   }
 
+  /** A site has answered once it has sent a further part of the window, whoever asked for that. */
+  private boolean awaitsAnswers(PullRound last) {
+    Map<SiteId, Long> now = unseenFromMs();
+    last.requests.answeredBy(
+        site -> now.getOrDefault(site, Time.MAX_TIME) > pulledFromMs.getOrDefault(site, span.lastMs()));
+    return last.requests.isUnderWay(lane.context());
+  }
+
+  private Map<SiteId, Long> unseenFromMs() {
+    Steps seen = Steps.NONE.raise(Time.MIN_TIME, span.firstMs(), Level.UNLIMITED);
+    Map<SiteId, Long> unseen = new HashMap<>();
+    ceilings().forEach((site, ceiling) -> unseen.put(site, ceiling.firstAbove(seen)));
+    return unseen;
+  }
+
   /** Evaluating a paged key takes far longer than a slice does, so the pulls don't wait for it. */
   private void pullOn(PullRound last) {
     ceilings().keySet().forEach(last.requests::answeredBy);
     pull = last.continued(lane.peek(key), member, lane.context(), environment.output());
+    pulledFromMs = unseenFromMs();
   }
 
   private @Nullable Finding evaluate(
