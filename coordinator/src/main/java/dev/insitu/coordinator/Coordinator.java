@@ -497,6 +497,10 @@ public final class Coordinator {
       if (isActive()) {
         gaps.onWaiting(owed.site(), owed.fromMs(), nowMs);
       }
+    } else if (output instanceof ShardOutput.Pending pending) {
+      if (isActive()) {
+        gaps.onPending(pending, nowMs);
+      }
     } else if (output instanceof ShardOutput.Unanswered owed) {
       receiver.onUnanswered(owed.site(), owed.sinceMs());
     } else if (output instanceof ShardOutput.Alerted alerted) {

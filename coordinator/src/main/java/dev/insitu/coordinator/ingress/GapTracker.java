@@ -3,6 +3,7 @@ package dev.insitu.coordinator.ingress;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -58,6 +60,12 @@ public final class GapTracker {
   private long minute;
   private long settledMs = Time.MIN_TIME;
 
+  /** By the minute in which reports came, the oldest event that they accounted for. */
+  private final NavigableMap<Long, Long> oldestByMinute = new TreeMap<>();
+
+  /** The events that were reported before this beat may be missing from those. */
+  private long knownSinceBeat = Long.MIN_VALUE;
+
   public GapTracker(
       Topology topology,
       AlertLogStateMachine alertLog,
@@ -78,11 +86,36 @@ public final class GapTracker {
   }
 
   /**
+   * The same for windows that only ceilings may have opened. A claim reaches back much further than
+   * its events, and no match is undecided that ends before all events reported since the key opened.
+   */
+  public void onPending(ShardOutput.Pending pending, long nowMs) {
+    long eventMs = Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), nowMs));
+    onWaiting(pending.site(), Math.max(pending.fromMs(), eventMs), nowMs);
+  }
+
+  /** No event that was reported since this beat is older. */
+  private long oldestSince(long beat, long nowMs) {
+    if (beat < Math.max(knownSinceBeat, topology.beatOf(nowMs - Time.LATEST_MS))
+        || beat > topology.beatOf(nowMs)) {
+      return Time.MIN_TIME;
+    }
+    // A site's clock may be a little ahead of this one.
+    long firstMinute = Math.floorDiv(topology.timeOf(beat), MINUTE_MS) - 1;
+    return oldestByMinute.tailMap(firstMinute).values().stream()
+        .reduce(Math::min)
+        .orElse(Time.MIN_TIME);
+  }
+
+  /**
    * Notes the keys that the checkpoints of these shards list, and whose windows have expired since.
    * Their events may be settled, so no scan tells of them, and it is not known which sites took
    * part. A checkpoint that waits for a site has that site's gap to stand for them.
    */
   public void onAcquired(long shards, long nowMs) {
+    if (shards != Shards.NONE) {
+      streams.all().forEach(this::forgetSettled);
+    }
     for (Command.Checkpoint start : checkpointsOf(shards)) {
       for (Command.Checkpoint.OpenKey key : start.openKeys()) {
         long listedMs = topology.timeOf(start.beat());
@@ -105,6 +138,7 @@ public final class GapTracker {
   /** Drops the debts, because another location now keeps them. */
   public void clear() {
     debts.clear();
+    oldestByMinute.clear();
     oldestMs = Time.MAX_TIME;
     oldestBeforeMs = Time.MAX_TIME;
   }
@@ -115,6 +149,7 @@ public final class GapTracker {
   public void poll(boolean lead, ShardDispatcher shards, long nowMs) {
     if (Math.floorDiv(nowMs, MINUTE_MS) != minute) {
       minute = Math.floorDiv(nowMs, MINUTE_MS);
+      oldestByMinute.headMap(minute - Time.KEPT_MS / MINUTE_MS).clear();
       oldestBeforeMs = oldestMs;
       oldestMs = Time.MAX_TIME;
     }
@@ -154,12 +189,23 @@ public final class GapTracker {
     }
   }
 
+  /** Notes the oldest event that a scan accounts for, which is all that is not settled. */
+  void onScanned(SiteStream stream, int lateMinutes, long nowMs) {
+    forgetSettled(stream);
+    note(stream, lateMinutes, nowMs);
+  }
+
+  private void forgetSettled(SiteStream stream) {
+    knownSinceBeat = Math.max(knownSinceBeat, alertLog.settledBeat(stream.site.name()));
+  }
+
   /** Notes the oldest event that the site's latest reports account for. */
   void note(SiteStream stream, int lateMinutes, long nowMs) {
     long eventMs =
         Math.max(
             topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS,
             alertLog.firstOpenMs(stream.site.name()));
+    oldestByMinute.merge(Math.floorDiv(nowMs, MINUTE_MS), eventMs, Math::min);
     boolean matters = eventMs < oldestMs || !stream.heard || isTooOld(eventMs, nowMs);
     if (matters && stream.closedBeat > alertLog.settledBeat(stream.site.name())) {
       oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.EVALUATED_MS));

@@ -355,7 +355,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       dispatcher.onMoved();
     }
     if (recent && page.firstSlot() == 0) {
-      gaps.note(stream, page.lateMinutes(), nowMs);
+      gaps.onScanned(stream, page.lateMinutes(), nowMs);
     }
     if (!page.last() && (recent || scan.scope() == Scan.Scope.LOOKUP)) {
       stream.busyMs = Math.max(stream.busyMs, nowMs);

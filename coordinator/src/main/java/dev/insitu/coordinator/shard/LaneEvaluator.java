@@ -483,10 +483,10 @@ final class LaneEvaluator {
       key.needsWatermark |= !context.hasWatermark();
     }
     if (key.pending != null && decision.pending() != null) {
+      long fromMs = state.owedFromMs(key.state, key.pending);
+      long eventMs = state.firstEventMs(key.state, key.pending);
       for (SiteId site : context.unheard()) {
-        environment
-            .output()
-            .accept(new ShardOutput.Owed(site, state.owedFromMs(key.state, key.pending)));
+        environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat));
       }
       state.recordPending(key.state, key.pending);
       key.hasStalePending |= key.listedRules.add(rule.id());

@@ -297,10 +297,12 @@ final class LaneState {
    * there.
    */
   long owedFromMs(KeyState key, Span pending) {
-    if (pending.firstMs() > context.horizonMs()) {
-      return pending.firstMs();
-    }
-    int first = PushedEvent.indexOf(key.events(), pending.firstMs());
+    return pending.firstMs() > context.horizonMs() ? pending.firstMs() : firstEventMs(key, pending);
+  }
+
+  /** The time of the first known event from these ends on, or the present if there is none. */
+  long firstEventMs(KeyState key, Span ends) {
+    int first = PushedEvent.indexOf(key.events(), ends.firstMs());
     return first < key.events().size() ? key.events().get(first).timeMs() : context.nowMs();
   }
 

@@ -12,6 +12,15 @@ public sealed interface ShardOutput {
   record Owed(SiteId site, long fromMs) implements ShardOutput {}
 
   /**
+   * The same for a key's pending ends, which may begin long before any event.
+   *
+   * @param knownEventMs the first of them at which an event is known, or the present
+   * @param sinceBeat they were opened by the reports since this beat
+   */
+  record Pending(SiteId site, long fromMs, long knownEventMs, long sinceBeat)
+      implements ShardOutput {}
+
+  /**
    * Every heard site is to restate its keys in this slot. It is urgent if a deadline may depend on
    * it.
    */
