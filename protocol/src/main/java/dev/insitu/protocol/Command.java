@@ -155,7 +155,8 @@ public sealed interface Command {
   record CountedEvent(long seq, long savedBeat, Event event) {}
 
   /**
-   * Matches that end in this span and involve this site may have been missed.
+   * Matches that end in this span and waited for this site may have been missed. Under a rule that
+   * waits for all sites, they need not have an event there.
    *
    * @param rule empty, unless only this rule's matches are meant. For {@link #ALL_SITES}, such a
    *     gap also makes the log drop the rule's versions that had ended by the end of the span.
