@@ -5,6 +5,7 @@ import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.RuleWatermark;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.ByteReader;
@@ -15,6 +16,7 @@ import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.LoadEstimate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -221,6 +223,17 @@ public final class Site {
   /** Those of them that can't go on for want of memory. */
   public List<LaneRule> rulesWithoutRoom() {
     return lagging().filter(rule -> !admission.hasRoomFor(rule)).toList();
+  }
+
+  /** How far each version has got that lags here, retired ones included. */
+  public Map<LaneRule, RuleWatermark> backlogs() {
+    Map<LaneRule, RuleWatermark> backlogs = new LinkedHashMap<>();
+    for (LaneCache cache : state == null ? List.<LaneCache>of() : state.lanes()) {
+      cache.rules().stream()
+          .filter(rule -> rule.watermark().lags())
+          .forEach(rule -> backlogs.put(rule.rule, rule.watermark()));
+    }
+    return backlogs;
   }
 
   private Stream<LaneRule> lagging() {

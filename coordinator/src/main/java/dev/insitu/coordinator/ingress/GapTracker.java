@@ -87,7 +87,8 @@ public final class GapTracker {
 
   /**
    * The same for windows that only ceilings may have opened. A claim reaches back much further than
-   * its events, and no match is undecided that ends before all events reported since the key opened.
+   * its events, and no match is undecided that ends before all events reported since the key
+   * opened.
    */
   public void onPending(ShardOutput.Pending pending, long nowMs) {
     long eventMs = Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), nowMs));

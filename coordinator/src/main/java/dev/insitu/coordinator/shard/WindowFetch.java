@@ -338,7 +338,8 @@ final class WindowFetch {
   private boolean awaitsAnswers(PullRound last) {
     Map<SiteId, Long> now = unseenFromMs();
     last.requests.answeredBy(
-        site -> now.getOrDefault(site, Time.MAX_TIME) > pulledFromMs.getOrDefault(site, span.lastMs()));
+        site ->
+            now.getOrDefault(site, Time.MAX_TIME) > pulledFromMs.getOrDefault(site, span.lastMs()));
     return last.requests.isUnderWay(lane.context());
   }
 

@@ -29,6 +29,13 @@ public final class History {
   public record Preparation(
       String rule, int version, long putMs, long untilMs, boolean activated) {}
 
+  /** A site's work on a version had stood still by one instant, and had caught up by the other. */
+  record Stall(String site, String rule, int version, long fromMs, long untilMs) {
+    boolean isOf(String site, String rule, int version) {
+      return this.site.equals(site) && this.rule.equals(rule) && this.version == version;
+    }
+  }
+
   record Source(String stream, String site) {}
 
   record Saved(SavedEvent saved, long ackedAtMs) {
@@ -87,6 +94,9 @@ public final class History {
 
   /** The instants at which some version got a new filter, and so began anew at the sites. */
   final List<Long> filterChangesMs = new ArrayList<>();
+
+  /** Only a simulation can tell of them. */
+  final List<Stall> stalls = new ArrayList<>();
 
   final List<Violation> breaches = new ArrayList<>();
   final List<LagAnswer> lagAnswers = new ArrayList<>();
@@ -186,6 +196,20 @@ public final class History {
 
   public synchronized void fault(Fault fault) {
     (fault.kind() == Fault.Kind.THROTTLE ? throttles : faults).add(fault);
+  }
+
+  /** A version lags at a site, which by now has made no progress with it for 5 s. */
+  public synchronized void ruleStalled(String site, String rule, int version, long atMs) {
+    stalls.add(new Stall(site, rule, version, atMs, Time.MAX_TIME));
+  }
+
+  /** The version no longer lags at that site. */
+  public synchronized void ruleCaughtUp(String site, String rule, int version, long atMs) {
+    stalls.replaceAll(
+        stall ->
+            stall.isOf(site, rule, version) && stall.untilMs() > atMs
+                ? new Stall(site, rule, version, stall.fromMs(), atMs)
+                : stall);
   }
 
   public synchronized void ruleStatus(

@@ -44,7 +44,7 @@ final class Lags {
         .filter(lag -> lag.site().equals(site) && lag.showsBetween(atMs, atMs))
         .anyMatch(
             lag ->
-                isOld(history, term, atMs)
+                isOld(history, term, atMs) && hasStalled(history, term, site, atMs)
                     || Stream.concat(Stream.of(term.fromMs()), filterChangesMs(history, term))
                         .anyMatch(startMs -> wasMissed(history, lag, startMs, atMs)));
   }
@@ -54,6 +54,15 @@ final class Lags {
         .filter(other -> other.rule().name().equals(term.rule().name()))
         .filter(other -> other.fromMs() > Time.MIN_TIME)
         .anyMatch(other -> other.fromMs() - PREPARATION_MS + Time.LATEST_MS <= atMs);
+  }
+
+  /**
+   * A site that is merely slow must not be named. One that stood still may, until it catches up.
+   */
+  private static boolean hasStalled(History history, Term term, String site, long atMs) {
+    return history.stalls.stream()
+        .filter(stall -> stall.isOf(site, term.rule().name(), term.version()))
+        .anyMatch(stall -> stall.fromMs() <= atMs && atMs <= stall.untilMs() + Fault.DEADLINE_MS);
   }
 
   private static boolean wasMissed(History history, Fault lag, long startMs, long atMs) {

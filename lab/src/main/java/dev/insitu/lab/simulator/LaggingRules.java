@@ -87,6 +87,8 @@ final class LaggingRules {
     history.fault(new Fault(Fault.Kind.THROTTLE, site, nowMs + fromMs, nowMs + untilMs));
     world.timeline.after(fromMs, () -> setPace(site, members, pace));
     world.timeline.after(untilMs, () -> setPace(site, members, usual));
+    StallWatcher watcher = new StallWatcher(site, members, history);
+    world.timeline.every(StallWatcher.EVERY_MS, () -> watcher.look(clock.getAsLong()));
   }
 
   private void setPace(String site, List<SiteMachine> members, double pace) {

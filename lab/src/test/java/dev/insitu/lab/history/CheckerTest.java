@@ -548,6 +548,25 @@ class CheckerTest {
     assertThat(broken()).containsExactly(Kind.GAP);
   }
 
+  @Test
+  void aThrottledSiteMayBeNamedForAnOldRuleOnlyFromAStallUntilItHasCaughtUp() {
+    long raisedMs = HOUR_MS;
+    throttleNewRule(2 * HOUR_MS);
+    publish(alert(false, 10_000, 0.81, raisedMs, "s2"), raisedMs);
+    assertThat(broken()).as("merely slow").containsExactly(Kind.UNHEARD);
+
+    history.ruleStalled("s1", "twice", 1, raisedMs - 10_000);
+    history.ruleStalled("s2", "twice", 2, raisedMs - 10_000);
+    history.ruleStalled("s2", "twice", 1, raisedMs + 1);
+    assertThat(broken()).as("other stalls").containsExactly(Kind.UNHEARD);
+
+    history.ruleStalled("s2", "twice", 1, raisedMs - 10_000);
+    assertThat(broken()).isEmpty();
+
+    history.ruleCaughtUp("s2", "twice", 1, raisedMs - 5_000);
+    assertThat(broken()).as("caught up").containsExactly(Kind.UNHEARD);
+  }
+
   /** Starts again, with a rule that went live at 5,000 and lags at a third site. */
   private void throttleNewRule(long untilMs) {
     history = start(false);

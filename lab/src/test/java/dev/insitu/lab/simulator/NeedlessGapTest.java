@@ -34,7 +34,8 @@ class NeedlessGapTest {
 
     assertThat(stage.gaps())
         .anyMatch(
-            gap -> gap.site().equals("s2") && gap.fromMs() <= oldestMs && oldestMs <= gap.untilMs());
+            gap ->
+                gap.site().equals("s2") && gap.fromMs() <= oldestMs && oldestMs <= gap.untilMs());
   }
 
   /** Returns the time of the oldest event, which is five minutes later still. */
