@@ -57,7 +57,21 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     this.listener = listener;
     this.nowMs = nowMs;
     tail = new EntryTail(store, TAIL_BYTES);
+    loadTail();
+  }
+
+  /** Finishes an entry of which the store has a part, since the log may never bring it again. */
+  private void loadTail() {
     tail.load(state.appliedIndex());
+    tail.unfinished().ifPresent(entry -> write(entry.index(), entry.bytes().array()));
+  }
+
+  private void write(long index, byte[] entry) {
+    tail.append(index, entry);
+    for (RuntimeException failure : state.apply(index, entry)) {
+      LOG.error(
+          "A command in entry {} can't be applied, so all coordinators skip it", index, failure);
+    }
   }
 
   EntryTail tail() {
@@ -66,11 +80,7 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
 
   @Override
   public byte[] apply(long index, byte[] entry) {
-    tail.append(index, entry);
-    for (RuntimeException failure : state.apply(index, entry)) {
-      LOG.error(
-          "A command in entry {} can't be applied, so all coordinators skip it", index, failure);
-    }
+    write(index, entry);
     listener.onApplied(entry);
     bytesSinceSnapshot += ENTRY_BYTES + entry.length;
     if (bytesSinceSnapshot >= SNAPSHOT_EVERY_BYTES) {
@@ -80,20 +90,17 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     return new byte[0];
   }
 
-  /**
-   * Entries go on being applied meanwhile, so the snapshot may hold later ones too. It says which,
-   * and the state machine skips them when they are replayed.
-   */
+  /** Entries go on being applied meanwhile, so the snapshot may hold later ones too. */
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path folder) {
-    return CompletableFuture.runAsync(() -> store.saveSnapshot(folder), snapshotThread);
+  public CompletableFuture<Long> saveSnapshot(Path folder) {
+    return CompletableFuture.supplyAsync(() -> store.saveSnapshot(folder), snapshotThread);
   }
 
   @Override
   public void loadSnapshot(long index, Path folder) {
     store.loadSnapshot(folder);
     state.load();
-    tail.load(state.appliedIndex());
+    loadTail();
     listener.onSnapshotLoaded();
   }
 

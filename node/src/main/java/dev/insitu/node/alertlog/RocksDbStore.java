@@ -1,5 +1,6 @@
 package dev.insitu.node.alertlog;
 
+import dev.insitu.coordinator.alertlog.Rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.KeyValueStore;
@@ -195,9 +196,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   /**
    * Fills an empty folder with a snapshot, mostly of hard links. Writes go on meanwhile, and it has
    * at least those that came before the call.
+   *
+   * @return the index of the last entry that it holds, wholly or in part, or -1
    */
-  public synchronized void saveSnapshot(Path target) {
-    use(
+  public synchronized long saveSnapshot(Path target) {
+    return use(
         db -> {
           Path fresh = folder.resolve("checkpoint");
           Folders.delete(fresh);
@@ -205,22 +208,28 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
           try (Checkpoint checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(fresh.toString());
           }
-          requireOpens(fresh, lastWrite);
+          long lastEntry = checkAndFindLastEntry(fresh, lastWrite);
           for (Path file : Folders.list(fresh)) {
             Files.move(file, target.resolve(file.getFileName()));
           }
-          return true;
+          return lastEntry;
         });
   }
 
   /** A checkpoint copies the list of table files, which a running database never reads again. */
-  private void requireOpens(Path checkpoint, long lastWrite) throws RocksDBException {
+  private long checkAndFindLastEntry(Path checkpoint, long lastWrite) throws RocksDBException {
     List<ColumnFamilyHandle> opened = new ArrayList<>();
     try (DBOptions frugal = new DBOptions(options).setMaxOpenFiles(CHECK_OPEN_FILES);
         RocksDB copy = RocksDB.openReadOnly(frugal, checkpoint.toString(), tables, opened)) {
-      opened.forEach(ColumnFamilyHandle::close);
-      if (copy.getLatestSequenceNumber() < lastWrite) {
-        throw new RocksDBException("the list of its files has lost its end");
+      try (RocksIterator entries = copy.newIterator(opened.get(Table.ENTRIES.ordinal()))) {
+        if (copy.getLatestSequenceNumber() < lastWrite) {
+          throw new RocksDBException("the list of its files has lost its end");
+        }
+        entries.seekToLast();
+        entries.status();
+        return entries.isValid() ? Rows.number(entries.key(), 1) : -1;
+      } finally {
+        opened.forEach(ColumnFamilyHandle::close);
       }
     }
   }

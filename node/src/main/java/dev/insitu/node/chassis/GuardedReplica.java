@@ -42,7 +42,7 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path folder) {
+  public CompletableFuture<Long> saveSnapshot(Path folder) {
     return call(() -> replica.saveSnapshot(folder));
   }
 

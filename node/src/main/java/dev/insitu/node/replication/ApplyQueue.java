@@ -200,8 +200,8 @@ public final class ApplyQueue {
   }
 
   /** Has the replica save its state as of this entry, unless it is already further on. */
-  public CompletableFuture<Void> saveSnapshot(long index, Path folder) {
-    CompletableFuture<Void> saved = new CompletableFuture<>();
+  public CompletableFuture<Long> saveSnapshot(long index, Path folder) {
+    CompletableFuture<Long> saved = new CompletableFuture<>();
     synchronized (this) {
       if (closed || index != handedIndex) {
         return CompletableFuture.failedFuture(new IOException("the log is closed or replaying"));

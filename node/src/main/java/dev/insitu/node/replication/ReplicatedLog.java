@@ -150,13 +150,15 @@ public interface ReplicatedLog extends AutoCloseable {
     void onLeadership(boolean leading);
 
     /**
-     * Writes the state as of the last applied entry into an empty folder, as plain files without
-     * subfolders. The replica must fix that state before it returns, because entries go on being
-     * applied, but may write it on another thread. The log syncs the files and sends them to
+     * Writes the state into an empty folder, as plain files without subfolders. The replica may do
+     * so on another thread, while entries go on being applied. The log syncs the files and sends them to
      * members that need them. It checksums them all. A file may be a link to one in the previous
      * snapshot, and must then never change.
+     *
+     * @return the index of the last entry that the files hold, if that was applied after this call,
+     *     and otherwise any lower number. Loading them must give the state after just that entry.
      */
-    default CompletableFuture<Void> saveSnapshot(Path folder) {
+    default CompletableFuture<Long> saveSnapshot(Path folder) {
       return CompletableFuture.failedFuture(new UnsupportedOperationException("no snapshots"));
     }
 

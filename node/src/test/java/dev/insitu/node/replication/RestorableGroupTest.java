@@ -1,5 +1,6 @@
 package dev.insitu.node.replication;
 
+import java.util.concurrent.CompletableFuture;
 import static dev.insitu.node.replication.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,6 +73,44 @@ class RestorableGroupTest {
       group.assertAllHold(lost ? List.of("early2", Tape.RESTORED) : late);
       assertThat(group.tape("m0").texts().contains(Tape.RESTORED)).isEqualTo(lost);
     }
+  }
+
+  @Test
+  void aCopyWhoseLogIsOlderThanItsSnapshotUsesNoIndexOfThatAgain() throws Exception {
+    try (Group group = restorableGroup()) {
+      group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "early", 3, 100));
+      CompletableFuture<?> slowDisk = new CompletableFuture<>();
+      for (String name : group.names) {
+        group.copyDisk(name, name + ".copy");
+        group.tape(name).snapshotsMayBeWritten = slowDisk;
+        group.log(name).snapshot();
+        await("the snapshot's start", () -> group.tape(name).snapshotsBegun.get() > 0);
+      }
+      group.assertAllHold(group.writeSeries("m0", "late", 20, 100));
+      slowDisk.complete(null);
+      for (String name : group.names) {
+        await("the snapshot", () -> !snapshotsOf(name).isEmpty());
+      }
+      group.stopAll();
+      for (String name : group.names) {
+        Path snapshot = snapshotsOf(name).get(0);
+        Path copy = filesOf(name + ".copy").resolve(filesOf(name).relativize(snapshot));
+        Files.createDirectories(copy.getParent());
+        Files.move(snapshot, copy);
+        harm(group, name, Disk.COPY);
+      }
+
+      group.startAll();
+      group.write("m0", "new");
+      group.assertAllHold(List.of("late19", Tape.RESTORED, "new"));
+    }
+  }
+
+  private List<Path> snapshotsOf(String name) throws IOException {
+    return LogFolder.list(new LogFolder(root.resolve(name)).snapshots()).stream()
+        .filter(folder -> folder.getFileName().toString().startsWith("snapshot_"))
+        .toList();
   }
 
   /** A known issue: see journal/coordinators-rolled-back-in-place.md. */

@@ -34,6 +34,8 @@ final class Tape implements ReplicatedLog.Replica {
   /** Whether the entry for a restore is one that the log never takes. */
   volatile boolean failsToRecordRestores;
 
+  final AtomicInteger snapshotsBegun = new AtomicInteger();
+  volatile CompletableFuture<?> snapshotsMayBeWritten = CompletableFuture.completedFuture(null);
   volatile boolean snapshotDamaged;
 
   /** What it says of itself as a site does. */
@@ -87,13 +89,18 @@ final class Tape implements ReplicatedLog.Replica {
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path folder) {
+  public CompletableFuture<Long> saveSnapshot(Path folder) {
+    snapshotsBegun.incrementAndGet();
+    return snapshotsMayBeWritten.thenApply(may -> write(folder));
+  }
+
+  private synchronized long write(Path folder) {
     try {
       Files.write(
           folder.resolve("tape"), entries.entrySet().stream().map(Object::toString).toList());
-      return CompletableFuture.completedFuture(null);
+      return entries.isEmpty() ? 0 : entries.lastKey();
     } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
+      throw new UncheckedIOException(e);
     }
   }
 

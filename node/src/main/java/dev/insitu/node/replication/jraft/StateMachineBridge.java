@@ -1,5 +1,6 @@
 package dev.insitu.node.replication.jraft;
 
+import java.io.UncheckedIOException;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -114,7 +115,7 @@ final class StateMachineBridge extends StateMachineAdapter {
       LogPosition last = applied;
       saved =
           marker == 0
-              ? queue.saveSnapshot(last.index(), Path.of(writer.getPath())).thenApply(ok -> last)
+              ? queue.saveSnapshot(last.index(), Path.of(writer.getPath())).thenApply(reached -> endOfSnapshot(last, reached))
               : CompletableFuture.completedFuture(
                   store.log.read(marker).map(LogRecord::position).orElseThrow());
     } catch (IOException | RuntimeException e) {
@@ -128,6 +129,24 @@ final class StateMachineBridge extends StateMachineAdapter {
               done.run(new Status(RaftError.ECANCELED, "it was not saved"));
               return null;
             });
+  }
+
+  /**
+   * A snapshot is named for the last entry that it holds. Under an earlier name, a log that was
+   * restored from an older copy would give the indexes between to new entries.
+   */
+  private LogPosition endOfSnapshot(LogPosition asked, long reachedIndex) {
+    if (reachedIndex <= asked.index()) {
+      return asked;
+    } else if (applied.term() == asked.term()) {
+      // A leader may have applied an entry that its own disk does not have yet.
+      return new LogPosition(asked.term(), reachedIndex);
+    }
+    try {
+      return store.log.read(reachedIndex).map(LogRecord::position).orElseThrow();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void finish(SnapshotWriter writer, LogPosition position, SaveSnapshotClosure done) {

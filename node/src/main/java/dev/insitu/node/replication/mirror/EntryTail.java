@@ -1,5 +1,6 @@
 package dev.insitu.node.replication.mirror;
 
+import java.util.Optional;
 import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.ENTRIES;
 
 import dev.insitu.coordinator.alertlog.KeyValueStore;
@@ -49,6 +50,11 @@ public final class EntryTail {
       lastChecksum = checksum(row);
     }
     findFirst(START, 0);
+  }
+
+  /** The entry that was being applied when the store was copied or closed, if there was one. */
+  public Optional<Message.Entries.Entry> unfinished() {
+    return between(lastIndex + 1, Long.MAX_VALUE, 0).stream().findFirst();
   }
 
   /** Call it before the state applies the entry, so that no snapshot has the one without it. */
@@ -112,12 +118,16 @@ public final class EntryTail {
 
   /** The entries after an index, up to the one that takes them past so many bytes. */
   List<Message.Entries.Entry> after(long index, int bytes) {
+    return between(index + 1, lastIndex + 1, bytes);
+  }
+
+  private List<Message.Entries.Entry> between(long fromIndex, long untilIndex, int bytes) {
     List<Message.Entries.Entry> entries = new ArrayList<>();
     int[] left = {bytes};
     store.scan(
         ENTRIES,
-        Rows.of(index + 1),
-        Rows.of(lastIndex + 1),
+        Rows.of(fromIndex),
+        Rows.of(untilIndex),
         (key, row) -> {
           byte[] entry = Arrays.copyOf(row, row.length - Long.BYTES);
           entries.add(new Message.Entries.Entry(Rows.number(key, 1), ByteBuffer.wrap(entry)));

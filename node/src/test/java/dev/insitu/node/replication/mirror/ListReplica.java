@@ -48,12 +48,12 @@ final class ListReplica implements ReplicatedLog.Replica {
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path folder) {
+  public CompletableFuture<Long> saveSnapshot(Path folder) {
     try {
       Files.write(folder.resolve("entries"), entries);
       Files.createFile(folder.resolve("empty"));
       snapshotsBegun++;
-      return afterSave.apply(folder);
+      return afterSave.apply(folder).thenApply(saved -> 0L);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
