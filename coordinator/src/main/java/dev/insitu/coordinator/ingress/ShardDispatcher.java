@@ -215,6 +215,10 @@ public final class ShardDispatcher {
     if (catalog.version() == catalogVersion) {
       return;
     }
+    if (environment.alertLog().ruleSet().readableSince(catalogVersion) != catalogVersion) {
+      // The log has gone back in time, and may have given the ids of these lanes to others.
+      lanes.clear();
+    }
     catalogVersion = catalog.version();
     lanes.keySet().retainAll(catalog.lanes().stream().map(LaneSpec::id).toList());
     for (Lane lane : compiler.compile(catalog).values()) {
