@@ -6,21 +6,21 @@ An independent tester of the connectors found it on real processes. In a backlog
 
 ## Cause
 
-Dead letters are written before their batch is offered. A batch that had to wait was decoded again, and by then those times were acceptable.
+Dead letters were written before their batch was offered. A batch that had to wait was decoded again, by the same reader or by the next after a failover, and by then those times were acceptable.
 
 ## Fix
 
-A record that has gone to the dead letters stays refused for as long as its reader runs.
+The site's log decides. The move of the bookmark names the offsets that it refuses, and their letters are written only once it is saved. The site remembers those offsets until the next move,
+which waits for the letters. A reader that takes over reads those records again, and writes their letters whatever it thinks of them now.
+
+A first fix had the reader remember its own letters, which did not outlast a failover.
 
 ## Test
 
-`PartitionBatchTest.aDeadLetterIsNotSavedByALaterTry`.
+`KafkaBacklogTest.aRecordThatBecomesAcceptableInAFailover…` with a real broker, `PartitionBatchTest.aRecordThatALaterTrySavesIsNoDeadLetter` and `aDeadLetterIsNotSavedByTheNextReader`,
+and `BookmarkTest.whatAMoveHasRefusedIsKnownUntilTheNextMove`.
 
 ## Cost
 
-None.
-
-## What is left
-
-If the reader fails over between a dead letter and its batch, and the record has become acceptable meanwhile, the next reader saves it. `aDeadLetterIsNotSavedByTheNextReader` is expected to fail.
-Mending that takes the refusals in the site's log before their letters are written, which has not been tried.
+A batch in the site's log carries the refused offsets, and an empty batch follows if the partition then falls silent.
+A letter that is written after a failover has the reason that holds by then, or says that the reason was lost.

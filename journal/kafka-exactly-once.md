@@ -20,10 +20,9 @@ their batches and the trimming of the log. Nothing depends on who leads: a depos
 either the first from 120, and right, or it is refused. That only the leader reads is a matter of
 thrift.
 
-Dead letters are written before the bookmark moves, so at least once. We considered a transaction
+Dead letters are written at least once, [after the site has logged their refusal](dead-letter-that-was-saved.md). We considered a transaction
 with "dead letters are done up to offset n", and dropped it: a record can be good at one try and too
-old at the next, and would then be skipped as done and end up nowhere. For the same reason a record
-that was refused as lying in the future may, after a failover, be both a dead letter and saved.
+old at the next.
 
 ## Out
 

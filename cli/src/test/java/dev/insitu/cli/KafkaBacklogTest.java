@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,12 +44,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
 class KafkaBacklogTest implements SiteApi, Connector.Assignment {
+  enum Failover { NONE, BEFORE_THE_SAVE, AFTER_THE_SAVE }
+
   private static final Schema CALLS = Script.parseStream("CREATE STREAM calls (n INT)");
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static Broker broker;
 
   private final List<Long> saved = new ArrayList<>();
   private final Map<String, Long> bookmarks = new HashMap<>();
+  private Failover failover = Failover.NONE;
+  private long passedMs;
   private int recordsLeft;
   private long allocatedAtLastSave;
   private long mostAllocatedForASave;
@@ -110,6 +116,26 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     assertThat(mostAllocatedForASave).isLessThan(30 << 20);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"BEFORE_THE_SAVE", "AFTER_THE_SAVE"})
+  void aRecordThatBecomesAcceptableInAFailoverIsEitherSavedOrADeadLetter(Failover when)
+      throws Exception {
+    String topic = when.name();
+    broker.create(topic, topic + "-dead");
+    long aheadMs = 600_000;
+    String early = "{\"n\":0,\"time\":" + (System.currentTimeMillis() + aheadMs) + "}";
+    failover = when;
+    Throwable stopped = catchThrowable(() -> read(topic, 1, n -> early));
+    assertThat(stopped != null).isEqualTo(when == Failover.AFTER_THE_SAVE);
+
+    failover = Failover.NONE;
+    passedMs = aheadMs;
+    read(topic, 1, n -> event(1));
+
+    assertThat(saved.contains(0L)).isEqualTo(when == Failover.BEFORE_THE_SAVE);
+    assertThat(broker.read(topic + "-dead")).hasSize(saved.contains(0L) ? 0 : 1);
+  }
+
   private static String event(int n) {
     return "{\"n\":" + n + "}\n";
   }
@@ -140,6 +166,10 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
         producer.send(record.apply(n));
       }
     }
+    work(topic, records);
+  }
+
+  private void work(String topic, int records) throws Exception {
     recordsLeft = records;
     var source = new KafkaSettings.Source(topic, "calls", topic + "-dead");
     var kafka =
@@ -163,9 +193,14 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     }
     Batch.Bookmark move = batch.bookmark();
     assertThat(move.from()).isEqualTo(bookmarks.getOrDefault(move.name(), 0L));
-    bookmarks.put(move.name(), move.to());
+    if (failover == Failover.BEFORE_THE_SAVE) {
+      return completedFuture(new Receipt.Overtaken());
+    }
+    move.applyTo(bookmarks);
     batch.events().forEach(event -> saved.add(((Value.Int) event.value(0)).number()));
-    return completedFuture(new Receipt.Saved(0, count, 0, 0));
+    return failover == Failover.AFTER_THE_SAVE
+        ? CompletableFuture.failedFuture(Problem.unavailable("the answer was lost"))
+        : completedFuture(new Receipt.Saved(0, count, 0, 0));
   }
 
   @Override
@@ -175,7 +210,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
   @Override
   public long clusterMs(long monotonicMs) {
-    return System.currentTimeMillis();
+    return System.currentTimeMillis() + passedMs;
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class BatchCodec {
               : null;
       Batch.Bookmark bookmark =
           (parts & HAS_BOOKMARK) != 0
-              ? new Batch.Bookmark(in.readString(), in.readVarLong(), in.readVarLong())
+              ? new Batch.Bookmark(in.readString(), in.readVarLong(), in.readVarLong(), in.readList(in::readVarLong))
               : null;
       Batch.Sender sender =
           (parts & HAS_SENDER) != 0
@@ -80,6 +80,7 @@ public final class BatchCodec {
       out.writeString(bookmark.name());
       out.writeVarLong(bookmark.from());
       out.writeVarLong(bookmark.to());
+      out.writeList(bookmark.refused(), out::writeVarLong);
     }
     if (sender != null) {
       out.writeSignedLong(sender.token());

@@ -268,7 +268,7 @@ final class SiteState {
       if (bookmarks.getOrDefault(move.name(), 0L) != move.from()) {
         return new Receipt.Overtaken();
       }
-      bookmarks.put(move.name(), move.to());
+      move.applyTo(bookmarks);
       if (header.count() == 0) {
         return new Receipt.Saved(store.publicSeq(store.nextSeq()), 0, nowMs, 0);
       }

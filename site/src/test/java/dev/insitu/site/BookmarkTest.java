@@ -64,6 +64,20 @@ class BookmarkTest {
     assertThat(save(rebuilt, 5, 6, 1)).isInstanceOf(Receipt.Saved.class);
   }
 
+  @Test
+  void whatAMoveHasRefusedIsKnownUntilTheNextMove() {
+    save(leader, new Batch.Bookmark("p", 0, 20, List.of(3L, 11L)), 1);
+    pass(4 * 3600);
+    Site rebuilt = member("b");
+    for (int index = (int) leader.trimIndex(); index < log.size(); index++) {
+      rebuilt.apply(index, log.get(index));
+    }
+    assertThat(Batch.Bookmark.lastRefused("p", rebuilt.bookmarks())).containsExactly(3L, 11L);
+
+    save(leader, 20, 20, 0);
+    assertThat(leader.bookmarks()).isEqualTo(Map.of("p", 20L));
+  }
+
   private Site member(String name) {
     return new Site(
         name,
@@ -83,12 +97,16 @@ class BookmarkTest {
   }
 
   private Receipt save(Site member, long from, long to, int count) {
+    return save(member, new Batch.Bookmark("p", from, to), count);
+  }
+
+  private Receipt save(Site member, Batch.Bookmark move, int count) {
     Event event = new Event(nowMs, "s0", List.of(new Value.Int(7)));
     Batch batch =
         new Batch(
             STREAMS.get(0),
             null,
-            new Batch.Bookmark("p", from, to),
+            move,
             0,
             Collections.nCopies(count, event));
     byte[] entry = member.entryFor(List.of(BatchCodec.encode(batch)), nowMs);

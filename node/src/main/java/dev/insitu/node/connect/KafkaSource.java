@@ -123,8 +123,9 @@ public final class KafkaSource implements Connector {
       if (bookmark > 0 && lost > 0) {
         LOG.error("Kafka deleted up to {} records of {} before they were read", lost, partition);
       }
-      backlogs.put(partition, new PartitionBacklog(partition.toString(), bookmark));
-      clients.consumer().seek(partition, Math.max(bookmark, oldestKept));
+      PartitionBacklog backlog = new PartitionBacklog(partition.toString(), saved);
+      backlogs.put(partition, backlog);
+      clients.consumer().seek(partition, Math.max(backlog.firstOffset(), oldestKept));
     }
     return backlogs;
   }
@@ -157,10 +158,12 @@ public final class KafkaSource implements Connector {
       KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     fetch(clients, backlogs);
+    writeDeadLetters(clients, backlogs.values());
     do {
-      if (!settle(offer(clients, backlogs.values()), assignment)) {
+      if (!settle(offer(backlogs.values()), assignment)) {
         return false;
       }
+      writeDeadLetters(clients, backlogs.values());
       if (backlogs.values().stream().allMatch(PartitionBacklog::isEmpty)) {
         return true;
       }
@@ -168,25 +171,31 @@ public final class KafkaSource implements Connector {
     return false;
   }
 
+  private void writeDeadLetters(KafkaClients clients, Collection<PartitionBacklog> backlogs)
+      throws IOException, ExecutionException, InterruptedException {
+    Intake intake = intake();
+    PartitionBatch.send(
+        backlogs.stream().flatMap(backlog -> backlog.takeDeadLetters(intake).stream()).toList(),
+        clients.producer(),
+        source.deadLetters());
+  }
+
   /** Offers the site the next batch of each partition, as far as that takes little memory. */
-  private List<Offer> offer(KafkaClients clients, Collection<PartitionBacklog> backlogs)
+  private List<Offer> offer(Collection<PartitionBacklog> backlogs)
       throws IOException, ExecutionException, InterruptedException {
     long catalogVersion = site.catalogVersion();
     Intake intake = intake();
     List<Offer> offers = new ArrayList<>();
     long bytes = 0;
     for (PartitionBacklog backlog : backlogs) {
-      if (backlog.isEmpty() || bytes > PartitionBatch.MAX_BYTES) {
+      if (!backlog.hasNext() || bytes > PartitionBatch.MAX_BYTES) {
         continue;
       }
       PartitionBatch batch = backlog.next(intake);
       bytes += batch.bytes();
-      List<PartitionBatch.DeadLetter> letters = backlog.takeDeadLetters(batch);
       if (!batch.deadLetters().isEmpty() && !site.isLatest(catalogVersion).get()) {
         throw new IOException("this member has only just learned of a change of streams or rules");
       }
-      // Dead letters go first: once the bookmark has moved, nobody reads their records again.
-      PartitionBatch.send(letters, clients.producer(), source.deadLetters());
       Batch events = new Batch(intake.stream(), null, backlog.move(batch), 0, batch.events());
       offers.add(
           new Offer(

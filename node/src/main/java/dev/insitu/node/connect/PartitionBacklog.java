@@ -4,60 +4,101 @@ import dev.insitu.node.ingest.Intake;
 import dev.insitu.site.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's bookmark, and the records after it that have been read and not yet saved. */
+/**
+ * One partition's bookmark, and the records after it that have been read and not yet saved.
+ *
+ * <p>A record becomes a dead letter only once the site has saved the move that refuses it. The
+ * site remembers that until the next move, so the letters must be written before another is made.
+ */
 final class PartitionBacklog {
+  private static final String REASON_HAS_PASSED =
+      "it was refused when it was first read, for a reason that was lost in a failover";
+
   private final String name;
   private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
 
-  /** By offset, why those were refused that have gone to the dead letters. They stay refused. */
-  private final NavigableMap<Long, String> reported = new TreeMap<>();
+  /** The offsets that an earlier reader has refused, and that have yet to be read again. */
+  private final NavigableSet<Long> awaited;
+
+  private final List<ConsumerRecord<byte[], byte[]>> readAgain = new ArrayList<>();
+  private final List<PartitionBatch.DeadLetter> unwritten = new ArrayList<>();
 
   private long bookmark;
+  private boolean lastMoveRefused;
   private int mostRecords = Integer.MAX_VALUE;
 
   /** Why the site can't take the first record even by itself, if it can't. */
   private @Nullable String refusal;
 
-  PartitionBacklog(String name, long bookmark) {
+  PartitionBacklog(String name, Map<String, Long> savedBookmarks) {
     this.name = name;
-    this.bookmark = bookmark;
+    bookmark = savedBookmarks.getOrDefault(name, 0L);
+    awaited = new TreeSet<>(Batch.Bookmark.lastRefused(name, savedBookmarks));
+    lastMoveRefused = !awaited.isEmpty();
+  }
+
+  /** Where reading has to start. */
+  long firstOffset() {
+    return awaited.isEmpty() ? bookmark : awaited.first();
   }
 
   void add(ConsumerRecord<byte[], byte[]> record) {
-    records.add(record);
+    if (record.offset() >= bookmark) {
+      records.add(record);
+    } else if (awaited.contains(record.offset())) {
+      readAgain.add(record);
+    }
+    awaited.headSet(record.offset(), true).clear();
   }
 
   boolean isEmpty() {
     return records.isEmpty();
   }
 
-  PartitionBatch next(Intake intake) {
-    return refusal != null
-        ? PartitionBatch.refusing(records.get(0), refusal)
-        : PartitionBatch.of(
-            records.subList(0, Math.min(mostRecords, records.size())), intake, reported);
+  /** A batch without records lets the site forget the last refusals. */
+  boolean hasNext() {
+    return !records.isEmpty() || (lastMoveRefused && awaited.isEmpty());
   }
 
-  /** The batch's dead letters, but for those that an earlier try has sent. */
-  List<PartitionBatch.DeadLetter> takeDeadLetters(PartitionBatch batch) {
-    return batch.deadLetters().stream()
-        .filter(it -> reported.putIfAbsent(it.record().offset(), it.reason()) == null)
-        .toList();
+  PartitionBatch next(Intake intake) {
+    if (records.isEmpty()) {
+      return new PartitionBatch(0, bookmark, List.of(), List.of(), 0);
+    }
+    return refusal != null
+        ? PartitionBatch.refusing(records.get(0), refusal)
+        : PartitionBatch.of(records.subList(0, Math.min(mostRecords, records.size())), intake);
+  }
+
+  /** The letters for what the site has refused. A reader that fails to write them must stop. */
+  List<PartitionBatch.DeadLetter> takeDeadLetters(Intake intake) {
+    List<PartitionBatch.DeadLetter> letters = new ArrayList<>(unwritten);
+    for (ConsumerRecord<byte[], byte[]> record : readAgain) {
+      letters.add(
+          PartitionBatch.of(List.of(record), intake).deadLetters().stream()
+              .findAny()
+              .orElseGet(() -> new PartitionBatch.DeadLetter(record, REASON_HAS_PASSED)));
+    }
+    unwritten.clear();
+    readAgain.clear();
+    return letters;
   }
 
   Batch.Bookmark move(PartitionBatch batch) {
-    return new Batch.Bookmark(name, bookmark, batch.nextOffset());
+    List<Long> refused = batch.deadLetters().stream().map(it -> it.record().offset()).toList();
+    return new Batch.Bookmark(name, bookmark, batch.nextOffset(), refused);
   }
 
   void onSaved(PartitionBatch batch) {
     records.subList(0, batch.records()).clear();
     bookmark = batch.nextOffset();
-    reported.headMap(bookmark).clear();
+    unwritten.addAll(batch.deadLetters());
+    lastMoveRefused = !batch.deadLetters().isEmpty();
     refusal = null;
     // Batches grow back, since it may have been only a few records that were costly.
     mostRecords = (int) Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 4L + 1);

@@ -10,7 +10,6 @@ import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -48,12 +47,6 @@ record PartitionBatch(
 
   /** As many of the records, from the first on, as make one batch. */
   static PartitionBatch of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
-    return of(fetched, intake, Map.of());
-  }
-
-  /** The records with the offsets in {@code refused} are dead letters, whatever they hold. */
-  static PartitionBatch of(
-      List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake, Map<Long, String> refused) {
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
     int taken = 0;
@@ -66,10 +59,7 @@ record PartitionBatch(
       long untimedMs =
           record.timestamp() < 0 ? intake.nowMs() : Math.min(record.timestamp(), intake.nowMs());
       try {
-        String reason = refused.get(record.offset());
-        if (reason != null) {
-          deadLetters.add(new DeadLetter(record, reason));
-        } else if (value.length > MAX_BYTES) {
+        if (value.length > MAX_BYTES) {
           deadLetters.add(new DeadLetter(record, "the record has over " + MAX_BYTES + " bytes"));
         } else {
           events.addAll(BatchFormat.NDJSON.decode(value, intake.withUntimedMs(untimedMs)));

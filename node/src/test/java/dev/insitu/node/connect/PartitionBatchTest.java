@@ -1,5 +1,7 @@
 package dev.insitu.node.connect;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +17,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionBatchTest {
   private static final long NOW_MS = 1_000_000_000_000L;
@@ -56,28 +57,37 @@ class PartitionBatchTest {
   }
 
   @Test
-  void aDeadLetterIsNotSavedByALaterTry() {
-    PartitionBacklog backlog = backlogAheadOfTime();
-    assertThat(backlog.takeDeadLetters(backlog.next(INTAKE))).hasSize(1);
+  void aRecordThatALaterTrySavesIsNoDeadLetter() {
+    PartitionBacklog backlog = backlogAheadOfTime(Map.of());
+    assertThat(backlog.next(INTAKE).deadLetters()).hasSize(1);
+    assertThat(backlog.takeDeadLetters(INTAKE)).isEmpty();
 
     PartitionBatch again = backlog.next(LATER);
-    assertThat(again.events()).isEmpty();
-    assertThat(backlog.takeDeadLetters(again)).isEmpty();
+    backlog.onSaved(again);
+    assertThat(again.events()).hasSize(1);
+    assertThat(backlog.takeDeadLetters(LATER)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the reader that wrote a dead letter knows of it",
-      withExceptions = AssertionError.class)
   void aDeadLetterIsNotSavedByTheNextReader() {
-    PartitionBacklog first = backlogAheadOfTime();
-    first.takeDeadLetters(first.next(INTAKE));
+    Map<String, Long> bookmarks = new HashMap<>();
+    PartitionBacklog first = backlogAheadOfTime(bookmarks);
+    PartitionBatch refusing = first.next(INTAKE);
+    first.move(refusing).applyTo(bookmarks);
+    first.onSaved(refusing);
+    assertThat(first.takeDeadLetters(INTAKE)).hasSize(1);
 
-    assertThat(backlogAheadOfTime().next(LATER).events()).isEmpty();
+    PartitionBacklog second = backlogAheadOfTime(bookmarks);
+    assertThat(second.takeDeadLetters(LATER)).hasSize(1);
+    assertThat(second.hasNext()).isTrue();
+    assertThat(second.next(LATER).events()).isEmpty();
+
+    second.move(second.next(LATER)).applyTo(bookmarks);
+    assertThat(bookmarks).isEqualTo(Map.of("calls-0", 1L));
   }
 
-  private static PartitionBacklog backlogAheadOfTime() {
-    PartitionBacklog backlog = new PartitionBacklog("calls-0", 0);
+  private static PartitionBacklog backlogAheadOfTime(Map<String, Long> bookmarks) {
+    PartitionBacklog backlog = new PartitionBacklog("calls-0", bookmarks);
     backlog.add(record(0, NOW_MS, "{\"n\":1,\"time\":" + (NOW_MS + 65_000) + "}"));
     return backlog;
   }
