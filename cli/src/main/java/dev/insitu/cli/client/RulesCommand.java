@@ -64,8 +64,9 @@ public final class RulesCommand {
       }
     }
     List<JsonNode> puts = new ArrayList<>();
+    String[] askedAt = askedAt(coordinators);
     for (Rule rule : rules) {
-      puts.add(coordinators.call("PUT", path(rule.name()), rule.text()));
+      puts.add(coordinators.call("PUT", path(rule.name()), rule.text(), askedAt));
     }
     boolean allLive = true;
     for (JsonNode put : puts) {
@@ -82,7 +83,8 @@ public final class RulesCommand {
   void delete(
       @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    JsonNode deletion = target.coordinators().call("DELETE", path(name), "");
+    Nodes coordinators = target.coordinators();
+    JsonNode deletion = coordinators.call("DELETE", path(name), "", askedAt(coordinators));
     String from = Output.time(deletion.get("effective_at").asLong());
     output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
   }
@@ -140,6 +142,12 @@ public final class RulesCommand {
       RulePreparation.cost(rule).ifPresent(parts::add);
     }
     return String.join("; ", parts);
+  }
+
+  /** The header that dates all tries of a change, so that one which is held up undoes no other. */
+  private static String[] askedAt(Nodes coordinators) throws IOException, InterruptedException {
+    JsonNode nowMs = coordinators.get("/v1/streams").get("now");
+    return nowMs == null ? new String[0] : new String[] {"Asked-At", nowMs.asText()};
   }
 
   private static String path(String rule) {

@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.alertlog;
 
+import dev.insitu.protocol.LaneSpec;
+import java.util.Comparator;
+import java.util.Optional;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import java.util.List;
@@ -49,5 +52,23 @@ public record RuleSet(
   /** Whether the log would ignore a change that was asked for at this instant. */
   public boolean isOvertaken(String name, long askedMs) {
     return history.isOvertaken(name, askedMs);
+  }
+
+  /** The highest number that a version of this rule has had, or 0. */
+  public int lastVersion(String name) {
+    return history.of(name).lastVersion();
+  }
+
+  /** Among the versions of a deleted rule that lanes still hold, the one that ended last. */
+  public Optional<LaneSpec.Member> lastRetired(String name) {
+    return catalog.lanes().stream()
+        .flatMap(lane -> lane.members().stream())
+        .filter(
+            member ->
+                history
+                    .rule(name, member.version())
+                    .filter(rule -> rule.text().equals(member.text()))
+                    .isPresent())
+        .max(Comparator.comparingLong(LaneSpec.Member::untilMs));
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.node.api;
 
+import java.util.OptionalLong;
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
@@ -19,6 +20,14 @@ import java.util.concurrent.CompletableFuture;
 public interface CoordinatorApi extends NodeApi {
   /** The version that was deleted, and the first window end that it no longer answers for. */
   record Deletion(int version, long fromMs) {}
+
+  /**
+   * When a change of a rule was asked for.
+   *
+   * @param arrivedMs the earliest reading of the monotonic clock at which the request may have come
+   * @param firstTryMs cluster time before the client's first try, if the client tells it
+   */
+  record Asked(long arrivedMs, OptionalLong firstTryMs) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}
@@ -51,14 +60,10 @@ public interface CoordinatorApi extends NodeApi {
   /** Creates a stream or adds columns to it, and gives the stream as it then is. */
   CompletableFuture<Schema> putStream(Schema stream);
 
-  /**
-   * Gives the number of the version with this text, which may still be preparing.
-   *
-   * @param arrivedMs the earliest reading of the monotonic clock at which the request may have come
-   */
-  CompletableFuture<Integer> putRule(Rule rule, long arrivedMs);
+  /** Gives the number of the version with this text, which may still be preparing. */
+  CompletableFuture<Integer> putRule(Rule rule, Asked asked);
 
-  CompletableFuture<Deletion> deleteRule(String name, long arrivedMs);
+  CompletableFuture<Deletion> deleteRule(String name, Asked asked);
 
   /** Completes when this coordinator knows of every change that was confirmed before the call. */
   CompletableFuture<?> catchUp();

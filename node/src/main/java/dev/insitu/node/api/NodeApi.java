@@ -1,5 +1,6 @@
 package dev.insitu.node.api;
 
+import java.util.OptionalLong;
 import dev.insitu.node.http.Problem;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -26,6 +27,11 @@ public interface NodeApi {
 
   /** The cluster's streams as this node last heard of them; none until it has. */
   List<Schema> streams();
+
+  /** Cluster time, if this node is a coordinator and knows it. */
+  default OptionalLong coordinatorsTimeMs() {
+    return OptionalLong.empty();
+  }
 
   /** A clock that never steps, counted from any origin. */
   long monotonicMs();

@@ -123,16 +123,16 @@ final class RuleRoutes {
   private CompletableFuture<Reply> put(Request request) {
     String name = request.arguments().get(0);
     byte[] text = request.body();
-    long arrivedMs = request.arrival().earliestMs();
-    return coordinator.catchUp().thenComposeAsync(current -> put(name, parse(text), arrivedMs));
+    CoordinatorApi.Asked asked = asked(request);
+    return coordinator.catchUp().thenComposeAsync(current -> put(name, parse(text), asked));
   }
 
-  private CompletableFuture<Reply> put(String name, Rule rule, long arrivedMs) {
+  private CompletableFuture<Reply> put(String name, Rule rule, CoordinatorApi.Asked asked) {
     if (!rule.name().equals(name)) {
       throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
     }
     return coordinator
-        .putRule(rule, arrivedMs)
+        .putRule(rule, asked)
         .thenApply(
             version ->
                 Reply.json(
@@ -140,6 +140,14 @@ final class RuleRoutes {
                       json.writeStringField("name", name);
                       json.writeNumberField("version", version);
                     }));
+  }
+
+  private static CoordinatorApi.Asked asked(Request request) {
+    return new CoordinatorApi.Asked(
+        request.arrival().earliestMs(),
+        request.header("Asked-At").stream()
+            .mapToLong(text -> Request.number("Asked-At", text))
+            .findAny());
   }
 
   private CompletableFuture<Reply> explain(Request request) {
@@ -179,7 +187,7 @@ final class RuleRoutes {
   private CompletableFuture<Reply> delete(Request request) {
     String name = request.arguments().get(0);
     return coordinator
-        .deleteRule(name, request.arrival().earliestMs())
+        .deleteRule(name, asked(request))
         .thenApply(change -> deleted(name, change));
   }
 

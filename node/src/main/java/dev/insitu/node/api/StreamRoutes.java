@@ -1,5 +1,6 @@
 package dev.insitu.node.api;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -56,9 +57,13 @@ final class StreamRoutes {
 
   private static CompletableFuture<Reply> list(NodeApi node) {
     List<Schema> streams = known(node);
+    OptionalLong nowMs = node.coordinatorsTimeMs();
     return completedFuture(
         Reply.json(
             json -> {
+              if (nowMs.isPresent()) {
+                json.writeNumberField("now", nowMs.getAsLong());
+              }
               json.writeArrayFieldStart("streams");
               for (Schema stream : streams) {
                 json.writeStartObject();

@@ -447,8 +447,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Integer> putRule(Rule rule, long arrivedMs) {
-    return ruleChanges.put(rule, arrivedMs);
+  public CompletableFuture<Integer> putRule(Rule rule, Asked asked) {
+    return ruleChanges.put(rule, asked);
   }
 
   @Override
@@ -457,8 +457,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Deletion> deleteRule(String name, long arrivedMs) {
-    return ruleChanges.delete(name, arrivedMs);
+  public CompletableFuture<Deletion> deleteRule(String name, Asked asked) {
+    return ruleChanges.delete(name, asked);
+  }
+
+  @Override
+  public OptionalLong coordinatorsTimeMs() {
+    return chassis.clock().isSet() ? OptionalLong.of(chassis.nowMs()) : OptionalLong.empty();
   }
 
   @Override

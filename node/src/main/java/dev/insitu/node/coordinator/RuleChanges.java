@@ -1,5 +1,7 @@
 package dev.insitu.node.coordinator;
 
+import dev.insitu.protocol.Time;
+import dev.insitu.node.api.CoordinatorApi.Asked;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
@@ -35,6 +37,9 @@ final class RuleChanges {
 
   private static final String CROSSED =
       "another change of this rule crossed this one, which has no effect; send it again";
+
+  private static final String HELD_UP =
+      "this rule was changed while the request may have been held up, so it has no effect; it is safe to send it again";
 
   private final Chassis chassis;
   private final Supplier<AlertLogStateMachine> alertLog;
@@ -76,12 +81,12 @@ final class RuleChanges {
   }
 
   /** Answers with the version that has this text. Putting the same text again changes nothing. */
-  CompletableFuture<Integer> put(Rule rule, long arrivedMs) {
+  CompletableFuture<Integer> put(Rule rule, Asked asked) {
     checkSites(rule);
     long waitMs = pacer.reserve(rule, chassis.monotonicMs());
     return new CompletableFuture<Rule>()
         .completeOnTimeout(rule, waitMs, MILLISECONDS)
-        .thenCompose(paced -> putNow(paced, arrivedMs));
+        .thenCompose(paced -> putNow(paced, asked));
   }
 
   /** Call it whenever the rules may have changed. */
@@ -89,14 +94,14 @@ final class RuleChanges {
     pacer.note(rules.held(), chassis.monotonicMs());
   }
 
-  private CompletableFuture<Integer> putNow(Rule rule, long arrivedMs) {
+  private CompletableFuture<Integer> putNow(Rule rule, Asked asked) {
     return readLatest(
             before -> {
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
                 requireRoom(before.ruleSet(), rule, chassis.nowMs());
               }
               return new Command.PutRule(
-                  rule.text(), chassis.nowMs(), askedMs(before, rule.name(), arrivedMs));
+                  rule.text(), chassis.nowMs(), askedMs(before, rule.name(), asked));
             })
         .thenCompose(
             put ->
@@ -196,22 +201,36 @@ final class RuleChanges {
             });
   }
 
-  CompletableFuture<Deletion> delete(String name, long arrivedMs) {
-    record Planned(int version, Command.DeleteRule command) {}
+  CompletableFuture<Deletion> delete(String name, Asked asked) {
     return readLatest(
             before ->
-                new Planned(
-                    deletedVersion(find(before, name)),
-                    new Command.DeleteRule(
-                        name, chassis.nowMs() + NOTICE_MS, askedMs(before, name, arrivedMs))))
-        .thenCompose(
-            planned ->
-                append(planned.command)
-                    .thenCompose(
-                        appended ->
-                            readLatest(
-                                after ->
-                                    outcome(planned.version, planned.command, after.ruleSet()))));
+                earlierTry(before.ruleSet(), name, asked)
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> delete(before, name, asked)))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Deletion> delete(
+      AlertLogStateMachine before, String name, Asked asked) {
+    int version = deletedVersion(find(before, name));
+    Command.DeleteRule delete =
+        new Command.DeleteRule(name, chassis.nowMs() + NOTICE_MS, askedMs(before, name, asked));
+    return append(delete)
+        .thenCompose(appended -> readLatest(after -> outcome(version, delete, after.ruleSet())));
+  }
+
+  /** The deletion that has happened since the client first asked, whose answer it may have lost. */
+  private static Optional<Deletion> earlierTry(RuleSet rules, String name, Asked asked) {
+    long firstTryMs = Math.max(1, asked.firstTryMs().orElse(Long.MAX_VALUE));
+    if (rules.named().containsKey(name) || rules.lastAskedMs(name) < firstTryMs) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        rules
+            .lastRetired(name)
+            .filter(member -> member.untilMs() >= firstTryMs)
+            .map(member -> new Deletion(member.version(), member.untilMs()))
+            .orElseGet(() -> new Deletion(rules.lastVersion(name), firstTryMs + NOTICE_MS)));
   }
 
   static Deletion outcome(int version, Command.DeleteRule delete, RuleSet after) {
@@ -221,20 +240,30 @@ final class RuleChanges {
     return new Deletion(version, delete.fromMs());
   }
 
-  private long askedMs(AlertLogStateMachine before, String name, long arrivedMs) {
-    return askedMs(before.ruleSet(), name, chassis.nowMs(), chassis.monotonicMs() - arrivedMs);
+  private long askedMs(AlertLogStateMachine before, String name, Asked asked) {
+    long nowMs = chassis.nowMs();
+    if (asked.firstTryMs().isEmpty()) {
+      return askedMs(before.ruleSet(), name, nowMs, chassis.monotonicMs() - asked.arrivedMs());
+    }
+    // Another coordinator has told the client the time, and its clock may be a little ahead.
+    long firstTryMs = Math.min(asked.firstTryMs().getAsLong(), nowMs + Time.CLOCK_TOLERANCE_MS);
+    return askedMs(
+        before.ruleSet(), name, nowMs, nowMs - firstTryMs, () -> Problem.conflict(CROSSED));
+  }
+
+  static long askedMs(RuleSet rules, String name, long nowMs, long waitedMs) {
+    return askedMs(rules, name, nowMs, waitedMs, () -> Problem.unavailable(HELD_UP));
   }
 
   /**
-   * Dates a change by its request. One that has waited here, as in a paused process, may have been
+   * Dates a change by its request. One that has waited in the network or in a paused process may have been
    * given up by its client, which has then gone on to make other changes elsewhere.
    */
-  static long askedMs(RuleSet rules, String name, long nowMs, long waitedMs) {
+  private static long askedMs(RuleSet rules, String name, long nowMs, long waitedMs, Supplier<Problem> overtaken) {
     // A date that lies ahead is from before cluster time was set back, and must not block the rule.
     long askedMs = rules.isOvertaken(name, nowMs) ? rules.lastAskedMs(name) : nowMs - waitedMs;
     if (rules.isOvertaken(name, askedMs)) {
-      throw Problem.unavailable(
-          "this rule was changed while the request may have been held up, so it has no effect; it is safe to send it again");
+      throw overtaken.get();
     }
     return askedMs;
   }

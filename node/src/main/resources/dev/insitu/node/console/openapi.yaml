@@ -150,7 +150,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}:
-    parameters: [{$ref: "#/components/parameters/name"}]
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - {name: Asked-At, in: header, schema: {type: integer}, description: Cluster time before the first try. A change that was asked for later is not undone.}
     put:
       summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
@@ -302,6 +304,7 @@ components:
       type: object
       required: [streams]
       properties:
+        now: {type: integer, description: Cluster time. Only a coordinator gives it.}
         streams: {type: array, items: {$ref: "#/components/schemas/Stream"}}
     Stream:
       type: object

@@ -99,7 +99,7 @@ class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Integer> putRule(Rule rule, long arrivedMs) {
+  public CompletableFuture<Integer> putRule(Rule rule, Asked asked) {
     return completedFuture(3);
   }
 
@@ -109,7 +109,7 @@ class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Deletion> deleteRule(String name, long arrivedMs) {
+  public CompletableFuture<Deletion> deleteRule(String name, Asked asked) {
     return CompletableFuture.failedFuture(Problem.notFound("no such rule"));
   }
 
