@@ -33,8 +33,8 @@ A site can't tell fast clocks from a long outage, so it now does what is right i
 ## Cost
 
 After a reboot, a cut-off site's `saved_at` is behind by the outage until the link returns, and if its wall clocks are wrong, it takes events that are up to a day ahead.
-After an outage, events and records are kept longer by up to its length. Coordinators that have all rebooted can take 2 s longer to start, and activate
-no rule until a site is in reach. Batches and beats are a few bytes larger in a site's log.
+After an outage, events and records are kept longer by up to its length. Coordinators that have all rebooted can take 2 s longer to start, and
+[are slow to activate a rule](no-activation-without-a-site.md) until a site is in reach. Batches and beats are a few bytes larger in a site's log.
 
 ## What is left
 

@@ -451,7 +451,7 @@ public final class Coordinator {
     Assignment assignment = view.assignment();
     boolean lead =
         assignment.active() && assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
-    supervisor.poll(lead && timeConfirmed, nowMs);
+    supervisor.poll(lead, timeConfirmed, nowMs);
     if (!assignment.active()) {
       return;
     }

@@ -99,7 +99,11 @@ public final class RuleSupervisor {
   }
 
   /** Call it about once a second. */
-  public void poll(boolean lead, long nowMs) {
+  public void poll(boolean lead, boolean timeConfirmed, long nowMs) {
+    if (lead && !timeConfirmed) {
+      activateOverdue(nowMs);
+      return;
+    }
     Set<VersionId> running = new HashSet<>();
     Map<String, NamedRule> rules = alertLog.ruleSet().named();
     List<EvaluationContext> lanes = lead ? shards.contexts(nowMs) : List.of();
@@ -126,6 +130,30 @@ public final class RuleSupervisor {
       }
     }
     watches.keySet().retainAll(running);
+  }
+
+  /**
+   * While no site has confirmed the time, a version waits for that as long as it may. One that was
+   * overdue at first sight is not activated, as that may only show that the time is wrong.
+   */
+  private void activateOverdue(long nowMs) {
+    Set<VersionId> waiting = new HashSet<>();
+    for (NamedRule rule : alertLog.ruleSet().named().values()) {
+      RuleVersion version = rule.preparing();
+      if (version == null) {
+        continue;
+      }
+      VersionId id = new VersionId(rule.name(), version.version());
+      waiting.add(id);
+      Watch watch = watches.get(id);
+      if (nowMs - version.fromMs() < LONGEST_PREPARATION_MS) {
+        watches.computeIfAbsent(id, unused -> new Watch());
+      } else if (watch != null && (watch.ticket == null || watch.ticket.isDone())) {
+        watch.ticket =
+            proposer.propose(new Command.ActivateRule(id.name(), id.version(), nowMs + NOTICE_MS));
+      }
+    }
+    watches.keySet().retainAll(waiting);
   }
 
   private void noteRetiredLags(EvaluationContext context) {

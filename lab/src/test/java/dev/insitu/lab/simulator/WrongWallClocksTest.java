@@ -1,5 +1,7 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.coordinator.alertlog.NamedRule;
+import dev.insitu.protocol.wire.CommandCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -149,6 +151,49 @@ class WrongWallClocksTest {
     assertThat(
             stage.world.topology.timeOf(stage.active().coordinator().alertLog().settledBeat("s1")))
         .isBetween(trueMs() - 2 * MINUTE_MS, trueMs());
+  }
+
+  @Test
+  void coordinatorsThatBootOutOfReachOfAllSitesMakeARuleLiveWithinAMinute() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    cutPower(stage.world.coordinators, 20_000);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(10_000);
+    putLateRule();
+    stage.pass(MINUTE_MS - 1_000);
+    assertThat(lateRule().current()).isNotNull();
+
+    stage.save("s0", List.of("+1"), 0.9, trueMs());
+    stage.pass(10_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(10_000);
+    assertThat(alertedKeys()).containsExactly("+1");
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void coordinatorsThatBootAheadOutOfReachOfAllSitesMakeNoEarlierVersionLiveByThatTime() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, 20_000);
+    stage.world.coordinators.forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(2 * MINUTE_MS);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(MINUTE_MS);
+
+    assertThat(lateRule().current().fromMs()).isLessThan(trueMs());
+  }
+
+  private void putLateRule() {
+    String rule =
+        "CREATE RULE late ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 1;";
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+  }
+
+  private NamedRule lateRule() {
+    return stage.active().coordinator().alertLog().ruleSet().named().get("late");
   }
 
   @ParameterizedTest
