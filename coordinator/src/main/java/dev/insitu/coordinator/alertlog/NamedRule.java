@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.alertlog;
 
+import java.util.Objects;
 import dev.insitu.protocol.Command;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,6 +58,12 @@ public record NamedRule(
 
   NamedRule withCurrent(RuleVersion version) {
     return new NamedRule(name, current, version, candidate, refusal);
+  }
+
+  /** Corrects the start of the current version. */
+  NamedRule liveFrom(long fromMs) {
+    return new NamedRule(
+        name, replaced, Objects.requireNonNull(current).from(fromMs), candidate, refusal);
   }
 
   NamedRule withCandidate(@Nullable RuleVersion version) {

@@ -170,6 +170,7 @@ final class RuleTable {
     List<Tenure> tenures = tenures();
     rules.clear();
     lanes.reopen(readopt(lost.lanes()));
+    keepLiveFrom(own);
     history
         .changedAfter(lost.changedMs())
         .forEach(
@@ -186,6 +187,24 @@ final class RuleTable {
         if (!named(rule.name()).hasCurrent(later.rule().text())) {
           prepare(reenter(later.rule(), later.version(), later.fromMs()));
         }
+      }
+    }
+  }
+
+  /** A version whose filter was changed has been live for longer than its latest member. */
+  private void keepLiveFrom(Map<String, NamedRule> own) {
+    for (Tenure tenure : tenures()) {
+      String name = tenure.rule.name();
+      RuleVersion current = named(name).current();
+      if (current != null && current.version() == tenure.version) {
+        RuleVersion known = own.getOrDefault(name, NamedRule.none(name)).current();
+        long knownMs =
+            known != null
+                    && known.version() == tenure.version
+                    && known.rule().text().equals(tenure.rule.text())
+                ? known.fromMs()
+                : Time.MAX_TIME;
+        keep(named(name).liveFrom(Math.min(knownMs, tenure.fromMs)));
       }
     }
   }

@@ -233,6 +233,19 @@ class RulebookTest {
   }
 
   @Test
+  void aRuleThatIsTakenBackIsLiveFromBeforeTheChangeOfItsFilter() {
+    Log lost = founded().put("second", "b = 'y'", 20).then(new Command.Refilter(0, 1, 0, 30));
+    assertThat(founded().recover(lost.state.catalog(), 50).named("second").current().fromMs())
+        .isEqualTo(20);
+
+    lost.then(new Command.Settled((Time.KEPT_MS + 60_000) / 500, Map.of()));
+    assertThat(lost.members()).hasSize(2);
+    Log copy = founded().put("second", "b = 'y'", 20);
+    assertThat(copy.recover(lost.state.catalog(), 50).named("second").current().fromMs())
+        .isEqualTo(20);
+  }
+
+  @Test
   void anOlderLostCatalogUndoesNothing() {
     Log lost = founded().put("second", "b = 'y'", 20);
     Message.Catalog older = lost.state.catalog();
