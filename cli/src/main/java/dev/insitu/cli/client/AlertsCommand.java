@@ -17,6 +17,8 @@ public final class AlertsCommand implements Callable<Integer> {
   /** The widths are fixed, as rows are printed before the next ones are known. */
   private static final String ROW = "%-7s %-20s %-9s %-20s %-18s %-12s %s";
 
+  private static final long EMPTY_LOG_PAUSE_MS = 1_000;
+
   @Mixin Target target;
 
   @Mixin Output output;
@@ -67,6 +69,13 @@ public final class AlertsCommand implements Callable<Integer> {
           throw outage;
         }
         output.note("still trying, as " + outage.getMessage());
+      } catch (Nodes.Refused refused) {
+        // An emptied log jumps past every old offset once a site has reported.
+        if (!follow || refused.problem.path("next").asLong(-1) != 0) {
+          throw refused;
+        }
+        output.note("still trying, as the log has been emptied");
+        Thread.sleep(EMPTY_LOG_PAUSE_MS);
       }
     }
     if (!found) {

@@ -83,9 +83,7 @@ public final class SendCommand implements Callable<Integer> {
   private Map<String, Long> send(Schema stream) throws IOException, InterruptedException {
     boolean isJson = file.toString().matches(".*\\.(ndjson|jsonl)");
     Shipment shipment =
-        isJson
-            ? new Shipment(file, target, stream.name(), BatchFormat.NDJSON, "")
-            : new Shipment(file, target, stream.name(), BatchFormat.CSV, line(header(stream)));
+new Shipment(file, target, stream.name(), isJson ? BatchFormat.NDJSON : BatchFormat.CSV, "");
     try {
       if (isJson) {
         sendLines(shipment);
@@ -131,14 +129,14 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** Only the stream's columns are sent, so a file may have others. */
-  private static List<String> header(Schema stream) {
+  private static List<String> header(List<Schema.Column> columns) {
     List<String> header = new ArrayList<>(List.of("time"));
-    stream.columns().forEach(column -> header.add(column.name()));
+    columns.forEach(column -> header.add(column.name()));
     return header;
   }
 
   private void sendRows(Schema stream, Shipment shipment) throws IOException, InterruptedException {
-    List<String> header = header(stream);
+    List<Schema.Column> sent = new ArrayList<>();
     long shiftMs = endNow ? System.currentTimeMillis() - latestMs() : 0;
     TimeColumn times = timeUnit.newColumn();
     try (Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
@@ -148,16 +146,32 @@ public final class SendCommand implements Callable<Integer> {
               return;
             }
             if (shipment.characters() == 0) {
-              checkLeftOut(row.header(), header);
+              checkLeftOut(row.header(), header(stream.columns()));
+              sent.addAll(columnsToSend(stream, row.header()));
+              shipment.setHeader(line(header(sent)));
             }
             List<@Nullable String> cells = new ArrayList<>();
             String time = row.find("time").orElse("");
             cells.add(time.isEmpty() ? null : Long.toString(times.read(time) + shiftMs));
-            stream.columns().forEach(column -> cells.add(row.cell(column)));
+            sent.forEach(column -> cells.add(row.cell(column)));
             shipment.add(siteOf(row), row.line(), line(cells));
             progress.reach(shipment.characters() >> 20);
           });
     }
+  }
+
+  /**
+   * A site that is cut off may not know a column yet, so none is named without need. The first is
+   * always sent, or a row without values would be an empty line.
+   */
+  private static List<Schema.Column> columnsToSend(Schema stream, List<String> inFile) {
+    return stream.columns().stream()
+        .filter(
+            column ->
+                column.isRequired()
+                    || inFile.contains(column.name())
+                    || column.equals(stream.columns().get(0)))
+        .toList();
   }
 
   /** A misspelt time or site would be replaced by a default, and no error would show it. */

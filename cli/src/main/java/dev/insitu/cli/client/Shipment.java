@@ -34,7 +34,7 @@ final class Shipment {
   private final Target target;
   private final String path;
   private final BatchFormat format;
-  private final String header;
+  private String header;
   private final Map<String, Batch> batches = new LinkedHashMap<>();
   private final Map<String, Long> saved = new TreeMap<>();
   private long characters;
@@ -51,6 +51,11 @@ final class Shipment {
     this.target = target;
     this.path = "/v1/streams/" + Nodes.segment(stream) + "/events";
     this.format = format;
+    this.header = header;
+  }
+
+  /** For a header that is known only once the file is open. Call it before the first row. */
+  void setHeader(String header) {
     this.header = header;
   }
 
