@@ -130,6 +130,25 @@ final class ConsoleTour implements AutoCloseable {
     photograph("partial");
   }
 
+  void seeThatThePendingListIsUnknownWhileItsCallFails() {
+    String call = "**/v1/pending*";
+    page.route(
+        call, route -> route.fulfill(new Route.FulfillOptions().setStatus(503).setBody("{}")));
+    assertThat(page.locator("#pending")).containsText("not known now");
+    page.unroute(call);
+    assertThat(page.locator("#pending")).not().containsText("not known now");
+  }
+
+  void readALongDecimalExactly() {
+    String amount = "1234567890123456.78";
+    String event = "{\"seq\": 1, \"amount\": " + amount + "}";
+    page.route("**/v1/example", route -> route.fulfill(new Route.FulfillOptions().setBody(event)));
+    Object read =
+        page.evaluate(
+            "async () => String((await (await import(document.querySelector('script[type=module]').src.replace('main.js', 'api.js'))).get('v1/example')).amount)");
+    Assertions.assertThat(read).isEqualTo(amount);
+  }
+
   void seeMarkupAsText() throws IOException {
     plant(MARKUP, "<b>" + MARKUP);
     open(MARKUP);

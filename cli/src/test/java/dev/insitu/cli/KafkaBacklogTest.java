@@ -1,10 +1,9 @@
 package dev.insitu.cli;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
 import dev.insitu.node.api.SiteApi;
@@ -39,12 +38,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
 class KafkaBacklogTest implements SiteApi, Connector.Assignment {
-  enum Failover { NONE, BEFORE_THE_SAVE, AFTER_THE_SAVE }
+  enum Failover {
+    NONE,
+    BEFORE_THE_SAVE,
+    AFTER_THE_SAVE
+  }
 
   private static final Schema CALLS = Script.parseStream("CREATE STREAM calls (n INT)");
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -38,7 +38,10 @@ final class LossyProxy implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(nodeUrl + exchange.getRequestURI()))
             .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.noBody());
     for (String name : List.of("Authorization", "Asked-At")) {
-      exchange.getRequestHeaders().getOrDefault(name, List.of()).forEach(it -> copy.header(name, it));
+      exchange
+          .getRequestHeaders()
+          .getOrDefault(name, List.of())
+          .forEach(it -> copy.header(name, it));
     }
     HttpRequest request = copy.build();
     HttpResponse<byte[]> answer = send(request);

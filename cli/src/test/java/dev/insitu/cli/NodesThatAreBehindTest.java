@@ -73,7 +73,8 @@ class NodesThatAreBehindTest {
       Path token = Files.writeString(folder.resolve("token"), "secret");
       String url = "http://localhost:" + node.getAddress().getPort();
       return Run.insitu(
-          Stream.concat(Stream.of(command), Stream.of("--url", url, "--token-file", token)).toArray());
+          Stream.concat(Stream.of(command), Stream.of("--url", url, "--token-file", token))
+              .toArray());
     } finally {
       node.stop(0);
     }

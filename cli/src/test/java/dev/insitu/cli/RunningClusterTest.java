@@ -100,6 +100,8 @@ class RunningClusterTest {
       tour.seeEachStepOfAPattern();
       tour.seeNoZeroUnderAnAlertWithPartOfItsEvents();
       tour.seeMarkupAsText();
+      tour.seeThatThePendingListIsUnknownWhileItsCallFails();
+      tour.readALongDecimalExactly();
       tour.seeACutSite();
       tour.createARuleAfterAMistake();
       tour.seeFourHundredSites();
@@ -250,14 +252,22 @@ class RunningClusterTest {
             "held.sql",
             "CREATE RULE held ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) > 50;");
     String coordinator =
-        cluster.processes().nodes().stream().filter(node -> node.site() == null).findFirst().orElseThrow().url();
+        cluster.processes().nodes().stream()
+            .filter(node -> node.site() == null)
+            .findFirst()
+            .orElseThrow()
+            .url();
     cluster.run("rules", "put", "--no-wait", file);
     try (LossyProxy proxy = new LossyProxy(coordinator)) {
       Path token = cluster.file("held.token", cluster.processes().token());
-      Run deletion = Run.insitu("rules", "delete", "held", "--url", proxy.url(), "--token-file", token);
+      Run deletion =
+          Run.insitu("rules", "delete", "held", "--url", proxy.url(), "--token-file", token);
       assertThat(deletion.exitCode()).as(deletion.err()).isZero();
       assertThat(deletion.out()).startsWith("version 1 of held");
-      assertThat(Run.insitu("rules", "delete", "held", "--url", proxy.url(), "--token-file", token).exitCode()).isEqualTo(2);
+      assertThat(
+              Run.insitu("rules", "delete", "held", "--url", proxy.url(), "--token-file", token)
+                  .exitCode())
+          .isEqualTo(2);
 
       // The coordinators' clocks may differ by half a second.
       Thread.sleep(1000);

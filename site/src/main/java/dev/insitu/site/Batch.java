@@ -1,9 +1,9 @@
 package dev.insitu.site;
 
-import java.util.Map;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

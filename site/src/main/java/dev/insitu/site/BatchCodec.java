@@ -43,7 +43,8 @@ public final class BatchCodec {
               : null;
       Batch.Bookmark bookmark =
           (parts & HAS_BOOKMARK) != 0
-              ? new Batch.Bookmark(in.readString(), in.readVarLong(), in.readVarLong(), in.readList(in::readVarLong))
+              ? new Batch.Bookmark(
+                  in.readString(), in.readVarLong(), in.readVarLong(), in.readList(in::readVarLong))
               : null;
       Batch.Sender sender =
           (parts & HAS_SENDER) != 0

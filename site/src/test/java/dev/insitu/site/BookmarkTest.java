@@ -102,13 +102,7 @@ class BookmarkTest {
 
   private Receipt save(Site member, Batch.Bookmark move, int count) {
     Event event = new Event(nowMs, "s0", List.of(new Value.Int(7)));
-    Batch batch =
-        new Batch(
-            STREAMS.get(0),
-            null,
-            move,
-            0,
-            Collections.nCopies(count, event));
+    Batch batch = new Batch(STREAMS.get(0), null, move, 0, Collections.nCopies(count, event));
     byte[] entry = member.entryFor(List.of(BatchCodec.encode(batch)), nowMs);
     log.add(entry);
     return BatchCodec.receipts(member.apply(applied++, entry)).get(0);

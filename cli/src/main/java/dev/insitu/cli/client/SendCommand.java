@@ -83,7 +83,8 @@ public final class SendCommand implements Callable<Integer> {
   private Map<String, Long> send(Schema stream) throws IOException, InterruptedException {
     boolean isJson = file.toString().matches(".*\\.(ndjson|jsonl)");
     Shipment shipment =
-new Shipment(file, target, stream.name(), isJson ? BatchFormat.NDJSON : BatchFormat.CSV, "");
+        new Shipment(
+            file, target, stream.name(), isJson ? BatchFormat.NDJSON : BatchFormat.CSV, "");
     try {
       if (isJson) {
         sendLines(shipment);

@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.alertlog;
 
-import java.util.Objects;
 import dev.insitu.protocol.Command;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

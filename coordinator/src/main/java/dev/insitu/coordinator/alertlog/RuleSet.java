@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.alertlog;
 
-import dev.insitu.protocol.LaneSpec;
-import java.util.Comparator;
-import java.util.Optional;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 class ShardDispatcherTest implements Workers {
   private static final Topology TOPOLOGY =
       new Topology(
-          List.of(new Topology.Group("s0", List.of("s0a")), new Topology.Group("s1", List.of("s1a"))),
+          List.of(
+              new Topology.Group("s0", List.of("s0a")), new Topology.Group("s1", List.of("s1a"))),
           List.of(new Topology.Group("here", List.of("c0"))),
           500);
   private static final SiteIds SITES = new SiteIds(TOPOLOGY);
@@ -48,7 +49,9 @@ class ShardDispatcherTest implements Workers {
     beginHistoryWithARuleAt("s0");
     beginHistoryWithARuleAt("s1");
 
-    assertThat(dispatcher.contexts(0).get(0).covered()).extracting(SiteId::name).containsExactly("s1");
+    assertThat(dispatcher.contexts(0).get(0).covered())
+        .extracting(SiteId::name)
+        .containsExactly("s1");
   }
 
   /** The store is replaced under the running coordinator, as a mirror's is by a snapshot. */
@@ -64,7 +67,12 @@ class ShardDispatcherTest implements Workers {
             .formatted(site);
     Command found =
         new Command.Found(
-            "c0", 1, Plan.ADAPTIVE, List.of(Script.parseStream("CREATE STREAM s (k TEXT)")), List.of(rule), 0);
+            "c0",
+            1,
+            Plan.ADAPTIVE,
+            List.of(Script.parseStream("CREATE STREAM s (k TEXT)")),
+            List.of(rule),
+            0);
     log.apply(0, CommandCodec.encode(List.of(found)));
     dispatcher.followCatalog();
   }
@@ -78,5 +86,4 @@ class ShardDispatcherTest implements Workers {
   public void executeCostly(int level, String rule, CostlyTask task) {
     throw new AssertionError("no key is costly");
   }
-
 }

@@ -1,12 +1,12 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.alertlog.NamedRule;
-import dev.insitu.protocol.wire.CommandCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.insitu.coordinator.alertlog.NamedRule;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.insitu.node.alertlog;
 
-import dev.insitu.coordinator.alertlog.Rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.alertlog.KeyValueStore;
+import dev.insitu.coordinator.alertlog.Rows;
 import dev.insitu.node.Folders;
 import dev.insitu.node.replication.disk.DamagedFileException;
 import dev.insitu.node.replication.disk.FileScrubber;

@@ -1,6 +1,5 @@
 package dev.insitu.node.api;
 
-import java.util.OptionalLong;
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
@@ -14,6 +13,7 @@ import dev.insitu.protocol.PendingWindow;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of a coordinator. */

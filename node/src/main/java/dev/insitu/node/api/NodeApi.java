@@ -1,11 +1,11 @@
 package dev.insitu.node.api;
 
-import java.util.OptionalLong;
 import dev.insitu.node.http.Problem;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What the HTTP API needs of any node. No call may block. A call that can't be served throws a

@@ -186,9 +186,7 @@ final class RuleRoutes {
 
   private CompletableFuture<Reply> delete(Request request) {
     String name = request.arguments().get(0);
-    return coordinator
-        .deleteRule(name, asked(request))
-        .thenApply(change -> deleted(name, change));
+    return coordinator.deleteRule(name, asked(request)).thenApply(change -> deleted(name, change));
   }
 
   private static Reply deleted(String name, CoordinatorApi.Deletion change) {

@@ -1,6 +1,5 @@
 package dev.insitu.node.api;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -13,6 +12,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows the cluster's streams on any node, and changes them on a coordinator. */

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition's bookmark, and the records after it that have been read and not yet saved.
  *
- * <p>A record becomes a dead letter only once the site has saved the move that refuses it. The
- * site remembers that until the next move, so the letters must be written before another is made.
+ * <p>A record becomes a dead letter only once the site has saved the move that refuses it. The site
+ * remembers that until the next move, so the letters must be written before another is made.
  */
 final class PartitionBacklog {
   private static final String REASON_HAS_PASSED =

@@ -1,7 +1,5 @@
 package dev.insitu.node.coordinator;
 
-import dev.insitu.protocol.Time;
-import dev.insitu.node.api.CoordinatorApi.Asked;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
@@ -9,10 +7,12 @@ import dev.insitu.coordinator.alertlog.NamedRule;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.alertlog.StreamLimit;
+import dev.insitu.node.api.CoordinatorApi.Asked;
 import dev.insitu.node.api.CoordinatorApi.Deletion;
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.node.http.Problem;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -256,10 +256,11 @@ final class RuleChanges {
   }
 
   /**
-   * Dates a change by its request. One that has waited in the network or in a paused process may have been
-   * given up by its client, which has then gone on to make other changes elsewhere.
+   * Dates a change by its request. One that has waited in the network or in a paused process may
+   * have been given up by its client, which has then gone on to make other changes elsewhere.
    */
-  private static long askedMs(RuleSet rules, String name, long nowMs, long waitedMs, Supplier<Problem> overtaken) {
+  private static long askedMs(
+      RuleSet rules, String name, long nowMs, long waitedMs, Supplier<Problem> overtaken) {
     // A date that lies ahead is from before cluster time was set back, and must not block the rule.
     long askedMs = rules.isOvertaken(name, nowMs) ? rules.lastAskedMs(name) : nowMs - waitedMs;
     if (rules.isOvertaken(name, askedMs)) {

@@ -151,9 +151,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /**
      * Writes the state into an empty folder, as plain files without subfolders. The replica may do
-     * so on another thread, while entries go on being applied. The log syncs the files and sends them to
-     * members that need them. It checksums them all. A file may be a link to one in the previous
-     * snapshot, and must then never change.
+     * so on another thread, while entries go on being applied. The log syncs the files and sends
+     * them to members that need them. It checksums them all. A file may be a link to one in the
+     * previous snapshot, and must then never change.
      *
      * @return the index of the last entry that the files hold, if that was applied after this call,
      *     and otherwise any lower number. Loading them must give the state after just that entry.

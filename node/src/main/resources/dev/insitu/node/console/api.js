@@ -22,9 +22,12 @@ export async function call(method, path, body) {
 
 export const get = (path) => call("GET", path);
 
-/** An INT has 64 bits, and a double would show one beyond 53 of them wrongly. */
+/** A double would show an INT beyond 53 bits wrongly, and an event's DECIMAL of over 15 digits. */
 function keepLongNumbers(name, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? context.source : value;
+  if (typeof value !== "number" || !context) return value;
+  const longInteger = Number.isInteger(value) && !Number.isSafeInteger(value);
+  const longDecimal = "seq" in this && /^-?(?=.{17})\d+\.\d+$/.test(context.source);
+  return longInteger || longDecimal ? context.source : value;
 }
 
 const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));

@@ -3,7 +3,7 @@
 import { followAlerts } from "./alerts.js";
 import { get, token, whileSeen } from "./api.js";
 import { byId, show, span } from "./dom.js";
-import { openEditor, showPending, showRules } from "./rules.js";
+import { openEditor, showPending, showPendingUnknown, showRules } from "./rules.js";
 import { showSites } from "./sites.js";
 import { addTraffic, lastSampleMs } from "./traffic.js";
 
@@ -36,7 +36,7 @@ function start(streams) {
 
   whileSeen(REMOTE_EVERY_MS, async () => {
     showPending(view() === "watch" ? await get("v1/pending?limit=50") : { windows: [] });
-  });
+  }, showPendingUnknown);
 
   whileSeen(REMOTE_EVERY_MS, async () => {
     const { active, records, sites, traffic } = await get(`v1/overview?since=${lastSampleMs()}`);

@@ -61,6 +61,12 @@ export function showPending({ windows, next }) {
     span("note", clock(pending.end)))));
 }
 
+/** An old list, or an empty one, would pass for the present. */
+export function showPendingUnknown() {
+  show(byId("pending-count"));
+  show(byId("pending"), html("li", { class: "row" }, span("bad", "The pending windows are not known now.")));
+}
+
 export function openEditor(streams) {
   show(byId("streams"), streams.map(declaration).join("\n\n"));
   editor.addEventListener("input", changed);

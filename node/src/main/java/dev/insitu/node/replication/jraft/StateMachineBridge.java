@@ -1,6 +1,5 @@
 package dev.insitu.node.replication.jraft;
 
-import java.io.UncheckedIOException;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -17,6 +16,7 @@ import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.disk.LogRecord;
 import dev.insitu.node.replication.disk.LogStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +115,9 @@ final class StateMachineBridge extends StateMachineAdapter {
       LogPosition last = applied;
       saved =
           marker == 0
-              ? queue.saveSnapshot(last.index(), Path.of(writer.getPath())).thenApply(reached -> endOfSnapshot(last, reached))
+              ? queue
+                  .saveSnapshot(last.index(), Path.of(writer.getPath()))
+                  .thenApply(reached -> endOfSnapshot(last, reached))
               : CompletableFuture.completedFuture(
                   store.log.read(marker).map(LogRecord::position).orElseThrow());
     } catch (IOException | RuntimeException e) {

@@ -1,6 +1,5 @@
 package dev.insitu.node.replication.mirror;
 
-import java.util.Optional;
 import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.ENTRIES;
 
 import dev.insitu.coordinator.alertlog.KeyValueStore;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**

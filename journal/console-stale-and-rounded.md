@@ -1,0 +1,26 @@
+# The console kept an old pending list, and rounded long decimals
+
+## How it showed
+
+An independent tester of the clients found both by reading. While its call for the pending windows failed, the console went on showing the last list, or that no window waits.
+An event's DECIMAL of over 15 digits was shown rounded.
+
+## Cause
+
+Nothing handled the failure of that call, and only whole numbers were kept from becoming doubles.
+
+## Fix
+
+The console says that the pending windows are not known, and shows such a decimal as it was sent.
+
+## Test
+
+`ConsoleTour.seeThatThePendingListIsUnknownWhileItsCallFails` and `readALongDecimalExactly`.
+
+## Cost
+
+None.
+
+## What is left
+
+A console that is opened after a restore begins its list at the restore's `gap`, as the log can't be read backwards across the jump of offsets. `insitu alerts` lists the earlier records.
