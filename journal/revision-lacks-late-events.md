@@ -11,8 +11,12 @@ While B is away, a revision is exact only as of B's last report. It was made as 
 A revision is not made as of an instant that leaves out an event which a site came back with (`Revisions.revise`). It is set aside until B returns, as it already was if none of A's events counted.
 A hit that is certain is still revised at once, since no event can change it.
 
+At first that held only under an owner that had seen A return, since nothing else knew when that was. An independent tester found that a restart of the coordinators undid it.
+An owner that has missed the return now takes it to be as late as it can have been, which is when it took the shard. It also waits until A's reports have got that far.
+
 ## Test
-`RevisionTest.aRevisionWaitsForAllThatItsSiteCameBackWith`, with and without a takeover.
+`RevisionTest.aRevisionWaitsForAllThatItsSiteCameBackWith`, with no takeover, a standby's and a restart, and `anOwnerThatMissedAReturnWaitsForTheSitesBacklog`.
 
 ## Cost
 Such a revision comes only when the second site returns. If that takes over an hour, the window gets a `gap` record, where it used to get a partial revision.
+After a restart, a revision also waits for B if A saved an event of the window only after its return.

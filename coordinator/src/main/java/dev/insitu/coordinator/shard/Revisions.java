@@ -83,6 +83,9 @@ final class Revisions {
 
   private final LongSet retried = new LongOpenHashSet();
 
+  /** When this owner first looked at a record. It has seen every site come and go since. */
+  private long watchingSinceMs = Time.MAX_TIME;
+
   private long nextOffset;
   private long firstNewOffset;
   private long seenVersion;
@@ -204,6 +207,7 @@ final class Revisions {
 
   private void advance(Task task, EvaluationContext context) {
     Command.Alert alert = task.alert;
+    watchingSinceMs = Math.min(watchingSinceMs, context.nowMs());
     if (task.unheard.isEmpty() || alert.endMs() < context.horizonMs()) {
       drop(task);
       return;
@@ -223,7 +227,7 @@ final class Revisions {
     // Only once they have reported up to their return is all known that they saved while away.
     long returnedMs =
         back.stream()
-            .mapToLong(site -> context.positionOf(site).changedMs())
+            .mapToLong(site -> backByMs(context.positionOf(site), alert))
             .reduce(alert.asOfMs(), Math::max);
     if (!task.window.lookUp(false)
         || context.asOfMs() < returnedMs
@@ -240,6 +244,15 @@ final class Revisions {
     } else {
       revise(task, back, recalled.keySet(), returnedMs, context);
     }
+  }
+
+  /**
+   * A coordinator that was down or paused has missed the return, and knows only that it is past.
+   */
+  private long backByMs(SitePosition site, Command.Alert alert) {
+    return site.changedMs() > alert.raisedAtMs()
+        ? site.changedMs()
+        : Math.max(site.changedMs(), watchingSinceMs);
   }
 
   /**

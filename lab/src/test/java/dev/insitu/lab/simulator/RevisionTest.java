@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Request;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An alert leaves out s0 and counts s1, and s1 is cut off before s0 returns. */
 class RevisionTest {
@@ -20,11 +23,17 @@ class RevisionTest {
       WHERE premium HAVING COUNT(*) >= 4000 WITH PROBABILITY >= 0.4 QUIET 10 MINUTES;
       """;
 
+  enum Takeover {
+    NONE,
+    BY_THE_STANDBY,
+    BY_A_RESTART
+  }
+
   private Stage stage = new Stage(Stage.RULES);
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRevisionWaitsForAllThatItsSiteCameBackWith(boolean takeover) {
+  @EnumSource
+  void aRevisionWaitsForAllThatItsSiteCameBackWith(Takeover takeover) {
     Stage cuts = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
     cuts.cut("s2");
     long thenMs = cuts.active().nowMs();
@@ -39,8 +48,11 @@ class RevisionTest {
     cuts.pass(2_000);
     cuts.heal("s2");
     cuts.pass(20_000);
-    if (takeover) {
+    if (takeover == Takeover.BY_THE_STANDBY) {
       cuts.active().kill();
+      cuts.pass(10_000);
+    } else if (takeover == Takeover.BY_A_RESTART) {
+      cuts.restartCoordinators();
       cuts.pass(10_000);
     }
     cuts.heal("s1");
@@ -49,6 +61,29 @@ class RevisionTest {
     Command.Alert last = cuts.alerts().get(cuts.alerts().size() - 1);
     assertThat(last.unheard()).isEmpty();
     assertThat(last.probability()).isCloseTo(0.9348, within(1e-9));
+  }
+
+  /** The rule's watermark at s0 has passed the alert, but not the event that s0 saved after it. */
+  @Test
+  void anOwnerThatMissedAReturnWaitsForTheSitesBacklog() {
+    stage =
+        new Stage(
+            Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"), 1, Plan.CENTRAL, world -> {});
+    long thenMs = stage.active().nowMs();
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(5_000);
+    stage.world.coordinators.forEach(Machine::kill);
+    stage.heal("s0");
+    pause("s0", 1_000);
+    stage.call("s0", 1, 0.9, thenMs);
+    pause("s0", 2_000);
+    stage.world.coordinators.forEach(Machine::start);
+    pause("s0", 15_000);
+    stage.pass(15_000);
+
+    assertRevised();
   }
 
   @Test
@@ -154,6 +189,15 @@ class RevisionTest {
     stage.pass(10_000);
     stage.cut(site);
     stage.pass(3_000);
+  }
+
+  private void pause(String site, long spanMs) {
+    Message pause = new Message.Requests(true, List.of(new Request.Pause(0, 0, false)));
+    String from = stage.world.coordinators.get(0).name;
+    for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
+      stage.world.sites.get(site).forEach(member -> member.handle(from, pause));
+      stage.pass(100);
+    }
   }
 
   private void takeOver() {
