@@ -11,17 +11,17 @@ A change was dated when a coordinator got round to it, and applied to whatever v
 
 ## Fix
 
-A change carries the earliest instant at which its request may have arrived, which after a pause is the start of that pause. The log remembers the latest such instant for each rule,
-and ignores a put or a deletion that was asked for over half a second before it. So it does not matter where in the coordinator, or on the way to the log, the change was held up.
+A change carries the earliest and the latest instant at which its request may have arrived, which after a pause are the start of that pause and the moment of reading. The log remembers the latest instant for each rule, also of a put that changed nothing,
+and ignores a put or a deletion whose earliest is over half a second before it. (It first remembered the earliest, and a second tester got round that with two pauses in a row.) So it does not matter where in the coordinator, or on the way to the log, the change was held up.
 
 A try that is held up in the network or a proxy looks new when it arrives. So `insitu rules` reads cluster time first, and sends it as `Asked-At` with every try, which then dates the change.
 The same header tells a repeated deletion from one of a rule that is not there. Before, `rules delete` exited with 2 if its first try had taken effect and the answer was lost.
 
 ## Test
 
-`RunningClusterTest.aTryOfAChangeThatAProxy…`, `RuleChangesTest.aRequestThatWasHeldUp…` and `aChangeThatWasHeldUp…`, and `ArrivalClockTest.aRequestThatIsReadAfterAPause…`.
+`RunningClusterTest.aTryOfAChangeThatAProxy…`, `RuleChangesTest.aRequestThatWasHeldUp…`, `aChangeThatWasHeldUp…`, `aChangeAtACoordinatorThatHasJustWoken…` and `aPutOfTheTextInForce…`, and `ArrivalClockTest.aRequestThatIsReadAfterAPause…`.
 
 ## Cost
 
-One more time in two commands, and a row for each name of a rule. For a few seconds after a pause, a coordinator answers 503 to a change of a rule that was changed elsewhere during that pause.
+Two more times in two commands, and a row for each name of a rule. For a few seconds after a pause, a coordinator answers 503 to a change of a rule that was changed since that pause began.
 `insitu rules` makes one more call. Another client is safe from delays in the network only if it sends the header too.

@@ -224,10 +224,15 @@ public sealed interface Command {
    * @param askedMs the earliest instant at which the request may have reached its coordinator, or 0
    *     if that was not noted. A change that was asked for long before another has no effect after
    *     it.
+   * @param seenMs the latest such instant, which is the one that later changes are held against
    */
-  record PutRule(String text, long atMs, long askedMs) implements Command {
+  record PutRule(String text, long atMs, long askedMs, long seenMs) implements Command {
     public PutRule(String text, long atMs) {
       this(text, atMs, 0);
+    }
+
+    public PutRule(String text, long atMs, long askedMs) {
+      this(text, atMs, askedMs, askedMs);
     }
   }
 
@@ -255,8 +260,12 @@ public sealed interface Command {
     public static final double UNMEASURED = -1;
   }
 
-  /** See {@link PutRule} for {@code askedMs}. */
-  record DeleteRule(String name, long fromMs, long askedMs) implements Command {
+  /** See {@link PutRule} for the last two times. */
+  record DeleteRule(String name, long fromMs, long askedMs, long seenMs) implements Command {
+    public DeleteRule(String name, long fromMs, long askedMs) {
+      this(name, fromMs, askedMs, askedMs);
+    }
+
     public DeleteRule(String name, long fromMs) {
       this(name, fromMs, 0);
     }

@@ -635,6 +635,8 @@ public final class AlertLogStateMachine {
       ruleProgress.removeIf(batch, old -> !rulebook.isRunning(old.name(), old.version()));
     } else if (command instanceof Command.Found vote && !isFounded()) {
       votes.put(batch, vote.voter(), vote);
+    } else {
+      rulebook.saveHistory(batch);
     }
   }
 

@@ -80,6 +80,11 @@ final class Rulebook {
         .write(batch);
   }
 
+  /** Call it after a command that has left the catalog as it was. */
+  void saveHistory(KeyValueStore.Batch batch) {
+    history.flush(batch);
+  }
+
   OptionalLong lossFoundMs() {
     return lossFoundMs;
   }
@@ -147,17 +152,17 @@ final class Rulebook {
   /** A new version gets at least the number {@code leastVersion}. */
   void put(Command.PutRule put, int leastVersion) {
     Rule rule = parse(put.text()).orElse(null);
-    if (rule == null
-        || rules.named(rule.name()).isAlready(rule.text())
-        || history.isOvertaken(rule.name(), put.askedMs())) {
+    if (rule == null || history.isOvertaken(rule.name(), put.askedMs())) {
       return;
     }
-    if (rules.named(rule.name()).hasCurrent(rule.text())) {
-      history.noteAsked(rule.name(), put.askedMs());
+    if (rules.named(rule.name()).isAlready(rule.text())) {
+      history.noteAsked(rule.name(), put.seenMs());
+    } else if (rules.named(rule.name()).hasCurrent(rule.text())) {
+      history.noteAsked(rule.name(), put.seenMs());
       rules.dropCandidate(rule.name());
       publish(put.atMs());
     } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()) {
-      history.noteAsked(rule.name(), put.askedMs());
+      history.noteAsked(rule.name(), put.seenMs());
       rules.prepare(rules.enter(rule, put.atMs(), leastVersion));
       publish(put.atMs());
     }
@@ -176,7 +181,7 @@ final class Rulebook {
   void delete(Command.DeleteRule delete) {
     if (rules.all().containsKey(delete.name())
         && !history.isOvertaken(delete.name(), delete.askedMs())) {
-      history.noteAsked(delete.name(), delete.askedMs());
+      history.noteAsked(delete.name(), delete.seenMs());
       long fromMs =
           rules.named(delete.name()).current() == null
               ? delete.fromMs()

@@ -1,5 +1,6 @@
 package dev.insitu.node.api;
 
+import dev.insitu.node.http.ArrivalClock;
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
@@ -24,10 +25,9 @@ public interface CoordinatorApi extends NodeApi {
   /**
    * When a change of a rule was asked for.
    *
-   * @param arrivedMs the earliest reading of the monotonic clock at which the request may have come
    * @param firstTryMs cluster time before the client's first try, if the client tells it
    */
-  record Asked(long arrivedMs, OptionalLong firstTryMs) {}
+  record Asked(ArrivalClock.Arrival arrival, OptionalLong firstTryMs) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}

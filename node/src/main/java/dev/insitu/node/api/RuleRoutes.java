@@ -144,7 +144,7 @@ final class RuleRoutes {
 
   private static CoordinatorApi.Asked asked(Request request) {
     return new CoordinatorApi.Asked(
-        request.arrival().earliestMs(),
+        request.arrival(),
         request.header("Asked-At").stream()
             .mapToLong(text -> Request.number("Asked-At", text))
             .findAny());

@@ -100,8 +100,9 @@ final class RuleChanges {
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
                 requireRoom(before.ruleSet(), rule, chassis.nowMs());
               }
+              long askedMs = askedMs(before, rule.name(), asked);
               return new Command.PutRule(
-                  rule.text(), chassis.nowMs(), askedMs(before, rule.name(), asked));
+                  rule.text(), chassis.nowMs(), askedMs, seenMs(askedMs, asked));
             })
         .thenCompose(
             put ->
@@ -213,8 +214,9 @@ final class RuleChanges {
   private CompletableFuture<Deletion> delete(
       AlertLogStateMachine before, String name, Asked asked) {
     int version = deletedVersion(find(before, name));
+    long askedMs = askedMs(before, name, asked);
     Command.DeleteRule delete =
-        new Command.DeleteRule(name, chassis.nowMs() + NOTICE_MS, askedMs(before, name, asked));
+        new Command.DeleteRule(name, chassis.nowMs() + NOTICE_MS, askedMs, seenMs(askedMs, asked));
     return append(delete)
         .thenCompose(appended -> readLatest(after -> outcome(version, delete, after.ruleSet())));
   }
@@ -234,16 +236,22 @@ final class RuleChanges {
   }
 
   static Deletion outcome(int version, Command.DeleteRule delete, RuleSet after) {
-    if (after.isOvertaken(delete.name(), delete.askedMs())) {
+    if (after.named().containsKey(delete.name()) && after.isOvertaken(delete.name(), delete.askedMs())) {
       throw Problem.conflict(CROSSED);
     }
     return new Deletion(version, delete.fromMs());
   }
 
+  /** A request that is read after a pause may also have come only just then. */
+  private long seenMs(long askedMs, Asked asked) {
+    long readMs = chassis.nowMs() - (chassis.monotonicMs() - asked.arrival().monotonicMs());
+    return asked.firstTryMs().isPresent() ? askedMs : Math.max(askedMs, readMs);
+  }
+
   private long askedMs(AlertLogStateMachine before, String name, Asked asked) {
     long nowMs = chassis.nowMs();
     if (asked.firstTryMs().isEmpty()) {
-      return askedMs(before.ruleSet(), name, nowMs, chassis.monotonicMs() - asked.arrivedMs());
+      return askedMs(before.ruleSet(), name, nowMs, chassis.monotonicMs() - asked.arrival().earliestMs());
     }
     // Another coordinator has told the client the time, and its clock may be a little ahead.
     long firstTryMs = Math.min(asked.firstTryMs().getAsLong(), nowMs + Time.CLOCK_TOLERANCE_MS);

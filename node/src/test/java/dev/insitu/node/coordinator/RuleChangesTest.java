@@ -110,6 +110,27 @@ class RuleChangesTest {
   }
 
   @Test
+  void aChangeAtACoordinatorThatHasJustWokenIsNotUndoneByAnEarlierOne() {
+    Command.DeleteRule afterAPause = new Command.DeleteRule("r", 11_000, 1_000, 9_000);
+    apply(put(1));
+    apply(afterAPause);
+    assertThat(RuleChanges.outcome(1, afterAPause, log.ruleSet()).version()).isOne();
+
+    apply(new Command.PutRule(rule(2).text(), 20_000, 7_000, 20_000));
+    assertThat(log.ruleSet().named()).isEmpty();
+  }
+
+  @Test
+  void aPutOfTheTextInForceIsNotUndoneByAnEarlierChange() {
+    apply(new Command.PutRule(rule(1).text(), 1_000, 1_000));
+    apply(new Command.PutRule(rule(1).text(), 9_000, 9_000));
+    log.load();
+    apply(new Command.PutRule(rule(2).text(), 20_000, 7_000, 20_000));
+
+    assertThat(outcome(1)).isOne();
+  }
+
+  @Test
   void aChangeThatWasDatedAheadBlocksNoOther() {
     apply(new Command.PutRule(rule(1).text(), 9_000_000, 9_000_000));
     apply(new Command.DeleteRule("r", 3_000, RuleChanges.askedMs(log.ruleSet(), "r", 1_000, 0)));

@@ -150,6 +150,7 @@ public final class CommandCodec {
         out.writeString(put.text());
         time(put.atMs());
         time(put.askedMs());
+time(put.seenMs());
       } else if (command instanceof Command.ActivateRule activate) {
         out.writeByte(ACTIVATE_RULE);
         name(activate.name());
@@ -173,6 +174,7 @@ public final class CommandCodec {
         name(delete.name());
         time(delete.fromMs());
         time(delete.askedMs());
+time(delete.seenMs());
       } else if (command instanceof Command.Refilter refilter) {
         out.writeByte(REFILTER);
         out.writeVarLong(refilter.lane());
@@ -383,14 +385,14 @@ public final class CommandCodec {
         case SECRET -> new Command.Secret(in.readSignedLong(), in.readSignedLong());
         case SIGNER -> new Command.Signer(in.readString(), in.readSignedLong());
         case WITNESSED -> new Command.Witnessed(in.readSignedLong(), in.readSignedLong(), time());
-        case PUT_RULE -> new Command.PutRule(in.readString(), time(), time());
+        case PUT_RULE -> new Command.PutRule(in.readString(), time(), time(), time());
         case ACTIVATE_RULE -> new Command.ActivateRule(name(), in.readVarInt(), time());
         case REFUSE_RULE ->
             new Command.RefuseRule(name(), in.readVarInt(), in.readString(), time());
         case RULE_PROGRESS ->
             new Command.RuleProgress(
                 name(), in.readVarInt(), in.readVarInt(), in.readSignedLong(), in.readDouble());
-        case DELETE_RULE -> new Command.DeleteRule(name(), time(), time());
+        case DELETE_RULE -> new Command.DeleteRule(name(), time(), time(), time());
         case REFILTER ->
             new Command.Refilter(in.readVarInt(), in.readVarInt(), in.readVarInt(), time());
         case POSTED -> new Command.Posted(in.readVarLong(), in.readList(in::readVarLong));

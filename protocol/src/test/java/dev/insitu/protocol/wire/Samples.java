@@ -292,11 +292,11 @@ final class Samples {
               text(), integer(), oneOf(Plan.values()), few(this::stream), texts(), time());
       case 2 ->
           flag()
-              ? new Command.PutRule(text(), time(), time())
+              ? new Command.PutRule(text(), time(), time(), time())
               : new Command.ActivateRule(text(), integer(), time());
       case 3 ->
           flag()
-              ? new Command.DeleteRule(text(), time(), time())
+              ? new Command.DeleteRule(text(), time(), time(), time())
               : new Command.RefuseRule(text(), integer(), text(), time());
       case 4 ->
           flag()
