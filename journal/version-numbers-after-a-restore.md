@@ -11,12 +11,14 @@ The restored log gave out the number 2 again. The lost version 2 had to move to 
 ## Fix
 
 - While some site has not been heard since a restore, a new version takes its number from the time, in tens of seconds, so no lost version can have it.
-- An emptied log can't know of its loss before a site reports, but it has then published nothing. So its own versions move, and the lost ones keep their numbers.
+- An emptied log can't know of its loss before a site reports, but its own versions have then raised no alert. The log notes which versions have, and any other gives its number up to a lost one.
+  (It first asked whether the log had any record, and a second tester showed that a site's old `gap` was enough to change the ids.)
+- `insitu rules put` follows its version by its text, so it no longer calls one that has moved dropped.
 - If a lost version must still move, it displaces no other.
 
 ## Test
 
-`RulebookTest.lostVersionsKeepTheirNumbers…` and `aLostVersionThatMustTakeAnotherNumber…`. `changesMadeAfterTheRestoreWin` had expected an empty log's own version to keep the number of a lost one, and now expects it to move.
+`NodesThatAreBehindTest.rulesPutFollowsItsVersion…`, `RulebookTest.lostVersionsKeepTheirNumbers…`, `aLostVersionKeepsItsNumberThough…` and `aLostVersionThatMustTakeAnotherNumber…`. `changesMadeAfterTheRestoreWin` had expected an empty log's own version to keep the number of a lost one, and now expects it to move.
 
 ## Cost
 
@@ -24,4 +26,4 @@ A rule that is put in that time has a version of nine digits from then on. On em
 
 ## What is left
 
-A lost version still moves if a log that has published records gives out its number without knowing of the loss, as just after a rollback in place.
+A lost version still moves if a log gives out its number, and alerts under it, without knowing of the loss, as just after a rollback in place.

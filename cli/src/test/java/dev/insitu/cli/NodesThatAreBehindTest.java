@@ -56,6 +56,26 @@ class NodesThatAreBehindTest {
     assertThat(bodies.get(1).lines()).containsExactly("time,n,kept", ",1,x");
   }
 
+  @Test
+  void rulesPutFollowsItsVersionWhenALostOneTakesItsNumberBack() throws IOException {
+    String rule = "CREATE RULE r ON calls PARTITION BY n WITHIN 1 MINUTE HAVING COUNT(*) > 1;";
+    Answer streams = new Answer(200, "{\"streams\":[{\"text\":\"CREATE STREAM calls (n INT)\"}]}");
+    String listing = "{\"rules\":[{\"name\":\"r\",\"version\":%d,\"live_from\":0,\"text\":\"%s\"}]}";
+    Run run =
+        run(
+            List.of(
+                streams,
+                streams,
+                new Answer(200, "{\"name\":\"r\",\"version\":2}"),
+                new Answer(200, listing.formatted(2, rule.replace("> 1", "> 2"))),
+                new Answer(200, listing.formatted(3, rule))),
+            "rules",
+            "put",
+            Files.writeString(folder.resolve("rule.sql"), rule));
+
+    assertThat(run.out()).startsWith("version 3 of r applies");
+  }
+
   private Run run(List<Answer> answers, Object... command) throws IOException {
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -16,9 +16,11 @@ final class RulePreparation {
   private final Nodes coordinators;
   private final Output output;
   private final String name;
-  private final int version;
+  private final String text;
+  private int version;
 
-  RulePreparation(Nodes coordinators, Output output, JsonNode put) {
+  RulePreparation(Nodes coordinators, Output output, JsonNode put, String text) {
+    this.text = text;
     this.coordinators = coordinators;
     this.output = output;
     this.name = put.get("name").asText();
@@ -61,8 +63,13 @@ final class RulePreparation {
         .orElse(MissingNode.getInstance());
   }
 
+  /** After a restore, a version may give its number up to a lost one, and get a higher one. */
   private boolean isOwn(JsonNode listed) {
-    return listed.path("version").asInt() == version;
+    int number = listed.path("version").asInt();
+    boolean own =
+        listed.has("text") ? number >= version && listed.get("text").asText().equals(text) : number == version;
+    version = own ? number : version;
+    return own;
   }
 
   private String title() {

@@ -69,11 +69,12 @@ public final class RulesCommand {
       puts.add(coordinators.call("PUT", path(rule.name()), rule.text(), askedAt));
     }
     boolean allLive = true;
-    for (JsonNode put : puts) {
+    for (int i = 0; i < puts.size(); i++) {
+      JsonNode put = puts.get(i);
       if (noWait) {
         output.result(put, () -> output.line(title(put) + " was put"));
       } else {
-        allLive &= new RulePreparation(coordinators, output, put).await();
+        allLive &= new RulePreparation(coordinators, output, put, rules.get(i).text()).await();
       }
     }
     return allLive ? 0 : Failures.FOUND_WANTING;

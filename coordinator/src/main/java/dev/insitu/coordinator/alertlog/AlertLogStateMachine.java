@@ -646,7 +646,7 @@ public final class AlertLogStateMachine {
     } else if (command instanceof Command.PutStream put) {
       rulebook.put(put);
     } else if (command instanceof Command.Recover recover) {
-      rulebook.recover(recover, records.written() == 0);
+      rulebook.recover(recover);
     } else if (command instanceof Command.PutRule put) {
       rulebook.put(put, leastVersionAt(put.atMs()));
     } else if (command instanceof Command.ActivateRule activate) {
@@ -737,6 +737,7 @@ public final class AlertLogStateMachine {
       unrevised.add(batch, records.written(), alert);
     }
     evidence.add(records.written(), alert);
+    rulebook.noteAlerted(batch, alert);
     records.append(batch, alert);
     // A revision may be as of a beat that only its returning site has closed.
     for (Command.Exhibit exhibit : alert.evidence()) {

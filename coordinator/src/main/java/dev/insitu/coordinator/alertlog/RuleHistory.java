@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.alertlog;
 
+import java.util.HashSet;
 import static dev.insitu.coordinator.alertlog.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RuleHistory {
   private static final String NAMES = "rule name/";
   private static final String ASKED = "rule asked/";
+  private static final String ALERTED = "rule alerted/";
   private static final byte[] FORGOTTEN = {};
 
   /** Two coordinators' readings of cluster time are closer than this. */
@@ -49,6 +51,9 @@ final class RuleHistory {
   private final Map<VersionId, Rule> held;
   private final Map<String, byte[]> unwritten = new TreeMap<>();
 
+  /** Some of the versions that are noted to have alerted, to spare noting it for each alert. */
+  private final Set<VersionId> alerted = new HashSet<>();
+
   RuleHistory(KeyValueStore store) {
     this(store, new HashMap<>());
   }
@@ -61,6 +66,7 @@ final class RuleHistory {
   /** Keeps just these versions on the heap, and returns a reader that does so too. */
   RuleHistory view(Set<VersionId> ids) {
     held.keySet().retainAll(ids);
+    alerted.retainAll(ids);
     ids.forEach(id -> rule(id.name(), id.version()).ifPresent(rule -> held.put(id, rule)));
     return new RuleHistory(store, Map.copyOf(held));
   }
@@ -88,6 +94,17 @@ final class RuleHistory {
   void forget(String name, int version) {
     unwritten.put(versionRow(name, version), FORGOTTEN);
     held.remove(new VersionId(name, version));
+  }
+
+  /** Whether this log has published an alert of the version, whose id then holds its number. */
+  boolean hasAlerted(String name, int version) {
+    return get(ALERTED + version + "/" + name) != null;
+  }
+
+  void noteAlerted(Batch batch, String name, int version) {
+    if (alerted.add(new VersionId(name, version))) {
+      batch.put(STATE, Rows.of(ALERTED + version + "/" + name), Rows.of(1));
+    }
   }
 
   OfName of(String name) {

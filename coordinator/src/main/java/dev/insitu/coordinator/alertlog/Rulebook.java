@@ -85,6 +85,10 @@ final class Rulebook {
     history.flush(batch);
   }
 
+  void noteAlerted(KeyValueStore.Batch batch, Command.Alert alert) {
+    history.noteAlerted(batch, alert.rule(), alert.version());
+  }
+
   OptionalLong lossFoundMs() {
     return lossFoundMs;
   }
@@ -251,10 +255,8 @@ final class Rulebook {
   /**
    * Takes back what the log has lost from a site's catalog. Afterwards no lane has the id of one of
    * that catalog's, so nothing that a site said under it can be taken for something else.
-   *
-   * @param logIsEmpty whether this log has published nothing, so that no id names its own versions
    */
-  void recover(Command.Recover recover, boolean logIsEmpty) {
+  void recover(Command.Recover recover) {
     Message.Catalog lost = recover.catalog();
     if (!isFounded() || history.readableSince(lost.version()) != Long.MAX_VALUE) {
       return;
@@ -267,13 +269,17 @@ final class Rulebook {
       streams.clear();
     }
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
-    if (onlyFiles || (newest && logIsEmpty)) {
-      lost.lanes().stream()
-          .flatMap(lane -> lane.members().stream())
-          .forEach(
-              member ->
-                  parse(member.text()).ifPresent(rule -> history.put(rule, member.version())));
+    if (newest) {
+      for (LaneSpec lane : lost.lanes()) {
+        for (LaneSpec.Member member : lane.members()) {
+          // A lost version takes its number back, unless the ids of this log's alerts hold that.
+          parse(member.text())
+              .filter(rule -> onlyFiles || !history.hasAlerted(rule.name(), member.version()))
+              .ifPresent(rule -> history.put(rule, member.version()));
+        }
+      }
     }
+
     int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
     lanes.skipTo(firstFree);
     if (newest) {

@@ -65,6 +65,13 @@ class RulebookTest {
       return then(new Command.PutRule(rule(name, where), atMs));
     }
 
+    Log alert(String rule, int version, long endMs) {
+      long before = state.records().count();
+      then(new Command.Alert(false, rule, version, "s", "k", endMs, 1, endMs, endMs, List.of(), List.of()));
+      assertThat(state.records().count()).isGreaterThan(before);
+      return this;
+    }
+
     Log activate(String name, long fromMs) {
       return then(TestLog.activation(state, name, fromMs));
     }
@@ -359,14 +366,31 @@ class RulebookTest {
         founded().put("first", "b = 'y'", 20).put("first", "b = 'z'", 30).state.catalog();
     Log log =
         founded()
-            .then(new Command.Gap("s0", 1, 2, 3))
             .put("first", "b = 'n'", 40)
+            .alert("first", 2, 45)
             .recover(lost, 50);
 
     assertThat(log.members())
         .filteredOn(member -> member.text().contains("'z'"))
         .extracting(LaneSpec.Member::version)
         .containsExactly(3);
+    assertThat(log.state.ruleSet().history().rule("first", 2).orElseThrow().text()).contains("'n'");
+  }
+
+  @Test
+  void aLostVersionKeepsItsNumberThoughTheLogHasGapsAndAlertsOfOtherVersions() {
+    Message.Catalog lost = founded().put("first", "b = 'y'", 20).state.catalog();
+    Log log =
+        founded()
+            .then(new Command.Register("s0", new Message.Incarnation(5, 1), 25))
+            .alert("first", 1, 30)
+            .put("first", "b = 'n'", 40)
+            .recover(lost, 50);
+
+    assertThat(log.members())
+        .filteredOn(member -> member.text().contains("'y'"))
+        .extracting(LaneSpec.Member::version)
+        .containsExactly(2);
   }
 
   @Test
@@ -398,8 +422,8 @@ class RulebookTest {
     Message.Catalog lost = founded().prepare("second", "b = 'y'", 20).state.catalog();
     Log log =
         founded()
-            .then(new Command.Gap("s0", 1, 2, 3))
             .put("second", "b = 'y'", 30)
+            .alert("second", 1, 35)
             .recover(lost, 40);
 
     assertThat(log.rules()).containsExactly("first/1", "second/1");
