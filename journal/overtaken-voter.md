@@ -21,10 +21,11 @@ And the lagging voter had stayed up, so the group counted as running, and used t
 - A group counts as running only if some member has known of a leader or an election within the election timeout. Otherwise the terms go on from the wall clock.
 - A leader takes seconds to notice that it has lost its majority, and a member that was rolled back within that time let it go on in its old term. The third voter's later term then overwrote those entries.
   So a starting member no longer takes one other's word that the group is running. It waits until the third has answered, or until such a leader must have given up (`IdentityCheck.mayHaveMissedTerms`).
+  That wait first counted from the member's own start. An independent tester of the logs showed that a leader which was paused until later then went on in a used term, and the voters served different alerts. It now counts from when the other member is heard.
 
 ## Test
 
-`OvertakenVoterTest` and `CommittedPrefixTest`.
+`OvertakenVoterTest`, `IdentityCheckTest` and `CommittedPrefixTest`.
 
 ## Cost
 

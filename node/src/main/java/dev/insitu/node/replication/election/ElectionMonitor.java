@@ -72,7 +72,7 @@ public final class ElectionMonitor {
     this.replicaProgress = replicaProgress;
     this.disk = new StallDetector(settings.profile().stallLimitMs);
     this.restores = new RestoreDetector(settings.majority(), store.isIntact(), store.last());
-    this.identities = new IdentityCheck(settings, store, () -> status(false));
+    this.identities = new IdentityCheck(settings, store, () -> status(false), clock::nowMs);
     this.poll = new StatusPoll(settings.others(), clock);
     this.succession =
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);

@@ -1,7 +1,7 @@
 package dev.insitu.node.replication.election;
 
+import java.util.function.LongSupplier;
 import dev.insitu.node.replication.LogSettings;
-import dev.insitu.node.replication.Uptime;
 import dev.insitu.node.replication.disk.LogIdentity;
 import dev.insitu.node.replication.disk.LogPosition;
 import dev.insitu.node.replication.disk.LogStore;
@@ -21,24 +21,33 @@ public final class IdentityCheck {
   /** A leader without a majority has stepped down by then, and is known to have been silent. */
   private static final long LEADER_GIVES_UP_MS = 3L * LogSettings.ELECTION_TIMEOUT_MS;
 
-  private record Heard(MemberStatus status, long atMs) {}
+  /** A member's latest status, and since when it has been heard without a break. */
+  private record Heard(MemberStatus status, long atMs, long sinceMs) {
+    boolean isRecent(long nowMs) {
+      return nowMs - atMs < LogSettings.ELECTION_TIMEOUT_MS;
+    }
+  }
 
   private final LogSettings settings;
   private final LogStore store;
   private final Supplier<MemberStatus> own;
-  private final Uptime clock = new Uptime();
+  private final LongSupplier clock;
   private final Map<String, Heard> heard = new HashMap<>();
   private final Map<String, Long> firstTerms = new HashMap<>();
   private volatile boolean metOtherLog;
 
-  IdentityCheck(LogSettings settings, LogStore store, Supplier<MemberStatus> own) {
+  IdentityCheck(LogSettings settings, LogStore store, Supplier<MemberStatus> own, LongSupplier clock) {
+    this.clock = clock;
     this.settings = settings;
     this.store = store;
     this.own = own;
   }
 
   synchronized void meet(String member, MemberStatus status) {
-    heard.put(member, new Heard(status, clock.nowMs()));
+    long nowMs = clock.getAsLong();
+    Heard last = heard.get(member);
+    heard.put(
+        member, new Heard(status, nowMs, last != null && last.isRecent(nowMs) ? last.sinceMs() : nowMs));
     firstTerms.putIfAbsent(member, status.seenFrom(store.identity()).term());
     if (status.log().isOtherThan(store.identity())) {
       metOtherLog |= !status.lastEntry().equals(LogPosition.NONE);
@@ -92,10 +101,13 @@ public final class IdentityCheck {
   /**
    * Whether it is too early for {@link #isGroupRunning} to tell. This member's disk may have lost a
    * later term, which only the silent members know of, while the leader of an earlier one has yet
-   * to notice that it has no majority.
+   * to notice that it has no majority. A leader that was paused begins to notice only when it runs
+   * again, so the wait counts from when it is heard.
    */
-  public boolean mayHaveMissedTerms() {
-    return clock.nowMs() < LEADER_GIVES_UP_MS
+  public synchronized boolean mayHaveMissedTerms() {
+    long nowMs = clock.getAsLong();
+    return heard.values().stream()
+            .anyMatch(it -> it.isRecent(nowMs) && nowMs - it.sinceMs() < LEADER_GIVES_UP_MS)
         && recent().size() <= settings.members().size() - settings.majority()
         && isGroupRunning();
   }
@@ -120,7 +132,7 @@ public final class IdentityCheck {
     Map<String, MemberStatus> statuses = new TreeMap<>();
     heard.forEach(
         (name, last) -> {
-          if (clock.nowMs() - last.atMs() < LogSettings.ELECTION_TIMEOUT_MS) {
+          if (last.isRecent(clock.getAsLong())) {
             statuses.put(name, last.status());
           }
         });
