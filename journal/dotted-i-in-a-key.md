@@ -19,3 +19,7 @@ The pair counts as one only if the text is then a key as it stands.
 ## Cost
 
 None.
+
+## What is left
+
+A text can have two meanings: it is the key of one name as it stands, and as a name it has another key. It then means the first, since that key has no other spelling in alerts, and no one answer is right for both.

@@ -60,7 +60,8 @@ class NodesThatAreBehindTest {
   void rulesPutFollowsItsVersionWhenALostOneTakesItsNumberBack() throws IOException {
     String rule = "CREATE RULE r ON calls PARTITION BY n WITHIN 1 MINUTE HAVING COUNT(*) > 1;";
     Answer streams = new Answer(200, "{\"streams\":[{\"text\":\"CREATE STREAM calls (n INT)\"}]}");
-    String listing = "{\"rules\":[{\"name\":\"r\",\"version\":%d,\"live_from\":0,\"text\":\"%s\"}]}";
+    String listing =
+        "{\"rules\":[{\"name\":\"r\",\"version\":%d,\"live_from\":0,\"text\":\"%s\"}]}";
     Run run =
         run(
             List.of(

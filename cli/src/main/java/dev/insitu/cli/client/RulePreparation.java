@@ -67,7 +67,9 @@ final class RulePreparation {
   private boolean isOwn(JsonNode listed) {
     int number = listed.path("version").asInt();
     boolean own =
-        listed.has("text") ? number >= version && listed.get("text").asText().equals(text) : number == version;
+        listed.has("text")
+            ? number >= version && listed.get("text").asText().equals(text)
+            : number == version;
     version = own ? number : version;
     return own;
   }

@@ -67,7 +67,9 @@ class RulebookTest {
 
     Log alert(String rule, int version, long endMs) {
       long before = state.records().count();
-      then(new Command.Alert(false, rule, version, "s", "k", endMs, 1, endMs, endMs, List.of(), List.of()));
+      then(
+          new Command.Alert(
+              false, rule, version, "s", "k", endMs, 1, endMs, endMs, List.of(), List.of()));
       assertThat(state.records().count()).isGreaterThan(before);
       return this;
     }
@@ -364,11 +366,7 @@ class RulebookTest {
   void aLostVersionThatMustTakeAnotherNumberDisplacesNoOther() {
     Message.Catalog lost =
         founded().put("first", "b = 'y'", 20).put("first", "b = 'z'", 30).state.catalog();
-    Log log =
-        founded()
-            .put("first", "b = 'n'", 40)
-            .alert("first", 2, 45)
-            .recover(lost, 50);
+    Log log = founded().put("first", "b = 'n'", 40).alert("first", 2, 45).recover(lost, 50);
 
     assertThat(log.members())
         .filteredOn(member -> member.text().contains("'z'"))
@@ -420,11 +418,7 @@ class RulebookTest {
   @Test
   void aRuleThatWasPutAgainStillAlertsWhenItsLostPreparationReturns() {
     Message.Catalog lost = founded().prepare("second", "b = 'y'", 20).state.catalog();
-    Log log =
-        founded()
-            .put("second", "b = 'y'", 30)
-            .alert("second", 1, 35)
-            .recover(lost, 40);
+    Log log = founded().put("second", "b = 'y'", 30).alert("second", 1, 35).recover(lost, 40);
 
     assertThat(log.rules()).containsExactly("first/1", "second/1");
     assertThat(log.state.ruleSet().history().rule("second", 1)).isPresent();

@@ -1,12 +1,12 @@
 package dev.insitu.node.api;
 
-import dev.insitu.node.http.ArrivalClock;
 import dev.insitu.coordinator.RuleStatus;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.console.Explanation;
 import dev.insitu.node.console.OverviewCollector;
 import dev.insitu.node.health.HealthCollector;
+import dev.insitu.node.http.ArrivalClock;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Overview;

@@ -236,7 +236,8 @@ final class RuleChanges {
   }
 
   static Deletion outcome(int version, Command.DeleteRule delete, RuleSet after) {
-    if (after.named().containsKey(delete.name()) && after.isOvertaken(delete.name(), delete.askedMs())) {
+    if (after.named().containsKey(delete.name())
+        && after.isOvertaken(delete.name(), delete.askedMs())) {
       throw Problem.conflict(CROSSED);
     }
     return new Deletion(version, delete.fromMs());
@@ -251,7 +252,8 @@ final class RuleChanges {
   private long askedMs(AlertLogStateMachine before, String name, Asked asked) {
     long nowMs = chassis.nowMs();
     if (asked.firstTryMs().isEmpty()) {
-      return askedMs(before.ruleSet(), name, nowMs, chassis.monotonicMs() - asked.arrival().earliestMs());
+      return askedMs(
+          before.ruleSet(), name, nowMs, chassis.monotonicMs() - asked.arrival().earliestMs());
     }
     // Another coordinator has told the client the time, and its clock may be a little ahead.
     long firstTryMs = Math.min(asked.firstTryMs().getAsLong(), nowMs + Time.CLOCK_TOLERANCE_MS);

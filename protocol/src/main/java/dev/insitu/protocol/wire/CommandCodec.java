@@ -150,7 +150,7 @@ public final class CommandCodec {
         out.writeString(put.text());
         time(put.atMs());
         time(put.askedMs());
-time(put.seenMs());
+        time(put.seenMs());
       } else if (command instanceof Command.ActivateRule activate) {
         out.writeByte(ACTIVATE_RULE);
         name(activate.name());
@@ -174,7 +174,7 @@ time(put.seenMs());
         name(delete.name());
         time(delete.fromMs());
         time(delete.askedMs());
-time(delete.seenMs());
+        time(delete.seenMs());
       } else if (command instanceof Command.Refilter refilter) {
         out.writeByte(REFILTER);
         out.writeVarLong(refilter.lane());

@@ -1,6 +1,5 @@
 package dev.insitu.node.replication.election;
 
-import java.util.function.LongSupplier;
 import dev.insitu.node.replication.LogSettings;
 import dev.insitu.node.replication.disk.LogIdentity;
 import dev.insitu.node.replication.disk.LogPosition;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -36,7 +36,8 @@ public final class IdentityCheck {
   private final Map<String, Long> firstTerms = new HashMap<>();
   private volatile boolean metOtherLog;
 
-  IdentityCheck(LogSettings settings, LogStore store, Supplier<MemberStatus> own, LongSupplier clock) {
+  IdentityCheck(
+      LogSettings settings, LogStore store, Supplier<MemberStatus> own, LongSupplier clock) {
     this.clock = clock;
     this.settings = settings;
     this.store = store;
@@ -47,7 +48,8 @@ public final class IdentityCheck {
     long nowMs = clock.getAsLong();
     Heard last = heard.get(member);
     heard.put(
-        member, new Heard(status, nowMs, last != null && last.isRecent(nowMs) ? last.sinceMs() : nowMs));
+        member,
+        new Heard(status, nowMs, last != null && last.isRecent(nowMs) ? last.sinceMs() : nowMs));
     firstTerms.putIfAbsent(member, status.seenFrom(store.identity()).term());
     if (status.log().isOtherThan(store.identity())) {
       metOtherLog |= !status.lastEntry().equals(LogPosition.NONE);
