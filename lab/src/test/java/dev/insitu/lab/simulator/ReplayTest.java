@@ -158,7 +158,7 @@ class ReplayTest {
   void ordinaryTrafficCostsAFractionOfCentralizing() throws IOException {
     TrafficSpec spec = TrafficSpec.of(Scenario.ORDINARY, 3, 20, 1_000, 60 * MINUTE_MS);
     assertThat(recordBytes(Sweep.play(mainRule(), spec, Plan.ADAPTIVE), 40))
-        .isLessThan(recordBytes(Sweep.play(mainRule(), spec, Plan.CENTRAL), 40) / 30);
+        .isLessThan(withoutMarks(Sweep.play(mainRule(), spec, Plan.CENTRAL), 40) / 30);
   }
 
   @ParameterizedTest
@@ -167,8 +167,10 @@ class ReplayTest {
       throws IOException {
     TrafficSpec spec =
         TrafficSpec.of(scenario, 4, 12, scenario == Scenario.THIN ? 60 : 400, 20 * MINUTE_MS);
-    assertThat((double) recordBytes(Sweep.play(mainRule(), spec, Plan.ADAPTIVE), 0))
-        .isLessThan(1.2 * recordBytes(Sweep.play(mainRule(), spec, Plan.CENTRAL), 0));
+    Replay.Outcome adaptive = Sweep.play(mainRule(), spec, Plan.ADAPTIVE);
+    Replay.Outcome central = Sweep.play(mainRule(), spec, Plan.CENTRAL);
+    assertThat((double) recordBytes(adaptive, 0)).isLessThan(1.2 * recordBytes(central, 0));
+    assertThat((double) withoutMarks(adaptive, 0)).isLessThan(1.2 * withoutMarks(central, 0));
   }
 
   @Test
@@ -182,7 +184,7 @@ class ReplayTest {
               mainRule(), Traffic.CALLS, traffic.sites(), Replay.Settings.of(plan), record -> {});
       bytes.put(
           plan,
-          recordBytes(
+          withoutMarks(
               replay
                   .delay(() -> random.nextLong(50 * MINUTE_MS, 58 * MINUTE_MS))
                   .play(traffic.all()),
@@ -209,5 +211,12 @@ class ReplayTest {
 
     // In the first minute the common step is pushed, and with it most of all events.
     assertThat(recordBytes(outcome, 1) / 29).isLessThan(outcome.minutes().get(0).recordBytes / 2);
+  }
+
+  /** Marks are most of what the central plan costs, and would flatter any other beside it. */
+  private static long withoutMarks(Replay.Outcome outcome, int fromMinute) {
+    Usage usage = Usage.sum(outcome.minutes().subList(fromMinute, outcome.minutes().size()));
+    Usage.Part marks = usage.kinds.get("Mark");
+    return usage.recordBytes - (marks == null ? 0 : Math.round(marks.bytes()));
   }
 }
