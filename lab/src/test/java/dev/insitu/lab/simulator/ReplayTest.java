@@ -147,8 +147,11 @@ class ReplayTest {
         .all()
         .forEachRemaining(event -> estimate.add(List.of(new SavedEvent(0, event.time(), event))));
 
-    // The marks pass among the coordinators, and no site sends them.
+    // The marks pass among the coordinators, and no site sends them. An event has about one for
+    // each rule, which goes to the two other coordinators.
     Usage.Part marks = usage.kinds.get("Mark");
+    assertThat((double) marks.records())
+        .isLessThan(1.05 * examples().rules().size() * 2 * usage.events);
     assertThat((double) usage.records - marks.records())
         .isBetween(1.0 * usage.events, 1.01 * usage.events);
     assertThat((usage.recordBytes - marks.bytes()) / estimate.flush()).isBetween(0.9, 1.15);
