@@ -62,7 +62,9 @@
   </build>
 
   <profiles>
-    <!-- The ./insitu script gathers the libraries in the folder that it names. -->
+    <!-- The ./insitu script gathers the libraries in the folder that it names. That is off
+         because other builds don't need the copies, and only the script should turn it on. The gain
+         was not measured, and the journal has no entry on it. -->
     <profile>
       <id>launcher</id>
       <activation>

@@ -7,9 +7,11 @@ public enum Plan {
   /**
    * An equal share of the threshold for each site, and a pull from all on a violation.
    *
-   * <p>At four sites its median alert took 354 ms against 652 ms, for the same bytes. It is not the
-   * default because each share shrinks and each pull widens as sites are added. Choose it for a
-   * handful of sites, or as a baseline. See journal/baseline.md.
+   * <p>At four sites its median alert took 354 ms against 652 ms, but only nine were timed in each
+   * run, and the bytes were the same. It is not the default because each share shrinks and each
+   * pull widens as sites are added: its records cost 44 bytes per 1,000 events at 4 sites, and
+   * 1,866 at 400. Choose it as a baseline, or for a handful of sites. See journal/baseline.md and
+   * journal/who-holds-the-slack.md.
    */
   EVEN,
   /**

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
 
-/** Replays the inputs kept in the resources, or with JAZZER_FUZZ=1 searches for new ones. */
+/**
+ * Replays the inputs kept in the resources, or with JAZZER_FUZZ=1 searches for new ones. That
+ * search is off because it takes minutes and differs from run to run, so turn it on after a change
+ * to the code that reads this input. See journal/match-semantics.md for its results.
+ */
 class ScriptFuzzTest {
   @FuzzTest(maxDuration = "10m")
   void anyTextIsRefusedWithAPlaceOrGivesUsableRules(byte[] bytes) {

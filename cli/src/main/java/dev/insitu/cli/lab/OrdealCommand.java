@@ -34,8 +34,8 @@ public final class OrdealCommand implements Callable<Integer> {
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")
   int seeds = 1;
 
-  // Tells what one fault breaks from what takes a coincidence. At 96a4872, 3 of 2,500 seeds broke a
-  // promise with it, and 236 of 10,000 without. It is off because it is the weaker test, with about
+  // Tells what one fault breaks from what takes a coincidence. At 7376167, 1 of 2,500 seeds broke a
+  // promise with it, and 98 of 10,000 without. It is off because it is the weaker test, with about
   // 30% fewer faults. Turn it on to sort late alerts by cause. See journal/the-ordeal.md.
   @Option(
       names = "--apart",

@@ -88,9 +88,10 @@ public final class RecoveryCommand implements Callable<Integer> {
       description = "Of the coordinators. Default: they are as busy as with 3.75 million phones.")
   @Nullable Double slowdown;
 
-  // Sees work that grows with a backlog, which the profile can't. In one run it gave a load of 68%
-  // where the profile gave 67%. It is off because runs of one seed then differ. Turn it on, on idle
-  // cores, to check the profile. See journal/simulated-takeovers.md.
+  // Sees work that grows with a backlog, which the profile can't. That gain was not measured; in
+  // one run it gave loads of 68% and 8 to 12% where the profile gave 67% and 6 to 10%. It is off
+  // because runs of one seed then differ. Turn it on, on idle cores, to check the profile. See
+  // journal/simulated-takeovers.md.
   @Option(
       names = "--measured",
       description = "Charges coordinators this machine's processor time, and not by the profile.")
@@ -174,16 +175,16 @@ public final class RecoveryCommand implements Callable<Integer> {
   long editEvery;
 
   // Tells a fault's extra bytes from a storm's own changes. It is off because it plays the run
-  // twice. Turn it on to count the bytes of a fault in a storm. The gain was not measured. See
-  // journal/simulated-takeovers.md for these runs, and docs/lab.md.
+  // twice. Turn it on to count the bytes of a fault in a storm. The gain was not measured, and the
+  // journal has no entry on it.
   @Option(
       names = "--control",
       description = "Also plays the run without faults, and takes the usual bytes from that.")
   boolean control;
 
   // Saves the memory of keeping every event. It is off because a wrong or missed alert then goes
-  // unnoticed. Turn it on only for a run that is too large to check. The gain was not measured. See
-  // journal/simulated-takeovers.md for these runs.
+  // unnoticed. Turn it on only for a run that is too large to check. The gain was not measured, and
+  // the journal has no entry on it.
   @Option(names = "--unchecked", description = "Checks no alert, and so keeps no event for that.")
   boolean unchecked;
 

@@ -49,7 +49,7 @@ public final class CoordinatorCommand {
       @Mixin DeployedFolder where,
       // Skips the draining, which a dead node can't do. It is off because a running node would lose
       // its work without a handover. Turn it on only for a node that is gone for good. The gain was
-      // not measured. See journal/changing-coordinators.md.
+      // not measured, and the journal has no entry on it.
       @Option(names = "--dead", description = "It no longer runs, so it need not be drained.")
           boolean dead,
       @Parameters(paramLabel = "NODE") String node)

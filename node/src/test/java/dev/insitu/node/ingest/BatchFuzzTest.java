@@ -10,7 +10,9 @@ import dev.insitu.rules.Value;
 
 /**
  * Any body is either refused with a line that it has, or gives only valid events. A normal build
- * replays the kept inputs; with JAZZER_FUZZ=1 one method searches for new ones.
+ * replays the kept inputs; with JAZZER_FUZZ=1 one method searches for new ones. That search is off
+ * because it takes minutes and differs from run to run, so turn it on after a change to the code
+ * that reads this input. It has found nothing in 24.8 million inputs; see journal/ingest.md.
  */
 class BatchFuzzTest {
   @FuzzTest(maxDuration = "10m")

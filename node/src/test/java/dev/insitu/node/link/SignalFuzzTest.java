@@ -24,7 +24,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Whatever frames and signals a peer sends, they are taken or refused as corrupt, and leave no
- * backlog. With JAZZER_FUZZ=1 this searches for new inputs.
+ * backlog. With JAZZER_FUZZ=1 this searches for new inputs. That search is off because it takes
+ * minutes and differs from run to run, so turn it on after a change to the code that reads this
+ * input. Its gain here was not measured; see journal/review-of-the-cores.md.
  */
 class SignalFuzzTest {
   private static final byte[] MESSAGE = {1, 2, 3};

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Any bytes are either refused with a {@link WireException}, or mean something that survives
  * another trip. To search for new inputs, run one of the fuzz tests with {@code JAZZER_FUZZ=1}.
+ * That search is off because it takes minutes and differs from run to run, so turn it on after a
+ * change to the code that reads this input. See journal/wire-encoding.md for its results.
  */
 class HostileBytesTest {
   private static final int BEAT_MS = 500;

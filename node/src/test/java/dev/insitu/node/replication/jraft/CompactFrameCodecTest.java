@@ -19,7 +19,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** To search for new hostile inputs, run the fuzz test with {@code JAZZER_FUZZ=1}. */
+/**
+ * To search for new hostile inputs, run the fuzz test with {@code JAZZER_FUZZ=1}. That search is
+ * off because it takes minutes and differs from run to run, so turn it on after a change to the
+ * code that reads this input. Its gain here was not measured; journal/ingest.md shows how to run
+ * one.
+ */
 class CompactFrameCodecTest {
   private static final int APPEND = Call.APPEND_ENTRIES.ordinal();
   private static final int FORWARD = Call.FORWARD.ordinal();
