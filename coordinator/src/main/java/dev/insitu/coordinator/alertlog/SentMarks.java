@@ -35,6 +35,7 @@ public final class SentMarks {
   private static final int PERIOD_BITS = 20;
 
   private static final byte[] PERIODS_ROW = Rows.of("periods of marks");
+  private static final byte[] GAPS_ROW = Rows.of("gaps of marks");
   private static final int MOST_CACHED_RULES = 256;
 
   /** Reads the marks of one shard that were noted since some beat, a few rows at a time. */
@@ -88,6 +89,9 @@ public final class SentMarks {
   /** The periods that have rows. It is replaced, and never changed. */
   private volatile NavigableSet<Long> periods = new TreeSet<>();
 
+  /** By digest and gap, the last period that has such marks. It is replaced too. */
+  private volatile Map<Long, Map<Integer, Long>> gaps = Map.of();
+
   SentMarks(KeyValueStore store) {
     this.store = store;
   }
@@ -99,6 +103,50 @@ public final class SentMarks {
       loaded.add(Rows.number(row, i));
     }
     periods = loaded;
+    byte[] stored = store.get(STATE, GAPS_ROW);
+    Map<Long, Map<Integer, Long>> known = new TreeMap<>();
+    for (ByteReader in = new ByteReader(stored == null ? new byte[0] : stored); in.hasMore(); ) {
+      known
+          .computeIfAbsent(in.readLong(), unused -> new TreeMap<>())
+          .put(in.readVarInt(), in.readSignedLong());
+    }
+    gaps = known;
+  }
+
+  /** As {@link #of}, with what the marks for other lengths of windows tell of the same events. */
+  public List<Mark> bearingOn(
+      Relevance relevance, String key, String site, long firstMs, long lastMs) {
+    List<Mark> found = new ArrayList<>(0);
+    for (int gapMs : gaps.getOrDefault(relevance.digest(), Map.of()).keySet()) {
+      found.addAll(of(new Relevance(relevance.digest(), gapMs), key, site, firstMs, lastMs));
+    }
+    return bearingOn(relevance, found, firstMs, lastMs);
+  }
+
+  /**
+   * What these marks prove in a span, to the rules of a relevance. Their windows may fit between the
+   * events of a mark with a longer gap, so only its ends count, unless a period has cut it there.
+   */
+  public static List<Mark> bearingOn(
+      Relevance relevance, List<Mark> marks, long firstMs, long lastMs) {
+    List<Mark> proven = new ArrayList<>(0);
+    for (Mark mark : marks) {
+      if (mark.relevance().digest() != relevance.digest()) {
+        continue;
+      }
+      if (mark.relevance().gapMs() <= relevance.gapMs() || mark.firstMs() == mark.lastMs()) {
+        proven.add(mark);
+        continue;
+      }
+      if (periodOf(mark.firstMs() - 1) == periodOf(mark.firstMs())) {
+        proven.add(mark.within(mark.firstMs(), mark.firstMs()));
+      }
+      if (periodOf(mark.lastMs() + 1) == periodOf(mark.lastMs())) {
+        proven.add(mark.within(mark.lastMs(), mark.lastMs()));
+      }
+    }
+    proven.removeIf(mark -> !mark.meets(firstMs, lastMs));
+    return proven;
   }
 
   /** The site's marks on the key that meet a span of time, in time order. */
@@ -134,13 +182,14 @@ public final class SentMarks {
     long firstMs = alert.endMs() - rule.withinMs() + 1;
     return alert.unheard().stream()
         .anyMatch(
-            site -> !of(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
+            site -> !bearingOn(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
   }
 
   void add(Batch batch, Command.Sent sent) {
     Map<byte[], List<Mark>> byRow = new TreeMap<>(Arrays::compareUnsigned);
     NavigableSet<Long> later = new TreeSet<>(periods);
     for (Mark mark : sent.marks()) {
+      noteGap(batch, mark.relevance(), periodOf(mark.lastMs()));
       for (long period = periodOf(mark.firstMs()); period <= periodOf(mark.lastMs()); period++) {
         later.add(period);
         byRow
@@ -160,7 +209,42 @@ public final class SentMarks {
     if (!periods.headSet(firstKept, false).isEmpty()) {
       batch.deleteRange(MARKS, Rows.of(periods.first()), Rows.of(firstKept));
       setPeriods(batch, new TreeSet<>(periods.tailSet(firstKept, true)));
+      Map<Long, Map<Integer, Long>> kept = copyOfGaps();
+      kept.values().forEach(own -> own.values().removeIf(period -> period < firstKept));
+      kept.values().removeIf(Map::isEmpty);
+      setGaps(batch, kept);
     }
+  }
+
+  private void noteGap(Batch batch, Relevance relevance, long period) {
+    Long last = gaps.getOrDefault(relevance.digest(), Map.of()).get(relevance.gapMs());
+    if (last == null || last < period) {
+      Map<Long, Map<Integer, Long>> later = copyOfGaps();
+      later
+          .computeIfAbsent(relevance.digest(), unused -> new TreeMap<>())
+          .put(relevance.gapMs(), period);
+      setGaps(batch, later);
+    }
+  }
+
+  private Map<Long, Map<Integer, Long>> copyOfGaps() {
+    Map<Long, Map<Integer, Long>> copy = new TreeMap<>();
+    gaps.forEach((digest, own) -> copy.put(digest, new TreeMap<>(own)));
+    return copy;
+  }
+
+  private void setGaps(Batch batch, Map<Long, Map<Integer, Long>> later) {
+    ByteWriter row = new ByteWriter();
+    later.forEach(
+        (digest, own) ->
+            own.forEach(
+                (gapMs, period) -> {
+                  row.writeLong(digest);
+                  row.writeVarLong(gapMs);
+                  row.writeSignedLong(period);
+                }));
+    batch.put(STATE, GAPS_ROW, row.toByteArray());
+    gaps = later;
   }
 
   private void addToRow(Batch batch, byte[] row, List<Mark> marks, long beat) {

@@ -60,7 +60,7 @@ final class KnownEventScan {
     for (LaneState lane : lanes) {
       if (lane.lane().covers(mark.site())
           && lane.lane().members().stream()
-              .anyMatch(it -> it.relevance().equals(mark.relevance()))) {
+              .anyMatch(it -> it.relevance().digest() == mark.relevance().digest())) {
         Span ends = lane.endsHolding(mark.firstMs()).hull(lane.endsHolding(mark.lastMs()));
         lane.reopen(mark.key(), ends, OpenKey.NO_BEAT);
       }

@@ -4,6 +4,7 @@ import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.alertlog.SentMarks;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -78,15 +79,11 @@ final class RecoveredEvents {
     if (context.unheard().isEmpty()) {
       return List.of();
     }
-    List<Command.Mark> marks = new ArrayList<>(environment.proposer().marks().of(key));
-    marks.removeIf(
-        mark ->
-            !mark.relevance().equals(rule.relevance())
-                || !mark.meets(span.firstMs(), span.lastMs())
-                || !context.unheardNames().contains(mark.site()));
+    List<Command.Mark> marks = SentMarks.bearingOn(rule.relevance(), environment.proposer().marks().of(key), span.firstMs(), span.lastMs());
+    marks.removeIf(mark -> !context.unheardNames().contains(mark.site()));
     for (SiteId site : context.unheard()) {
       marks.addAll(
-          alertLog.marks().of(rule.relevance(), key, site.name(), span.firstMs(), span.lastMs()));
+          alertLog.marks().bearingOn(rule.relevance(), key, site.name(), span.firstMs(), span.lastMs()));
     }
     return marks;
   }

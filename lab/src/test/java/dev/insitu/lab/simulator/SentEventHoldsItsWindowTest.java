@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -104,6 +106,54 @@ class SentEventHoldsItsWindowTest {
     stage.call("s1", 2, 0.9);
 
     assertHeld(stage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 51", "55, 50", "50, 600", "600, 50"})
+  void soDoesOneWhoseWindowIsOrBecomesShorterThanAMinute(int oldSeconds, int newSeconds) {
+    Stage stage = new Stage(Stage.RULES.replace("10 MINUTES", oldSeconds + " SECONDS"));
+    stage.call("s0", 1, 0.5, stage.active().nowMs() - 1_000);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, RULE.replace("10 MINUTES", newSeconds + " SECONDS").replace(";", ""));
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  @Test
+  void aShortWindowBetweenTwoSentEventsIsNotHeldByALongerRulesMark() {
+    String brief = RULE.replace("busy", "brief").replace("10 MINUTES", "5 SECONDS");
+    Stage stage = new Stage(Stage.RULES + brief, 1, Plan.CENTRAL, world -> {});
+    long nowMs = stage.active().nowMs();
+    stage.call("s0", 1, 0.1, nowMs - 50_000);
+    stage.call("s0", 1, 0.1, nowMs - 10_000);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 2, 0.9, nowMs - 30_000);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("brief");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A mark tells only of its first and last event to a window shorter than its gap.",
+      withExceptions = AssertionError.class)
+  void aWindowThatIsShortenedDuringTheCutWaitsForAnEventInsideAMark() {
+    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
+    long aheadMs = stage.active().nowMs() + 30_000;
+    stage.call("s0", 1, 0.1, aheadMs - 20_000);
+    stage.call("s0", 1, 0.1, aheadMs);
+    stage.call("s0", 1, 0.1, aheadMs + 20_000);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, RULE.replace("10 MINUTES", "5 SECONDS").replace(";", ""));
+    stage.call("s1", 2, 0.9, aheadMs);
+    stage.pass(3_000);
+
+    assertThat(stage.alerts()).isEmpty();
   }
 
   @Test
