@@ -59,7 +59,10 @@ The coordinators stayed near 10% of their cores, and the site's thread was full 
 - The guess was wrong: under 5% of the keys were read for events that had just come, until the end of the first minute. Each rule's backlog shrank steadily, and was done in about 35 s.
 - A rule that joins in the middle of a round needs the next round too, so it waits for about 2.3 readings of each key. Each reading costs more with each rule that shares it.
 
-So it is plain work, two thirds of it in `Rescanner`, and we found no small change that would spare most of it. There is no test, since the simulator does not charge a site for this work.
+So it is plain work, two thirds of it in `Rescanner`, and we found no small change that would spare most of it.
+
+`ManyRulesTest` shows it, and is expected to fail. It has a hundredth of the phones, and charges the site for the work that it counts, as if half of its thread were free for that. Rules lag from about the seventieth put on.
+With the whole thread, each was ready within about half a minute. So that work has to be about halved.
 
 Until this is mended, put a large rulebook in the starting file. We did not find the pace of puts that a site can follow.
 

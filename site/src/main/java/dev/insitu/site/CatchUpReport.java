@@ -54,6 +54,10 @@ final class CatchUpReport implements Rescanner.Report {
     return notes;
   }
 
+  long spentUnits() {
+    return slice.spent();
+  }
+
   private void answerPulls(RuleFilter rule) {
     for (Iterator<RuleBacklog.WaitingPull> pulls = rule.backlog().pulls();
         pulls.hasNext() && hasRoomFor(rule) && !slice.isOver(); ) {

@@ -154,7 +154,10 @@ final class LaneFilter {
                 oldestsTurn
                     ? rule.backlog().sinceMs
                     : rule.backlog().rescan.left(state.closedSeq())));
-    return new CatchUpReport(state, cache, enforced).write(ready);
+    CatchUpReport report = new CatchUpReport(state, cache, enforced);
+    List<Note> notes = report.write(ready);
+    admission.noteCatchUp(report.spentUnits());
+    return notes;
   }
 
   private void withdraw(WorkSlice slice) {

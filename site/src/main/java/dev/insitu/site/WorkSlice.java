@@ -38,6 +38,10 @@ final class WorkSlice {
     return (long) COLUMN_UNITS * Math.max(0, event.values().size() - FEW_COLUMNS);
   }
 
+  long spent() {
+    return spent;
+  }
+
   boolean isOver() {
     return spent >= units;
   }

@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.node.chassis.Chassis;
 import dev.insitu.protocol.Message;
+import dev.insitu.rules.WorkBudget;
 import dev.insitu.site.BatchCodec;
 import dev.insitu.site.HeapPages;
 import dev.insitu.site.Receipt;
@@ -17,6 +18,7 @@ final class SiteMachine extends Machine {
 
   private Site site;
   private boolean retrying;
+  private long chargedUnits;
   private boolean hasRoomForRules = true;
   private OptionalDouble mostRulePace = OptionalDouble.empty();
 
@@ -70,9 +72,7 @@ final class SiteMachine extends Machine {
     site = newSite();
     mostRulePace.ifPresent(this::setMostRulePace);
     setRoomForRules(hasRoomForRules);
-    if (world.breaches != null) {
-      site.putOnTrial(world.workLimits, world.breaches);
-    }
+    site.putOnTrial(world.workLimits, world.breaches);
     retrying = false;
     Processor processor = processor();
     if (processor == null) {
@@ -160,19 +160,29 @@ final class SiteMachine extends Machine {
   }
 
   private Site newSite() {
-    return new Site(
-        name,
-        topology,
-        world.floodLimits,
-        new HeapPages(),
-        this,
-        entry ->
-            log.appendAsLeader(this, entry)
-                .whenComplete(
-                    (result, failure) -> {
-                      if (failure != null) {
-                        pollSoon();
-                      }
-                    }));
+    chargedUnits = 0;
+    return new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
+  }
+
+  private CompletableFuture<byte[]> proposeAfterWork(byte[] entry) {
+    long units = site.admission().catchUpUnits() - chargedUnits;
+    chargedUnits += units;
+    long busyMs = units * world.catchUpSlowdown / WorkBudget.UNITS_PER_MILLISECOND;
+    if (busyMs == 0) {
+      return propose(entry);
+    }
+    CompletableFuture<Void> worked = new CompletableFuture<>();
+    after(busyMs, () -> worked.complete(null));
+    return worked.thenCompose(unused -> propose(entry));
+  }
+
+  private CompletableFuture<byte[]> propose(byte[] entry) {
+    return log.appendAsLeader(this, entry)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                pollSoon();
+              }
+            });
   }
 }

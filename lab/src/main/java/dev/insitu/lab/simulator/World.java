@@ -65,6 +65,9 @@ final class World {
 
   WorkLimits workLimits = WorkLimits.USUAL;
 
+  /** A site takes so many times the counted time of its work for rules that lag. */
+  long catchUpSlowdown;
+
   PieceLimits pieceLimits = PieceLimits.USUAL;
 
   /** If it is set before the start, the sites audit their invariant and tell it of each breach. */

@@ -64,6 +64,7 @@ public final class AdmissionControl {
   private long lastChargeMs = Time.MIN_TIME;
   private long polledMs;
   private long inBeatMs;
+  private long catchUpUnits;
 
   public AdmissionControl(Topology topology) {
     beatMs = topology.beatMs();
@@ -156,6 +157,15 @@ public final class AdmissionControl {
 
   public void chargeRescan(int statements) {
     pushes.add(RESCANS, statements);
+  }
+
+  public void noteCatchUp(long units) {
+    catchUpUnits += units;
+  }
+
+  /** The counted work that this member has done for rules that lag. A simulation charges for it. */
+  public long catchUpUnits() {
+    return catchUpUnits;
   }
 
   /** No source is charged for the slices of a giant key, but the limit rises if they are borne. */
