@@ -7,6 +7,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Time;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,39 @@ class RevisionTest {
     stage.pass(15_000);
 
     assertRevised();
+  }
+
+  /** The alert stands for all other windows, so only the revision can call for the gap. */
+  @ParameterizedTest
+  @CsvSource({"s0, NONE", "s0, BY_A_RESTART", "s1, NONE", "s1, BY_A_RESTART"})
+  void aGapStandsForARevisionThatWaitsForASiteForOverAnHour(String away, Takeover takeover) {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    long earlyMs = stage.active().nowMs();
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(300_000);
+    if (away.equals("s1")) {
+      stage.cut("s1");
+      stage.pass(300_000);
+    }
+    stage.call("s0", 1, 0.9, earlyMs);
+    stage.pass(300_000);
+    if (away.equals("s1")) {
+      stage.heal("s0");
+      stage.pass(300_000);
+    }
+    if (takeover == Takeover.BY_A_RESTART) {
+      takeOver();
+    }
+    stage.pass(Time.LATEST_MS);
+    stage.heal(away);
+    stage.pass(60_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    long endMs = stage.alerts().get(0).endMs();
+    assertThat(stage.gaps())
+        .anyMatch(gap -> gap.site().equals(away) && gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
   @Test
