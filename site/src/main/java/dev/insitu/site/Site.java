@@ -125,8 +125,8 @@ public final class Site {
    * For a simulation, before the first entry. While this member leads, it audits its invariant
    * after every report, and tells of each breach. That is off in a real node because it recomputes
    * weights from the raw events. Turn it on in simulations, where it caught a planted bug in one of
-   * six seeds, and no other check did. See journal/auditing-the-invariant.md. With nobody to
-   * tell, only the limits apply.
+   * six seeds, and no other check did. See journal/auditing-the-invariant.md. With nobody to tell,
+   * only the limits apply.
    */
   public void putOnTrial(WorkLimits lower, @Nullable Consumer<String> onBreach) {
     limits = lower;

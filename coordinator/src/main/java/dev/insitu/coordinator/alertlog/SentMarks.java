@@ -124,8 +124,9 @@ public final class SentMarks {
   }
 
   /**
-   * What these marks prove in a span, to the rules of a relevance. Their windows may fit between the
-   * events of a mark with a longer gap, so only its ends count, unless a period has cut it there.
+   * What these marks prove in a span, to the rules of a relevance. Their windows may fit between
+   * the events of a mark with a longer gap, so only its ends count, unless a period has cut it
+   * there.
    */
   public static List<Mark> bearingOn(
       Relevance relevance, List<Mark> marks, long firstMs, long lastMs) {
@@ -182,7 +183,8 @@ public final class SentMarks {
     long firstMs = alert.endMs() - rule.withinMs() + 1;
     return alert.unheard().stream()
         .anyMatch(
-            site -> !bearingOn(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
+            site ->
+                !bearingOn(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
   }
 
   void add(Batch batch, Command.Sent sent) {

@@ -79,11 +79,18 @@ final class RecoveredEvents {
     if (context.unheard().isEmpty()) {
       return List.of();
     }
-    List<Command.Mark> marks = SentMarks.bearingOn(rule.relevance(), environment.proposer().marks().of(key), span.firstMs(), span.lastMs());
+    List<Command.Mark> marks =
+        SentMarks.bearingOn(
+            rule.relevance(),
+            environment.proposer().marks().of(key),
+            span.firstMs(),
+            span.lastMs());
     marks.removeIf(mark -> !context.unheardNames().contains(mark.site()));
     for (SiteId site : context.unheard()) {
       marks.addAll(
-          alertLog.marks().bearingOn(rule.relevance(), key, site.name(), span.firstMs(), span.lastMs()));
+          alertLog
+              .marks()
+              .bearingOn(rule.relevance(), key, site.name(), span.firstMs(), span.lastMs()));
     }
     return marks;
   }

@@ -36,6 +36,9 @@ public final class History {
     }
   }
 
+  /** A version got a new filter, and so began anew at the sites. */
+  public record FilterChange(String rule, int version, long fromMs) {}
+
   record Source(String stream, String site) {}
 
   record Saved(SavedEvent saved, long ackedAtMs) {
@@ -92,8 +95,7 @@ public final class History {
   /** They are kept apart from the other faults, since they excuse only some rules. */
   final List<Fault> throttles = new ArrayList<>();
 
-  /** The instants at which some version got a new filter, and so began anew at the sites. */
-  final List<Long> filterChangesMs = new ArrayList<>();
+  final List<FilterChange> filterChanges = new ArrayList<>();
 
   /** Only a simulation can tell of them. */
   final List<Stall> stalls = new ArrayList<>();
@@ -129,8 +131,8 @@ public final class History {
     preparations.add(preparation);
   }
 
-  public synchronized void filterChanged(long fromMs) {
-    filterChangesMs.add(fromMs);
+  public synchronized void filterChanged(FilterChange change) {
+    filterChanges.add(change);
   }
 
   /** No version of the rule holds for the windows that end from this time on. */

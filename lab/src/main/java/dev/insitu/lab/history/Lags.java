@@ -72,7 +72,9 @@ final class Lags {
   }
 
   private static Stream<Long> filterChangesMs(History history, Term term) {
-    return history.filterChangesMs.stream()
+    return history.filterChanges.stream()
+        .filter(it -> it.rule().equals(term.rule().name()) && it.version() == term.version())
+        .map(History.FilterChange::fromMs)
         .filter(atMs -> term.fromMs() < atMs && atMs < term.untilMs());
   }
 

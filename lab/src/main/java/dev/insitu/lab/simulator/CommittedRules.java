@@ -1,7 +1,10 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Rule;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out which version of a rule held when, whoever made the change. It reads the committed
- * commands, and trusts nothing that the coordinators derive from them.
+ * commands, and trusts nothing that the coordinators derive from them but the numbers by which a
+ * change of filter names its rule.
  */
 final class CommittedRules {
   private record Candidate(Rule rule, int version, long putMs) {}
@@ -32,7 +36,7 @@ final class CommittedRules {
   private final Map<String, Long> changedMs = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<History.Preparation> preparations = new ArrayList<>();
-  private final List<Long> filterChangesMs = new ArrayList<>();
+  private final List<History.FilterChange> filterChanges = new ArrayList<>();
 
   CommittedRules(World world, List<Schema> streams) {
     for (Rule rule : world.script.rules()) {
@@ -40,14 +44,29 @@ final class CommittedRules {
       lastVersions.put(rule.name(), 1);
       changes.add(new Change(rule.name(), rule, 1, Time.MIN_TIME));
     }
-    for (byte[] entry : world.alertLog.entries()) {
-      CommandCodec.decode(entry).forEach(command -> apply(command, streams));
+    AlertLogStateMachine replayed = new AlertLogStateMachine(world.topology, new InMemoryStore());
+    List<byte[]> entries = world.alertLog.entries();
+    for (int i = 0, applied = 0; i < entries.size(); i++) {
+      for (Command command : CommandCodec.decode(entries.get(i))) {
+        if (command instanceof Command.Refilter refilter) {
+          for (; applied <= i; applied++) {
+            replayed.apply(applied + 1, entries.get(applied));
+          }
+          noteFilterChange(refilter, replayed.catalog(), streams);
+        } else {
+          apply(command, streams);
+        }
+      }
     }
     List.copyOf(preparing.keySet()).forEach(name -> endPreparation(name, Time.MAX_TIME, false));
   }
 
   List<History.Preparation> preparations() {
     return preparations;
+  }
+
+  List<History.FilterChange> filterChanges() {
+    return filterChanges;
   }
 
   /** Tells a history that has no rules yet of all versions of some. */
@@ -65,7 +84,7 @@ final class CommittedRules {
   void record(History history) {
     recordVersions(history, rule -> true);
     preparations.forEach(history::prepared);
-    filterChangesMs.forEach(history::filterChanged);
+    filterChanges.forEach(history::filterChanged);
   }
 
   private void apply(Command command, List<Schema> streams) {
@@ -81,14 +100,25 @@ final class CommittedRules {
     } else if (command instanceof Command.RefuseRule refuse
         && isPreparing(refuse.name(), refuse.version())) {
       endPreparation(refuse.name(), refuse.atMs(), false);
-    } else if (command instanceof Command.Refilter refilter) {
-      filterChangesMs.add(refilter.fromMs());
     } else if (command instanceof Command.DeleteRule delete) {
       endPreparation(delete.name(), delete.fromMs(), false);
       if (inForce.remove(delete.name()) != null) {
         changes.add(new Change(delete.name(), null, 0, inTurn(delete.name(), delete.fromMs())));
       }
     }
+  }
+
+  private void noteFilterChange(
+      Command.Refilter refilter, Message.Catalog after, List<Schema> streams) {
+    after.lanes().stream()
+        .filter(lane -> lane.id() == refilter.lane())
+        .flatMap(lane -> lane.members().stream())
+        .filter(old -> old.id() == refilter.rule() && old.untilMs() == refilter.fromMs())
+        .map(
+            old ->
+                new History.FilterChange(
+                    Script.parseRule(old.text(), streams).name(), old.version(), old.untilMs()))
+        .forEach(filterChanges::add);
   }
 
   private void put(Rule rule, long atMs) {

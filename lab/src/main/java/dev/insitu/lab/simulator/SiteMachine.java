@@ -161,7 +161,8 @@ final class SiteMachine extends Machine {
 
   private Site newSite() {
     chargedUnits = 0;
-    return new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
+    return new Site(
+        name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
   }
 
   private CompletableFuture<byte[]> proposeAfterWork(byte[] entry) {

@@ -567,6 +567,19 @@ class CheckerTest {
     assertThat(broken()).as("caught up").containsExactly(Kind.UNHEARD);
   }
 
+  @Test
+  void onlyItsOwnChangeOfFilterExplainsARulesGap() {
+    long laterMs = HOUR_MS + 31_000;
+    throttleNewRule(2 * HOUR_MS);
+    publish(new Command.Gap("*", 10_000, 20_000, laterMs, "twice"), laterMs);
+    history.filterChanged(new History.FilterChange("other", 1, 20_000));
+    history.filterChanged(new History.FilterChange("twice", 2, 20_000));
+    assertThat(broken()).containsExactly(Kind.GAP);
+
+    history.filterChanged(new History.FilterChange("twice", 1, 20_000));
+    assertThat(broken()).isEmpty();
+  }
+
   /** Starts again, with a rule that went live at 5,000 and lags at a third site. */
   private void throttleNewRule(long untilMs) {
     history = start(false);

@@ -117,7 +117,8 @@ class RevisionTest {
     assertThat(stage.alerts()).hasSize(1);
     long endMs = stage.alerts().get(0).endMs();
     assertThat(stage.gaps())
-        .anyMatch(gap -> gap.site().equals(away) && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+        .anyMatch(
+            gap -> gap.site().equals(away) && gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
   @Test
