@@ -66,7 +66,7 @@ final class BulkWindow {
     bytes = LEAST_BYTES;
   }
 
-  /** Notes that a request has had to wait for room. */
+  /** Notes that a request has had to wait for room, or has taken all of it. */
   void onFull() {
     wasFull = true;
   }

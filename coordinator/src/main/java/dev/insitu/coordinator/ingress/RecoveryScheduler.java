@@ -62,6 +62,9 @@ public final class RecoveryScheduler {
 
   private static final int LEAST_PART_BYTES = 128;
 
+  /** Only an answer's first page is timed, so a lone site's part grows no further than that. */
+  private static final int PAGE_BYTES = 8 << 10;
+
   /** Between two parts of a replay or a snapshot. They then take at most half of a site's line. */
   private static final long PAUSE_MS = 100;
 
@@ -388,7 +391,10 @@ public final class RecoveryScheduler {
         room -= bytes;
         if (room >= 0 || !scan.hasAdvanced()) {
           ask(turn.site(), scan, bytes, send);
-        } else if (scanWindowTried || scan == turn.site().suspects) {
+        }
+        // A lone site never waits for room, but the window holds it back if its part takes it all.
+        boolean isHeldBack = scan.hasAdvanced() && (room < 0 || room == 0 && bytes < PAGE_BYTES);
+        if (isHeldBack && (scanWindowTried || scan == turn.site().suspects)) {
           scanWindow.onFull();
           scanWindowTried = false;
         }
