@@ -36,10 +36,11 @@ class ReplacedRuleTest {
         .extracting(Command.Alert::revision, Command.Alert::version, Command.Alert::unheard)
         .containsExactly(tuple(false, 1, List.of("s2")), tuple(true, 1, List.of()));
     assertThat(stage.alerts().get(1).probability()).isCloseTo(0.828, within(1e-9));
+    // Nothing else was proposed. Only a proposal says how many sites its owner knew of.
     assertThat(
             stage.world.alertLog.entries().stream().flatMap(it -> CommandCodec.decode(it).stream()))
         .filteredOn(Command.Alert.class::isInstance)
-        .containsExactlyElementsOf(stage.alerts());
+        .containsExactlyElementsOf(stage.alerts().stream().map(it -> it.withSeats(3)).toList());
   }
 
   @Test
