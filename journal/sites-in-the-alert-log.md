@@ -38,3 +38,5 @@ The log has no addresses, so a coordinator with an old file waits for the new si
 If the log and every coordinator's file are put back to before a site was added, nothing is left that knows of it, and the site takes that for a cut. Alerts leave it out without naming it until it is listed again.
 Its matches are then alerted. At first those that had expired got no gap. The site's incarnation says when its log was begun, so the alert log now writes a gap from then, or from the restore, up to an hour ago
 (`SiteListTest.aMatchThatExpiresWhileItsSiteIsForgottenGetsAGap`, which fails without that).
+That gap first began at the latest restore, so a second one hid it, as an independent tester of the logs showed on real processes. The log now keeps the time of each loss, and takes the first since the site began
+(`RulebookTest.theGapOfAForgottenSiteBeginsAtTheFirstRestore…`). The gap is wider than it need be if an earlier restore had not forgotten the site.

@@ -73,6 +73,7 @@ public final class AlertLogStateMachine {
   private final List<CommandMap<?>> maps = new ArrayList<>();
   private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
   private final CommandMap<Command.Gap> lastGaps = map("gaps", Command.Gap.class);
+  private final CommandMap<Command.Gap> losses = map("losses", Command.Gap.class);
   private final CommandMap<Command.Gap> ruleGaps = map("rule gaps", Command.Gap.class);
   private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
@@ -560,6 +561,7 @@ public final class AlertLogStateMachine {
     records.skipTo(batch, atMs * OFFSETS_PER_MS);
     records.append(batch, gap);
     lastGaps.put(batch, gap.site(), gap);
+    losses.put(batch, Long.toString(atMs), gap);
   }
 
   private void register(Batch batch, Command.Register register) {
@@ -588,8 +590,14 @@ public final class AlertLogStateMachine {
    * A site that is new to a log which has gone back in time may have been saving all along. The
    * loss has its own gap, and the replay finds what is young enough, so this gap is for the rest.
    */
-  private void noteForgotten(Batch batch, Command.Register register, long lossMs) {
-    long fromMs = Math.max(lossMs, register.incarnation().sinceMs() - Time.LATEST_MS);
+  private void noteForgotten(Batch batch, Command.Register register, long lastLossMs) {
+    long sinceMs = register.incarnation().sinceMs() - Time.LATEST_MS;
+    // Any loss since the site began may be the one that forgot it.
+    long fromMs =
+        losses.values().stream()
+            .mapToLong(Command.Gap::raisedAtMs)
+            .filter(lossMs -> lossMs >= sinceMs)
+            .reduce(Math.max(lastLossMs, sinceMs), Math::min);
     long atMs = register.atMs();
     if (fromMs < atMs - Time.EVALUATED_MS + REPLAY_MS) {
       publish(batch, new Command.Gap(register.site(), fromMs, atMs - Time.LATEST_MS, atMs));
