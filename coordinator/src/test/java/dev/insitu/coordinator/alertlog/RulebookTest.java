@@ -399,7 +399,9 @@ class RulebookTest {
             .then(new Command.Restored(0, 1, hourMs))
             .then(new Command.Restored(0, 2, 10 * hourMs))
             .then(new Command.Restored(0, 3, 12 * hourMs))
-            .then(new Command.Register("s1", new Message.Incarnation(5 * hourMs, Time.MAX_TIME), 12 * hourMs));
+            .then(
+                new Command.Register(
+                    "s1", new Message.Incarnation(5 * hourMs, Time.MAX_TIME), 12 * hourMs));
 
     assertThat(log.state.hasGap("s1", 10 * hourMs, 11 * hourMs)).isTrue();
     assertThat(log.state.hasGap("s1", 9 * hourMs, 11 * hourMs)).isFalse();
