@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Answers clients' questions about one shard's keys, in small steps and only when no key is due.
@@ -144,9 +145,10 @@ final class QueryExecutor {
         KeyStatus.Verdict.PENDING, question.askedMs, 0, context.unheardNames(), true);
   }
 
-  private static KeyStatus status(KeyQuestion question, WindowFetch.Finding finding) {
+  private KeyStatus status(KeyQuestion question, WindowFetch.Finding finding) {
     WindowFetch window = question.window;
     boolean allHeard = finding.context().unheard().isEmpty();
+    List<String> removed = environment.removedSitesOf(window.member.rule(), question.askedMs);
     boolean match =
         window.reachesThreshold(finding)
             && !finding.missesKnownEvent()
@@ -155,11 +157,11 @@ final class QueryExecutor {
     return new KeyStatus(
         match
             ? KeyStatus.Verdict.MATCH
-            : allHeard && window.isWhole(finding)
+            : allHeard && removed.isEmpty() && window.isWhole(finding)
                 ? KeyStatus.Verdict.CLEAR
                 : KeyStatus.Verdict.PENDING,
         question.askedMs,
         finding.probability(),
-        finding.context().unheardNames());
+        Stream.concat(finding.context().unheardNames().stream(), removed.stream()).toList());
   }
 }

@@ -35,11 +35,15 @@ public record ShardEnvironment(
    */
   AlertProposer.Ticket propose(Command.Alert alert, Rule rule) {
     List<String> unheard = new ArrayList<>(alert.unheard());
-    sites.removed().stream()
-        .filter(rule::covers)
-        .filter(
-            site -> alert.endMs() - rule.withinMs() - Time.EARLIEST_MS < alertLog.removedMs(site))
-        .forEach(unheard::add);
+    unheard.addAll(removedSitesOf(rule, alert.endMs()));
     return proposer.propose(alert.withUnheard(unheard).withSeats(sites.seats()));
+  }
+
+  /** The removed sites that may have had events in the rule's window with this end. */
+  List<String> removedSitesOf(Rule rule, long endMs) {
+    return sites.removed().stream()
+        .filter(rule::covers)
+        .filter(site -> endMs - rule.withinMs() - Time.EARLIEST_MS < alertLog.removedMs(site))
+        .toList();
   }
 }

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.site.Site;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The site s2 is added or removed, and only some coordinators have the new deployment file. */
 class SiteListTest {
@@ -180,6 +183,52 @@ class SiteListTest {
     assertThat(stage.alerts())
         .map(Command.Alert::unheard)
         .containsExactly(List.of("s2"), List.of());
+  }
+
+  @Test
+  void noKeyIsClearForAsLongAsItsWindowCanHoldARemovedSitesEvents() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.call("s2", 1, 0.9);
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    restart(stage, stage.active(), AFTER);
+    assertThat(status(stage)).containsExactly(KeyStatus.Verdict.PENDING, List.of("s2"));
+
+    stage.call("s0", 1, 0.9);
+    assertThat(status(stage)).containsExactly(KeyStatus.Verdict.MATCH, List.of("s2"));
+
+    stage.pass(12 * 60_000);
+    assertThat(status(stage)).containsExactly(KeyStatus.Verdict.CLEAR, List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A revision does not take a removed site's events from the log.",
+      withExceptions = AssertionError.class)
+  void anAlertThatNeedsARemovedSitesEventIsRevised() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.cut("s1");
+    stage.pass(3_000);
+    long endMs = stage.active().nowMs();
+    stage.call("s0", 1, 0.8, endMs);
+    stage.call("s1", 1, 0.3, endMs);
+    stage.call("s2", 1, 0.8, endMs);
+    stage.pass(3_000);
+
+    restart(stage, stage.active(), AFTER);
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::revision).containsExactly(false, true);
+  }
+
+  private static List<Object> status(Stage stage) {
+    stage.pass(1_000);
+    CompletableFuture<KeyStatus> answer =
+        stage.active().coordinator().keyStatus("busy", "+1", stage.active().nowMs());
+    stage.pass(2_000);
+    assertThat(answer).isCompleted();
+    return List.of(answer.join().verdict(), answer.join().unheard());
   }
 
   @Test
