@@ -235,13 +235,21 @@ public final class Coordinator {
     return List.copyOf(view.unheard());
   }
 
-  /** Empty while it is not known which sites can be heard, as for a moment during a takeover. */
+  /**
+   * Empty while it is not known which sites can be heard, as for a moment during a takeover, or
+   * while this coordinator is out of touch with the log, where the rules and their lags are kept.
+   */
   public Optional<List<RuleStatus>> ruleStatuses(long nowMs) {
     ClusterView latest = liveness.view();
-    if (!knowsWhoIsHeard(latest, nowMs)) {
+    if (!knowsWhoIsHeard(latest, nowMs) || !hasFreshLog(nowMs)) {
       return Optional.empty();
     }
     return Optional.of(RuleStatus.ofAll(alertLog, latest.unheard(), nowMs));
+  }
+
+  private boolean hasFreshLog(long nowMs) {
+    return liveness.committedBeat()
+        >= topology.beatOf(nowMs - Timeouts.ALERT_DEADLINE_MS + Timeouts.ROUND_TRIP_MS);
   }
 
   /** It does not while some site is long overdue, and has yet to be called unreachable. */

@@ -9,6 +9,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -317,6 +318,30 @@ class BrokenLinkTest {
     assertMatchesAreAlerted(2_000);
     assertNoWorkMovesFor(10_000);
     assertThat(everUnheard).isEmpty();
+  }
+
+  /** It still hears the active location's heartbeats, but learns of no change to the rules. */
+  @Test
+  void aCoordinatorThatHasLostTheLogSaysNothingOfTheRules() {
+    start("1 1 1");
+    while (activeVoter() == world.alertLog.leader()) {
+      replaceLeaderOfLog();
+    }
+    Machine leader = world.alertLog.leader();
+    CoordinatorMachine third =
+        world.coordinators.stream()
+            .filter(it -> it != leader && it != activeVoter())
+            .findFirst()
+            .orElseThrow();
+    cut(third, it -> it == leader, Ways.BOTH);
+    Command delete = new Command.DeleteRule("busy", leader.nowMs() + 1_000);
+    world.alertLog.append(leader, CommandCodec.encode(List.of(delete)));
+    pass(SETTLED_MS);
+
+    assertThat(world.coordinators).noneMatch(BrokenLinkTest::callsARuleLive);
+    cuts.forEach(way -> world.fabric.heal(way.get(0), way.get(1)));
+    pass(SETTLED_MS);
+    assertThat(third.coordinator().ruleStatuses(third.nowMs())).contains(List.of());
   }
 
   private static boolean callsARuleLive(CoordinatorMachine machine) {

@@ -438,7 +438,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     requireBegun();
     return coordinator
         .ruleStatuses(chassis.nowMs())
-        .orElseThrow(() -> Problem.unavailable(NO_ACTIVE_LOCATION));
+        .orElseThrow(() -> Problem.unavailable(hindrance().orElse(NO_ACTIVE_LOCATION)));
   }
 
   @Override
