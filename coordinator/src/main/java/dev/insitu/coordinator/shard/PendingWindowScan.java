@@ -168,6 +168,7 @@ final class PendingWindowScan {
   private void listIfOverdue(LaneEvaluator lane, OpenKey key) {
     if (key.background.isEmpty()
         && !key.backlog.hasDelays()
+        && !key.hasUrgentPull()
         && (lane.state.context().unheard().isEmpty() || !isFetching(key))) {
       return;
     }
@@ -201,11 +202,30 @@ final class PendingWindowScan {
           : Time.MAX_TIME;
     }
     Span open = Span.hull(key.fresh, key.waiting);
-    if (open == null || !isFetching(key) || !isOverdue(key, context.nowMs())) {
+    if (open == null) {
       return Time.MAX_TIME;
     }
     Span ends = own(rule, open).within(context.horizonMs(), Time.MAX_TIME - 1);
-    return mayBeUnlisted(lane, rule, key, ends) ? ends.firstMs() : Time.MAX_TIME;
+    boolean overdue =
+        awaitsSlowPull(context, rule, key, ends)
+            || isFetching(key)
+                && isOverdue(key, context.nowMs())
+                && mayBeUnlisted(lane, rule, key, ends);
+    return overdue ? ends.firstMs() : Time.MAX_TIME;
+  }
+
+  /**
+   * A site paces its answers for a key that floods, even where its ceilings show no sign of that.
+   * The pulls of a rule that lags are slow too, but the rule's status tells of those.
+   */
+  private static boolean awaitsSlowPull(
+      EvaluationContext context, LaneRule rule, OpenKey key, Span ends) {
+    PullRound pull = key.pulls.get(rule.id());
+    return pull != null
+        && pull.isSlow(context.nowMs())
+        && context.keepsUp(rule)
+        && !ends.isEmpty()
+        && context.nowMs() - ends.firstMs() > PATIENCE_MS;
   }
 
   /** Whether some of these ends may have to wait for a site, and the key has no listed window. */

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.PullPlan;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -45,6 +46,9 @@ final class PullRound {
   final PullPlan plan;
   final RequestRound requests;
 
+  /** When the first of the urgent rounds began that this one follows. */
+  private final long sinceMs;
+
   /** Whether the rule's last evaluation left nothing to wait for but this round. */
   boolean settlesAll;
 
@@ -63,6 +67,7 @@ final class PullRound {
       Consumer<ShardOutput> output) {
     boolean follows = last != null && last.plan.urgent();
     this.plan = plan;
+    this.sinceMs = last != null && follows ? last.sinceMs : context.nowMs();
     this.round = follows ? answeredRounds(last) : 0;
     int tries = last != null && follows ? last.requests.tries() : 0;
     Map<SiteId, Request.Pull> pulls = pulls(state, rule, context);
@@ -86,6 +91,11 @@ final class PullRound {
 
   static int answeredRounds(@Nullable PullRound last) {
     return last == null ? 0 : last.round + (last.requests.isAnswered() ? 1 : 0);
+  }
+
+  /** Whether a verdict has waited for longer than any pull takes that is answered at once. */
+  boolean isSlow(long nowMs) {
+    return plan.urgent() && nowMs - sinceMs > Timeouts.ALERT_DEADLINE_MS / 2;
   }
 
   /** The next round, if this one wanted all events at once and is over before they have come. */

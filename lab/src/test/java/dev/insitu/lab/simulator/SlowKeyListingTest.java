@@ -60,6 +60,26 @@ class SlowKeyListingTest {
     assertThat(stage.alerts()).map(Command.Alert::version).contains(1, 2);
   }
 
+  /** The key floods under one rule, while the other has only a small claim on its events. */
+  @Test
+  void whileItsSiteSendsSlicesUnderASmallClaim() {
+    String spread =
+        "CREATE RULE spread ON calls PARTITION BY caller WITHIN 10 MINUTES WHERE premium HAVING COUNT(DISTINCT site) >= 2 WITH PROBABILITY >= 0.7 QUIET 10 MINUTES;";
+    Stage stage =
+        new Stage(
+            RULES.formatted(
+                    "WHERE NOT premium HAVING COUNT(*) >= 20 WITH PROBABILITY >= 0.5 QUIET 10 MINUTES")
+                + spread,
+            1,
+            world -> world.floodLimits = new FloodLimits(16, 16));
+    call(stage, 300, 0.01);
+    stage.pass(3_000);
+    stage.call("s1", 1, 0.9);
+
+    assertListedUntilTheLastAlert(stage);
+    assertThat(stage.alerts()).map(Command.Alert::rule).contains("spread");
+  }
+
   private static void call(Stage stage, int count, double premium) {
     long startMs = stage.active().nowMs() - 10_000;
     for (int call = 0; call < count; call++) {
