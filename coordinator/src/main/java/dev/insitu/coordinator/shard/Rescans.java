@@ -16,6 +16,9 @@ import java.util.TreeMap;
 /**
  * A shard's passes over its keys for the rules that have asked for one. Each rule has its own, and
  * they take turns. So a rule that joins neither sets back the pass of another nor waits for it.
+ *
+ * <p>While the sites' snapshots are loading, a pass visits the keys that have been looked up. It is
+ * made again once all keys are there.
  */
 final class Rescans {
   /**
@@ -32,6 +35,11 @@ final class Rescans {
     final List<OpenKey> opened = new ArrayList<>();
 
     long advancedMs;
+
+    /** Whether it has gone on while keys were missing. */
+    boolean isEarly;
+
+    boolean isOver;
 
     Pass(RescanRequest request) {
       this.request = request;
@@ -80,7 +88,8 @@ final class Rescans {
           scanned,
           window,
           (lane, key) -> {
-            if (lane.isInDoubt(key, ends, rules.getOrDefault(lane.id(), List.of()))) {
+            if (lane.coverage().isComplete(key)
+                && lane.isInDoubt(key, ends, rules.getOrDefault(lane.id(), List.of()))) {
               opened.add(lane.reopen(key, ends, request.sinceBeat()));
             }
           });
@@ -120,12 +129,17 @@ final class Rescans {
   }
 
   /** Takes one pass a step further, and returns whether any could go on. */
-  boolean advance(PieceLimits limits, long nowMs) {
+  boolean advance(PieceLimits limits, boolean loading, long nowMs) {
     int window = limits.items(WINDOW);
+    if (!loading) {
+      passes.replaceAll((scope, pass) -> pass.isEarly ? new Pass(pass.request) : pass);
+    }
     for (Pass pass : passes.values()) {
-      if (pass.mayAdvance(window, nowMs)) {
+      if (!pass.isOver && pass.mayAdvance(window, nowMs)) {
         passes.remove(pass.request.scope());
-        if (pass.advance(window, nowMs)) {
+        pass.isEarly = loading;
+        pass.isOver = pass.advance(window, nowMs);
+        if (pass.isOver && !pass.isEarly) {
           scopes = List.copyOf(passes.keySet());
         } else {
           passes.put(pass.request.scope(), pass);

@@ -165,7 +165,7 @@ final class ShardProcessor {
     }
   }
 
-  /** The scan waits until all keys are loaded. */
+  /** The scan is not over until all keys are loaded. */
   void rescan(RescanRequest request) {
     progress.onOpened(request.sinceBeat());
     rescans.add(request);
@@ -431,7 +431,7 @@ final class ShardProcessor {
 
   /** Goes on with the scans, and returns whether one could go further at once. */
   private boolean scan() {
-    boolean rescanned = !coverage.isLoading() && rescans.advance(environment.limits(), nowMs);
+    boolean rescanned = rescans.advance(environment.limits(), coverage.isLoading(), nowMs);
     for (int keys = 0; keys < items(SCANNED_PER_TURN) && lostSiteScan != null; keys++) {
       if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
         return rescanned;

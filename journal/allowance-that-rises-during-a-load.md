@@ -1,0 +1,23 @@
+# A match waited for the snapshots when an allowance rose
+
+## How it showed
+An alert came 35 s late although all its sites were heard. When one of them was then cut off, the pending list lacked the window.
+Found by the ordeal, seed 300582000007, where tiny pages made the snapshots slow.
+
+## Cause
+When a site raises its allowance, the coordinator weighs again the keys that are near a hit, since the site will keep light events to itself from then on.
+That rescan did not begin until all snapshots had been loaded, even for keys that the coordinator knew in full.
+
+## Fix
+While the snapshots load, the rescan visits the keys that have been looked up. It is made again over all keys when they are there (`Rescans`).
+
+## Test
+`RisingAllowanceTest.aKeyThatHasBeenLookedUpIsAlertedInTime`.
+
+## Cost
+A rescan that falls into a load is made twice.
+
+## Still open
+A key that came near a hit before a takeover, and of which no site has spoken since, is unknown to the new owner until a snapshot brings it. If a site raises its allowance
+in that time, and a light event there completes the match, the alert waits for the end of the load. `RisingAllowanceTest.soIsAKeyThatOnlyTheLastOwnerKnew` is expected to fail.
+A fix would keep sites from raising their allowances while any owner loads, which needs a new message.
