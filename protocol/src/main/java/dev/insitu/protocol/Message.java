@@ -87,6 +87,20 @@ public sealed interface Message {
     /** So many statements show that the site's line is busy. */
     public static final int BULK = 256;
 
+    /**
+     * How a gateway passes on statements that have come before their turn. They have no place in
+     * the site's stream, and only show which events the site holds.
+     */
+    public static Reports outOfTurn(long closedBeat, long catalog, List<Statement> statements) {
+      long nowhere = Subscribe.LATEST;
+      return new Reports(
+          Shards.ALL, false, nowhere, nowhere, closedBeat, 0, catalog, false, statements);
+    }
+
+    public boolean isOutOfTurn() {
+      return next == Subscribe.LATEST;
+    }
+
     public Reports withGreeting(boolean greets) {
       return greets == greeting
           ? this

@@ -249,6 +249,14 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   private void take(SiteStream stream, Reports reports) {
+    if (reports.isOutOfTurn()) {
+      dispatcher.add(
+          stream.site,
+          reports.statements().stream().filter(Statement.OfKey.class::isInstance).toList(),
+          stream.hasStarted() ? stream.closedBeat : Long.MAX_VALUE,
+          ShardBatch.Kind.OUT_OF_TURN);
+      return;
+    }
     if (reports.greeting()) {
       onReconnected(stream.site);
     }

@@ -177,6 +177,9 @@ public final class SiteGateway {
         deal(site, member, Shards.ALL, next.statements(), next::share);
         checkCatalog(subscription, next.catalog(), nowMs);
       }
+      if (subscription.lacksReportsBefore(reports.first())) {
+        dealOutOfTurn(site, member, reports.closedBeat(), reports.catalog(), reports.statements());
+      }
     } else if (message instanceof Message.Announcement large) {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
     } else if (message instanceof Message.ClosedBeat closed) {
@@ -186,15 +189,31 @@ public final class SiteGateway {
     } else if (message instanceof Message.Catalog catalog) {
       subscription.onCatalog(clock.awakeMs());
       bootstrap.receive(site.name(), member, catalog, nowMs);
-    } else if (message instanceof Message.Restatements claimed
-        && isBeat(claimed.closedBeat())
-        && subscription.onRestatements(member, via, claimed, clock.awakeMs())) {
-      subscription.sharedMs = clock.awakeMs();
+    } else if (message instanceof Message.Restatements claimed && isBeat(claimed.closedBeat())) {
       Message.Restatements restated = claimed.closingBy(lastCredibleBeat(nowMs));
-      if (!restated.page().last()) {
-        tellOfBusyLine(site, member, restated.statements());
+      if (subscription.onRestatements(member, via, claimed, clock.awakeMs())) {
+        subscription.sharedMs = clock.awakeMs();
+        if (!restated.page().last()) {
+          tellOfBusyLine(site, member, restated.statements());
+        }
+        deal(site, member, restated.page().shards(), restated.statements(), restated::share);
+      } else if (subscription.lacksReportsBefore(restated.next())) {
+        dealOutOfTurn(
+            site, member, restated.closedBeat(), restated.catalog(), restated.statements());
       }
-      deal(site, member, restated.page().shards(), restated.statements(), restated::share);
+    }
+  }
+
+  /** The site may be cut off before it can send these again, and their windows must then wait. */
+  private void dealOutOfTurn(
+      SiteId site, String leader, long closedBeat, long catalog, List<Statement> statements) {
+    List<Statement> events =
+        statements.stream()
+            .filter(it -> it instanceof Statement.Push || it instanceof Statement.Raise)
+            .toList();
+    if (!events.isEmpty()) {
+      Message.Reports early = Message.Reports.outOfTurn(closedBeat, catalog, events);
+      deal(site, leader, Shards.ALL, events, early::share);
     }
   }
 

@@ -110,6 +110,11 @@ final class SiteSubscription {
     return closedBeat;
   }
 
+  /** Whether reports before this one have yet to come. */
+  boolean lacksReportsBefore(long report) {
+    return cursor != Subscribe.LATEST && cursor < report;
+  }
+
   /** A beat at or after which the site was alive. */
   long heardBeat() {
     return heardBeat;

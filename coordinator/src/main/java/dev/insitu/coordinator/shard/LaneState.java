@@ -193,7 +193,9 @@ final class LaneState {
         from.site(),
         own,
         key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
-    if (from.kind() != ShardBatch.Kind.LOADED) {
+    if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
+      return;
+    } else if (from.kind() != ShardBatch.Kind.LOADED) {
       own.forEach(statement -> apply(from, statement));
     } else if (!coverage.wasLookedUp(own.get(0).key())) {
       load(from.site(), own);

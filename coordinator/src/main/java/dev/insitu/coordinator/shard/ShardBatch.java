@@ -36,7 +36,9 @@ public record ShardBatch(
     /**
      * The same, for a lookup or a snapshot. They add nothing to a key that was looked up before.
      */
-    LOADED
+    LOADED,
+    /** Some before them were lost, so they will come again. Until then they only leave marks. */
+    OUT_OF_TURN
   }
 
   /**

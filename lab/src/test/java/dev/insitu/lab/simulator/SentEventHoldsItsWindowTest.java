@@ -54,6 +54,24 @@ class SentEventHoldsItsWindowTest {
     assertHeld(stage);
   }
 
+  /** A report is lost, the next brings the event, and the site never hears that it must repeat. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void soDoesOneThatCameBehindALostReport(int teamSize) {
+    Stage stage = new Stage(Stage.RULES, teamSize);
+    stage.pass(2_200);
+    stage.cut("s0");
+    stage.pass(500);
+    stage.world.topology.teams().forEach(team -> stage.world.fabric.heal("s0", team.name()));
+    stage.call("s0", 1, 0.9);
+    stage.pass(600);
+    stage.world.topology.teams().forEach(team -> stage.world.fabric.cut("s0", team.name()));
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
   @Test
   void aClaimFromBeforeTheWindowHoldsNothing() {
     Stage stage = new Stage(Stage.RULES.replace(">= 2", ">= 40").replace("10 MINUTES", "1 MINUTE"));
