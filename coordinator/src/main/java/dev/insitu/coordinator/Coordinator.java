@@ -350,6 +350,7 @@ public final class Coordinator {
     receiver.setTime(nowMs);
     dispatcher.followCatalog();
     followView(nowMs);
+    gateway.setReached(liveness.reachedSites());
     gateway.poll(nowMs);
     receiver.leaveOutStalledSites(view.assignment());
     gateway.witness().poll(proposer);

@@ -87,6 +87,7 @@ public final class SiteGateway {
   private final Set<String> unreachable = new TreeSet<>();
 
   private ClusterView view;
+  private Set<String> reached = Set.of();
   private List<String> overdue = List.of();
   private long heardBeat;
 
@@ -134,6 +135,11 @@ public final class SiteGateway {
     Map<SiteId, Long> beats = new LinkedHashMap<>();
     subscriptions.forEach((site, subscription) -> beats.put(site, subscription.closedBeat()));
     return beats;
+  }
+
+  /** Takes the overdue sites of which some member answers this coordinator's probes. */
+  public void setReached(Set<String> sites) {
+    reached = sites;
   }
 
   public void follow(ClusterView later) {
@@ -298,7 +304,9 @@ public final class SiteGateway {
       }
       if (subscription.isOverdue(slackMs / 2, awakeMs)) {
         subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
-        if (view.silent().contains(site) && awakeMs >= subscription.sparedUntilMs) {
+        // A deaf leader hands over to a follower that is reached, which takes longer than a probe.
+        boolean handsOver = subscription.seemsDeaf(awakeMs) && reached.contains(site);
+        if (view.silent().contains(site) && awakeMs >= subscription.sparedUntilMs && !handsOver) {
           unreachable.add(site);
         }
         if (!unreachable.contains(site)

@@ -125,6 +125,12 @@ final class SiteSubscription {
         > Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
   }
 
+  /** Whether the leader has gone on reporting, well after a recent request that it has ignored. */
+  boolean seemsDeaf(long nowMs) {
+    return sharedMs - askedMs > Timeouts.ROUND_TRIP_MS + Timeouts.HEARTBEAT_INTERVAL_MS
+        && nowMs - askedMs < Timeouts.ALERT_DEADLINE_MS;
+  }
+
   /** How long the slowest line that is planned for takes for so many bytes. */
   static long lineMs(int bytes) {
     return bytes / LINE_BYTES_PER_MILLISECOND;
@@ -182,6 +188,10 @@ final class SiteSubscription {
     }
     boolean reconnected = confirms && !(firstTry && via.equals(node));
     if (confirms) {
+      if (!from.equals(leader) && seemsDeaf(nowMs)) {
+        // The probers have yet to hear the successor, and still call the site silent.
+        sparedUntilMs = Math.max(sparedUntilMs, nowMs + Timeouts.SESSION_TIMEOUT_MS);
+      }
       firstTry = false;
       confirm(from, via);
     } else if (nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS

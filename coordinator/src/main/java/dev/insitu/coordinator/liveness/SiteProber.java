@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,13 @@ final class SiteProber {
   boolean reaches(String site, long nowMs) {
     Probing probing = sites.get(site);
     return probing != null && probing.state != null && !isStale(probing, nowMs);
+  }
+
+  /** All the sites that it {@link #reaches}. */
+  Set<String> reached(long nowMs) {
+    return sites.keySet().stream()
+        .filter(site -> reaches(site, nowMs))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Sends the probes that are due, and returns the sites that have had their time to answer. */

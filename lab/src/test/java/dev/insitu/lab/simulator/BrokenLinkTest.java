@@ -17,6 +17,7 @@ import dev.insitu.site.Batch;
 import dev.insitu.site.BatchCodec;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single links break, while every machine lives and some others still hear it. */
 class BrokenLinkTest {
@@ -49,6 +51,9 @@ class BrokenLinkTest {
   private final Set<String> everUnheard = new HashSet<>();
   private World world;
   private int batches;
+
+  /** It decides the round trips. */
+  private long seed = 1;
 
   @ParameterizedTest
   @CsvSource({"1 1 1, OUT", "1 1 1, IN", "1 1 1, BOTH", "2 2 2, BOTH", "3, BOTH", "2 1, BOTH"})
@@ -119,6 +124,69 @@ class BrokenLinkTest {
     cut(leaderOf("s0"), CoordinatorMachine.class::isInstance, Ways.IN);
 
     assertMatchesAreAlerted(2_000);
+  }
+
+  /** Its reports keep coming, so nobody notices until the first pull. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 7, 8})
+  void aSiteWhoseLeaderHasLongBeenDeafIsNotNamed(long network) {
+    seed = network;
+    start("1 1 1");
+    String site = farthestSite();
+    cut(leaderOf(site), CoordinatorMachine.class::isInstance, Ways.IN);
+    pass(8_000);
+    saveMatchesAt(site, site.equals("s0") ? "s1" : "s0");
+    pass(SETTLED_MS);
+
+    assertThat(alerts).hasSize(KEYS);
+    assertThat(everUnheard).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The handover begins only when the coordinators are back.",
+      withExceptions = AssertionError.class)
+  void norIsOneWhoseLeaderWasCutOffWhileTheCoordinatorsWereDown() {
+    start("1 1 1");
+    world.coordinators.forEach(Machine::kill);
+    cut(leaderOf("s0"), CoordinatorMachine.class::isInstance, Ways.OUT);
+    pass(8_000);
+    world.coordinators.forEach(Machine::start);
+    saveMatches();
+    pass(2 * SETTLED_MS);
+
+    requireAllAlerts();
+    assertThat(everUnheard).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A broken link is noticed later than a death.",
+      withExceptions = AssertionError.class)
+  void noAlertIsLateWhenAnActiveTeammateHasJustLostTheWideArea() {
+    start("2 2 2");
+    Machine victim = active().get(1);
+    cut(victim, it -> !it.location.equals(victim.location), Ways.OUT);
+    saveMatches();
+    pass(2_000);
+    int inTime = alerts.size();
+    pass(SETTLED_MS);
+
+    requireAllAlerts();
+    assertThat(inTime).isEqualTo(KEYS);
+  }
+
+  /** A lost alert must fail even a test that is expected to. */
+  private void requireAllAlerts() {
+    if (alerts.size() != batches * KEYS) {
+      throw new IllegalStateException("there are only " + alerts.size() + " alerts");
+    }
+  }
+
+  private String farthestSite() {
+    return Collections.max(
+        world.sites.keySet(),
+        Comparator.comparingInt(site -> world.fabric.delayMs(leaderOf(site), activeVoter())));
   }
 
   @ParameterizedTest
@@ -393,7 +461,7 @@ class BrokenLinkTest {
     }
     Topology usual = World.topology(List.of("s0", "s1", "s2"), 3, Topology.DEFAULT_BEAT_MS);
     Topology topology = new Topology(usual.sites(), teams, usual.beatMs());
-    world = new World(topology, Script.parse(Stage.RULES), Plan.ADAPTIVE, true, 1);
+    world = new World(topology, Script.parse(Stage.RULES), Plan.ADAPTIVE, true, seed);
     world.reader =
         (coordinator, offset, record) -> {
           if (record instanceof Command.Alert alert) {
