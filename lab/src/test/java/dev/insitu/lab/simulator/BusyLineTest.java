@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long random keys fill a healthy site's line for seconds, and probes wait behind them. */
 class BusyLineTest {
@@ -38,6 +39,22 @@ class BusyLineTest {
     stage.save("s0", keys, 0.75, stage.active().nowMs());
 
     assertNoneIsNamed(stage, 12_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The next gateway is not told how much is on the line.",
+      withExceptions = AssertionError.class)
+  void aLineThatIsFullOfWhatTheLastGatewayAskedForGetsNoSiteNamed() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.save("s0", keys(450, 750), 0.9, stage.active().nowMs());
+    stage.pass(600);
+    stage.active().pause();
+
+    for (int step = 0; step < 160; step++) {
+      stage.pass(50);
+      assertThat(stage.world.coordinators).allMatch(it -> it.coordinator().unreachable().isEmpty());
+    }
   }
 
   @Test

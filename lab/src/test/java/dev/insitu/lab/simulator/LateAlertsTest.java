@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.PlannedFault.Action;
 import dev.insitu.lab.traffic.Scenario;
@@ -97,6 +98,70 @@ class LateAlertsTest {
       withExceptions = AssertionError.class)
   void aBusyKeysHeldWindowsComeWithinFiveSecondsOfTheReturn() {
     assertOnTime(new Ordeal(1_008_000_500, true, null).run().verdict().violations());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site's reports are read in order, so a match waits for all that came before it.",
+      withExceptions = AssertionError.class)
+  void aMatchBehindABacklogOfLongValuesComesWithinFiveSecondsOfTheReturn() {
+    stage.cut("s0");
+    for (int second = 0; second < 40; second++) {
+      stage.save("s0", longKeys(second, 32), 0.9, nowMs());
+      stage.pass(1_000);
+    }
+    stage.call("s0", 2, 0.9);
+    stage.pass(1_000);
+    stage.heal("s0");
+
+    assertAlertedWithin(stage, 5_000, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No verdict is given until every heard site has closed its beat.",
+      withExceptions = AssertionError.class)
+  void aBurstOfLongValuesDelaysNoMatchElsewhere() {
+    stage.save("s0", longKeys(0, 450), 0.9, nowMs());
+    stage.call("s1", 2, 0.9);
+
+    assertAlertedWithin(stage, 2_000, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each tiny page of a replay takes a round trip. No real coordinator has such limits.",
+      withExceptions = AssertionError.class)
+  void coordinatorsThatWorkInTinyPiecesCatchUpWithinFiveSeconds() {
+    PieceLimits tiny = new PieceLimits(1, 8, 1, 256);
+    Stage cramped = new Stage(Stage.RULES, 1, world -> world.pieceLimits = tiny);
+    long timeMs = cramped.active().nowMs();
+    cramped.world.coordinators.forEach(Machine::kill);
+    cramped.save("s0", phones(300), 0.9, timeMs);
+    cramped.save("s1", phones(300), 0.9, timeMs);
+    cramped.pass(10_000);
+    cramped.world.coordinators.forEach(Machine::start);
+
+    assertAlertedWithin(cramped, 5_000, 300);
+  }
+
+  /** A lost or double alert is not expected, and so fails the test. */
+  private static void assertAlertedWithin(Stage stage, long spanMs, int matches) {
+    stage.pass(spanMs);
+    int inTime = stage.alerts().size();
+    stage.pass(60_000);
+    if (stage.alerts().size() != matches) {
+      throw new IllegalStateException("there are " + stage.alerts().size() + " alerts");
+    }
+    assertThat(inTime).isEqualTo(matches);
+  }
+
+  /** Each has about a thousand characters, which can't be compressed much. */
+  private static List<String> longKeys(long seed, int count) {
+    Random random = new Random(seed);
+    return IntStream.range(0, count)
+        .mapToObj(i -> new BigInteger(5_000, random).toString(36))
+        .toList();
   }
 
   /** A storm on slow coordinators. */
