@@ -13,3 +13,6 @@ These are open. All were found by the ordeal. In each, the alert is right and co
 | 300,000,000,000 | [An allowance rises while snapshots load](allowance-that-rises-during-a-load.md#still-open). | `RisingAllowanceTest.soIsAKeyThatOnlyTheLastOwnerKnew` |
 
 We sorted the late seeds by reading a sample, and did not trace each. The row on allowances shows that this can hide a real bug: its seed passed for one that is only slow.
+
+Seed 200590000013 fails with a "false alert" that is none. An added column repeats a long label, so a step of a pattern outgrows its share of the evidence and loses its last columns, as designed.
+The checker demands whole events, and `WideEvents` does not allow for that column.

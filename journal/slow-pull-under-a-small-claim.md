@@ -16,3 +16,7 @@ unless that rule lags, which its status says.
 
 ## Cost
 A key whose pull is held up by a fault can be listed as `evaluating` for a moment, although it does not flood.
+
+## Still open
+For about a second after a takeover, the list can lack a flooding key whose verdicts are overdue, since only the last owner knew how long they had waited.
+Found by the ordeal, seed 300592000003. `SlowKeyListingTest.inTheFirstSecondAfterATakeover` is expected to fail.

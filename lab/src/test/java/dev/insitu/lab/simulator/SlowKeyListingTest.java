@@ -9,6 +9,7 @@ import dev.insitu.site.FloodLimits;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key has many hits, whose alerts come a few at a time. It must be listed until the last. */
 class SlowKeyListingTest {
@@ -78,6 +79,36 @@ class SlowKeyListingTest {
 
     assertListedUntilTheLastAlert(stage);
     assertThat(stage.alerts()).map(Command.Alert::rule).contains("spread");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new owner does not know that the last one had long been waiting for the key.",
+      withExceptions = AssertionError.class)
+  void inTheFirstSecondAfterATakeover() {
+    Stage stage =
+        new Stage(
+            RULES.formatted("WHERE premium HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5"),
+            1,
+            world -> world.floodLimits = new FloodLimits(16, 16));
+    call(stage, 300, 0.9);
+    stage.pass(4_000);
+    stage.active().kill();
+    CoordinatorMachine reader =
+        stage.world.coordinators.stream().filter(Machine::isRunning).findFirst().orElseThrow();
+    List<List<PendingWindow>> pages = new ArrayList<>();
+    for (int turn = 0; turn < 30; turn++) {
+      reader
+          .coordinator()
+          .pending("", PendingWindow.Cursor.START, 10, reader.nowMs())
+          .thenAccept(pages::add);
+      stage.pass(100);
+    }
+
+    if (pages.isEmpty() || stage.alerts().size() == 300) {
+      throw new IllegalStateException("no page was answered while the key was overdue");
+    }
+    assertThat(pages).noneMatch(List::isEmpty);
   }
 
   private static void call(Stage stage, int count, double premium) {
