@@ -72,6 +72,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A forced voter that then lost its disk skipped the gap](forced-voter-loses-its-disk.md)
 - [A rollback in place of the coordinators went unnoticed](coordinators-rolled-back-in-place.md)
 - [A site that is rolled back in place](site-rolled-back.md)
+- [A snapshot of the alert log held entries beyond its name](snapshot-beyond-its-index.md)
+- [An emptied log used its first offsets again](offset-zero-again.md)
+- [A change of owner on running members made their next restart look like a loss](chown-on-a-running-member.md)
 
 **Missed, double or wrong answers**
 - [A withdrawn allowance skipped every 512th key](withdrawal-skips-a-key.md)
@@ -97,6 +100,41 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A removed site went on acknowledging events](removed-site-saves-nothing.md)
 - [An event stream ended without saying why](event-stream-without-an-error.md)
 - [A record that the webhook always refuses held up all others](refused-webhook-record.md)
+- [A rule that was put again after a restore never alerted](rule-put-again-after-a-restore.md)
+- [A paused coordinator carried out a change of a rule long after it was given up](abandoned-rule-change.md)
+- [A returning site erased the versions that had been live since a restore](versions-since-a-restore.md)
+- [Alerts were raised again under another id after a restore](version-numbers-after-a-restore.md)
+- [A mirror that outlived a restore took a new lane for a lost one](lane-ids-after-a-restore.md)
+- [A restore moved a rule's `live_from` to the last change of its filter](live-from-after-a-restore.md)
+- [A fraud could hide under its own flood](keys-larger-than-the-heap.md)
+- [A key that met a full disk never got its verdict](paused-key-after-a-full-disk.md)
+- [Alerts left out a site that had just been added or removed, and did not name it](alerts-across-a-change-of-sites.md)
+- [A key was called clear after a removal, although its window was a hit](key-status-after-a-removal.md)
+- [The last revision left out events that the returning site had saved](revision-lacks-late-events.md)
+- [A revision was replaced by a gap](revisions-by-any-owner.md)
+- [A healthy site with a busy line was named as unheard](busy-line-is-called-unheard.md)
+- [A site that returned to a rule that it had missed](unheard-while-preparing.md)
+- [A site was named although its reports kept coming](deaf-leader-gets-its-site-named.md)
+- [A coordinator that had lost the log went on describing the rules](rules-from-a-stale-log.md)
+- [Healthy sites got gaps for a rule that had not begun](gaps-for-a-rule-that-began-later.md)
+- [A short cut left a gap although nothing had expired](needless-gap-after-late-events.md)
+- [A pattern's alert on large events showed events that were no match](match-among-the-events-that-fit.md)
+- [A pattern's alert gave up on its steps while their site could not answer](steps-behind-a-silent-site.md)
+- [An open stream of one key skipped the alerts of a later rule](key-filter-of-an-open-stream.md)
+- [A text with a dotted i was taken for another key](dotted-i-in-a-key.md)
+- [A Kafka record went to the dead letters and was saved too](dead-letter-that-was-saved.md)
+- [The console kept an old pending list, and rounded long decimals](console-stale-and-rounded.md)
+
+**Pending windows**
+- [A window with a sent event got a verdict while its site was away](window-is-not-held.md)
+- [A held match was missing from the pending list](held-windows-are-pulled.md)
+- [The list of pending windows left some out after a takeover](pending-list-is-incomplete.md)
+- [In a storm, the list of pending windows was not answered after a takeover](pending-list-in-a-storm.md)
+- [An event that came behind a lost report held no window back](event-behind-a-lost-report.md)
+- [A rule whose window was changed during a cut alerted a held window](marks-of-a-retuned-window.md)
+- [A flooding key left the pending list while its verdicts still waited](flood-that-left-the-pending-list.md)
+- [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
+- [A flooding key was not listed under a rule with a small claim](slow-pull-under-a-small-claim.md)
 
 **Crashes and hangs**
 - [Keys that were chosen to collide](colliding-keys.md)
@@ -107,6 +145,12 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Functions that cost far more than their price](price-of-functions.md)
 - [A full disk during a flush ended a coordinator](full-disk-in-a-flush.md)
 - [Rules that never went live stayed on disk for good](overtaken-puts.md)
+- [One Kafka record could exhaust a heap](huge-kafka-record.md)
+- [A flood over many keys](flood-over-many-keys.md)
+- [Keys that waited for a lagging rule filled a coordinator's memory](keys-that-wait-for-a-lagging-rule.md)
+- [Compiling many of the largest rules holds up other alerts](compiling-many-large-rules.md)
+- [A node with a detour to a removed node could not start](dialing-a-removed-node.md)
+- [A command hung when its node fell silent in the middle of an answer](answer-that-stops-halfway.md)
 
 **Security**
 - [One message from a site's member changed all rules](forged-catalog.md)
@@ -117,6 +161,15 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Any token could shift another sender's events](shifted-by-another-token.md)
 - [Data folders that every local user could read](private-data-folders.md)
 - [Nothing limited the connections to the replication port](strangers-at-the-replication-port.md)
+- [A site's member could fill the coordinators' memory](flood-from-a-member.md)
+- [A site that reported on time, but answered nothing, held up all others](unanswered-requests.md)
+- [One member could make its site look rolled back](false-rollback.md)
+- [A replaced machine's certificate stayed valid](certificates-cannot-be-revoked.md)
+- [A stolen member learned tokens that worked at every site](tokens-of-a-site.md)
+- [Callers could choose the shard and the slot of their keys](chosen-shards.md)
+- [Nothing limited forged datagrams](forged-datagrams.md)
+- [A peer could cause any amount of decoding](costly-decoding.md)
+- [A stranger could keep all peers from connecting](strangers-at-the-port-of-the-links.md)
 
 **Stalls**
 - [One broken link stopped the alerts](broken-links.md)
@@ -128,22 +181,34 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A second restart while another member is down](second-restart.md)
 - [Nodes never learned the time over long lines](long-round-trips.md)
 - [A deployment file that was unreadable for a moment was never read again](unreadable-deployment-file.md)
+- [The replay of a long outage did not finish](replay-that-never-ends.md)
+- [After a change of the authority, lost rules could not be taken back](new-authority.md)
+- [One large alert stopped the copy to Kafka](alert-too-large-for-kafka.md)
+- [Revisions kept a lagging rule from ever catching up](revisions-starve-a-backlog.md)
+- [One key with long values held up the alerts of all others](wide-key-fills-the-line.md)
+- [A pause that came too late made a rule lag again](pause-that-came-too-late.md)
+- [Coordinators that had started without a site activated no rule](no-activation-without-a-site.md)
+- [`send` could not split a batch after one member had not answered](parts-after-a-time-out.md)
+- [Two commands gave up on nodes that were only behind](commands-and-nodes-that-are-behind.md)
+
+**Late answers**
+- [Held matches came late after a takeover](held-matches-after-a-takeover.md)
+- [The snapshot of one large site crawled](lone-snapshot-crawls.md)
+- [A revision came 20 s late](pull-that-was-overwritten.md)
+- [A match waited for the snapshots when an allowance rose](allowance-that-rises-during-a-load.md)
+- [A giant key was sent more slowly than it could be](pace-of-a-giant-key.md)
+- [A match in the first moment of a broken link came late](first-moment-of-a-cut.md)
 
 **Still wholly open**
-- [A window with a sent event gets a verdict while its site is away](window-is-not-held.md)
-- [The list of pending windows leaves some out](pending-list-is-incomplete.md)
-- [A healthy site with a busy line is named as unheard](busy-line-is-called-unheard.md)
-- [A site that has returned is still named while it prepares a rule](unheard-while-preparing.md)
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
-- [One Kafka record can still exhaust a heap](huge-kafka-record.md)
-- [A flood over many keys](flood-over-many-keys.md)
-- [Compiling many of the largest rules holds up other alerts](compiling-many-large-rules.md)
-- [A replaced machine's certificate stays valid](certificates-cannot-be-revoked.md)
-- [A site's member can fill the coordinators' memory](flood-from-a-member.md)
+- [A site can be named for a moment after two faults](sites-named-for-a-moment.md)
+- [`insitu replace` under a clock that is over 30 days ahead locks the node out](certificate-from-the-future.md)
 - [Alerts that are right, but late](late-alerts.md)
+- [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)
 
 **The checks**
 - [The promises, and how each has fared](promises.md)
 - [Checks that excused more than the promises do](strict-checks.md)
 - [The ordeal missed bugs at the limits of a report](auditing-the-invariant.md)
 - [What the fixes since 6c9dd5b cost in bytes](cost-of-the-fixes.md)
+- [The checker let a slow site be named for an old rule](checker-excused-a-slow-site.md)
