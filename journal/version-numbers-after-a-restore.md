@@ -14,6 +14,7 @@ The restored log gave out the number 2 again. The lost version 2 had to move to 
 - An emptied log can't know of its loss before a site reports, but its own versions have then raised no alert. The log notes which versions have, and any other gives its number up to a lost one.
   (It first asked whether the log had any record, and a second tester showed that a site's old `gap` was enough to change the ids.)
 - `insitu rules put` follows its version by its text, so it no longer calls one that has moved dropped.
+- When such a log learns of its loss from one of several sites, its own versions that have not alerted take their numbers from the time too. A second tester found that case, which `aVersionThatAlertsBetweenTheReturnsOfTwoSites…` shows.
 - If a lost version must still move, it displaces no other.
 
 ## Test

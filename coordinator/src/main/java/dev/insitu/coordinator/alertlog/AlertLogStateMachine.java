@@ -654,7 +654,9 @@ public final class AlertLogStateMachine {
     } else if (command instanceof Command.PutStream put) {
       rulebook.put(put);
     } else if (command instanceof Command.Recover recover) {
-      rulebook.recover(recover);
+      // Until now the log knew of no loss, and another site may bring back more than this one.
+      boolean moreMayReturn = lossFoundMs().isEmpty() && siteList().names().size() > 1;
+      rulebook.recover(recover, moreMayReturn ? (int) (recover.atMs() / MS_PER_VERSION) : 1);
     } else if (command instanceof Command.PutRule put) {
       rulebook.put(put, leastVersionAt(put.atMs()));
     } else if (command instanceof Command.ActivateRule activate) {

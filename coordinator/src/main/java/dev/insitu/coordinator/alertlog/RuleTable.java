@@ -165,7 +165,7 @@ final class RuleTable {
   }
 
   /** Takes the lost catalog's rules, and then repeats the changes that were made after it. */
-  void rebaseOnto(Message.Catalog lost) {
+  void rebaseOnto(Message.Catalog lost, int leastVersion) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
     List<Tenure> tenures = tenures();
     rules.clear();
@@ -179,13 +179,14 @@ final class RuleTable {
                     name,
                     tenures.stream().filter(it -> it.rule.name().equals(name)).toList(),
                     lost.changedMs(),
-                    lastMs));
+                    lastMs,
+                    leastVersion));
     for (NamedRule rule : own.values()) {
       RuleVersion later = rule.preparing();
       if (later != null && later.fromMs() > lost.changedMs()) {
         dropCandidate(rule.name());
         if (!named(rule.name()).hasCurrent(later.rule().text())) {
-          prepare(reenter(later.rule(), later.version(), later.fromMs()));
+          prepare(reenter(later.rule(), later.version(), later.fromMs(), leastVersion));
         }
       }
     }
@@ -229,7 +230,8 @@ final class RuleTable {
   }
 
   /** From a rule's first change after {@code afterMs} on, its own versions stay as they were. */
-  private void repeat(String name, List<Tenure> tenures, long afterMs, long lastChangeMs) {
+  private void repeat(
+      String name, List<Tenure> tenures, long afterMs, long lastChangeMs, int leastVersion) {
     long firstChangeMs =
         tenures.stream()
             .flatMapToLong(it -> LongStream.of(it.fromMs, it.untilMs))
@@ -238,7 +240,7 @@ final class RuleTable {
     remove(name, firstChangeMs);
     for (Tenure tenure : tenures) {
       if (tenure.untilMs > firstChangeMs) {
-        putInForce(reenter(tenure.rule, tenure.version, tenure.fromMs));
+        putInForce(reenter(tenure.rule, tenure.version, tenure.fromMs, leastVersion));
         if (tenure.untilMs != Time.MAX_TIME) {
           remove(name, tenure.untilMs);
         }
@@ -246,10 +248,11 @@ final class RuleTable {
     }
   }
 
-  /** A version keeps its number, unless it has had to give that up to a lost one. */
-  private RuleVersion reenter(Rule rule, int version, long fromMs) {
-    if (isTaken(rule, version)) {
-      return enter(rule, fromMs);
+  /** A version keeps its number, unless a lost one has taken it, or may yet. */
+  private RuleVersion reenter(Rule rule, int version, long fromMs, int leastVersion) {
+    if (isTaken(rule, version)
+        || (version < leastVersion && !history.hasAlerted(rule.name(), version))) {
+      return enter(rule, fromMs, leastVersion);
     }
     history.put(rule, version);
     return new RuleVersion(rule, version, fromMs);

@@ -255,8 +255,11 @@ final class Rulebook {
   /**
    * Takes back what the log has lost from a site's catalog. Afterwards no lane has the id of one of
    * that catalog's, so nothing that a site said under it can be taken for something else.
+   *
+   * @param leastVersion the least number for the versions that were put since, unless they have
+   *     alerted
    */
-  void recover(Command.Recover recover) {
+  void recover(Command.Recover recover, int leastVersion) {
     Message.Catalog lost = recover.catalog();
     if (!isFounded() || history.readableSince(lost.version()) != Long.MAX_VALUE) {
       return;
@@ -285,7 +288,7 @@ final class Rulebook {
     if (newest) {
       recoveredThroughMs = lost.changedMs();
       lossFoundMs = OptionalLong.of(recover.atMs());
-      rules.rebaseOnto(lost);
+      rules.rebaseOnto(lost, leastVersion);
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }

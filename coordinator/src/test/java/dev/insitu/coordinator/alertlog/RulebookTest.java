@@ -439,4 +439,27 @@ class RulebookTest {
     assertThat(log.rules()).containsExactly("first/1", "second/1");
     assertThat(log.state.ruleSet().history().rule("second", 1)).isPresent();
   }
+
+  @Test
+  void aVersionThatAlertsBetweenTheReturnsOfTwoSitesTakesNoLostNumber() {
+    Log lost = founded().put("other", "b = 'o'", 20);
+    Message.Catalog older = lost.state.catalog();
+    Message.Catalog newer = lost.put("first", "b = 'y'", 30).state.catalog();
+    List<Topology.Group> two =
+        List.of(new Topology.Group("s0", List.of("s0a")), new Topology.Group("s1", List.of("s1a")));
+    Log log =
+        founded()
+            .then(new Command.ListSites(new SiteList(two, List.of("s0", "s1")), 10))
+            .put("first", "b = 'n'", 100_000)
+            .recover(older, 110_000);
+    int own = log.named("first").current().version();
+    log.then(
+            new Command.Alert(
+                false, "first", own, "s", "k", 111_000, 1, 111_000, 111_000, List.of(), List.of()))
+        .recover(newer, 120_000);
+
+    assertThat(log.members())
+        .extracting(LaneSpec.Member::text, LaneSpec.Member::version)
+        .contains(tuple(rule("first", "b = 'y'"), 2), tuple(rule("first", "b = 'n'"), own));
+  }
 }
