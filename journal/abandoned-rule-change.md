@@ -25,3 +25,4 @@ The same header tells a repeated deletion from one of a rule that is not there. 
 
 Two more times in two commands, and a row for each name of a rule. For a few seconds after a pause, a coordinator answers 503 to a change of a rule that was changed since that pause began.
 `insitu rules` makes one more call. Another client is safe from delays in the network only if it sends the header too.
+`RuleChangesTest.aTryWithoutAskedAt…` shows that, and is expected to fail.

@@ -25,3 +25,4 @@ Coordinators space out the puts of large rules (`PutPacer`), so that compiling t
 
 A cluster takes 2,500 compiled tests a second after the first 5,000, so a put of one of the largest rules can wait for 2 s. One that would wait for over 5 s gets 429.
 A node that starts, or a site that returns from a cut, still compiles all the rules that are new to it in one step.
+`LargeRulesAfterACutTest` shows that, and is expected to fail.

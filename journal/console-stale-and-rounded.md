@@ -24,3 +24,4 @@ None.
 ## What is left
 
 A console that is opened after a restore begins its list at the restore's `gap`, as the log can't be read backwards across the jump of offsets. `insitu alerts` lists the earlier records.
+`ConsoleAfterARestoreTest` shows that, and is expected to fail.

@@ -32,3 +32,4 @@ A new kind of scan in the link format. Each replay names the heavy keys twice an
 
 ## What is still open
 A match that weighs little at every site which has mentioned it since the checkpoint waits for the whole replay, as before.
+`MatchesInAStormTest` shows that, and is expected to fail.

@@ -19,3 +19,4 @@ About 70 numbers on each coordinator.
 
 ## What is still open
 A new owner is not told the ages of settled events. For a key that was open before those were settled, it still goes by the start of the claims, and may write a gap too many.
+`NeedlessGapTest.noGapIsWrittenForASecondCutAfterATakeover` shows that, and is expected to fail.

@@ -21,3 +21,4 @@ A version waits for the time to be confirmed for the 55 s that it may prepare, a
 
 If the wall clocks were wrong, `live_from` is off by as much as the put's date.
 A version that is over 55 s old when such coordinators first see it still waits for a site, since its age may only show that their clocks are fast.
+`WrongWallClocksTest.aVersionThatIsOverdue…` shows that, and is expected to fail.

@@ -20,3 +20,4 @@ Its second test has six takeovers in a running storm.
 
 ## Cost
 That of the rows. A hurried replay takes some time from the alerts of the same seconds. A shard still answers only when no key is due, so coordinators that are too slow for their alerts answer 503 too.
+`PendingInAStormTest.coordinatorsThatAreShortOfProcessorTime…` shows that, and is expected to fail.

@@ -28,3 +28,4 @@ A rule that is put in that time has a version of nine digits from then on. On em
 ## What is left
 
 A lost version still moves if a log gives out its number, and alerts under it, without knowing of the loss, as just after a rollback in place.
+`RulebookTest.aLostVersionKeepsItsNumberThoughItsRuleIsPut…` shows that, and is expected to fail.

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Input that is within all limits must not take more of the heap than the site counts. */
 class SiteMemoryTest {
@@ -156,5 +157,36 @@ class SiteMemoryTest {
       site.harness.pass(500);
     }
     return site;
+  }
+
+  /** A replay can't refuse events, so what does not fit must move to the pages. */
+  @Test
+  @ExpectedToFail(
+      value = "The histories of keys with claims stay in the heap.",
+      withExceptions = AssertionError.class)
+  void keysWithClaimsThatOutgrowTheBudgetMoveToThePages() {
+    long budgetBytes = 1 << 20;
+    if (heapForEventsOf(10, budgetBytes) >= budgetBytes) {
+      throw new IllegalStateException("the events don't fit even with few keys");
+    }
+
+    assertThat(heapForEventsOf(20_000, budgetBytes)).isLessThan(budgetBytes);
+  }
+
+  /** Applies 20,000 events without asking for their admission, as a replay does. */
+  private static long heapForEventsOf(int keys, long budgetBytes) {
+    WideSite site =
+        new WideSite(
+            "CREATE STREAM s (k INT, premium UNCERTAIN BOOLEAN); CREATE RULE r ON s PARTITION BY k"
+                + " WITHIN 10 MINUTES WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.9;");
+    site.harness.site.limitIndexes(budgetBytes / 2);
+    for (int first = 0; first < 20_000; first += 1_000) {
+      site.save(
+          0,
+          IntStream.range(first, first + 1_000)
+              .mapToObj(i -> event(5_000, new Value.Int(i % keys), new Value.Chance(0.2)))
+              .toList());
+    }
+    return site.bytesBesidePages();
   }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams, founding and recovery, as commands of the log. */
 class RulebookTest {
@@ -461,5 +462,21 @@ class RulebookTest {
     assertThat(log.members())
         .extracting(LaneSpec.Member::text, LaneSpec.Member::version)
         .contains(tuple(rule("first", "b = 'y'"), 2), tuple(rule("first", "b = 'n'"), own));
+  }
+
+  /** No command tells a log that was rolled back in place of its loss until a site reports. */
+  @Test
+  @ExpectedToFail(
+      value = "The log has given the number out again, and alerted under it.",
+      withExceptions = AssertionError.class)
+  void aLostVersionKeepsItsNumberThoughItsRuleIsPutJustAfterARollbackInPlace() {
+    Message.Catalog lost = founded().then(ONE_SITE).put("first", "b = 'y'", 20).state.catalog();
+    Log log = founded().then(ONE_SITE).put("first", "b = 'n'", 100_000);
+    log.alert("first", log.named("first").current().version(), 105_000).recover(lost, 110_000);
+
+    assertThat(log.members())
+        .filteredOn(member -> member.text().contains("'y'"))
+        .extracting(LaneSpec.Member::version)
+        .containsExactly(2);
   }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims for late events reach back twice as far as the events, and s2 is cut off meanwhile. */
 class NeedlessGapTest {
@@ -64,5 +66,45 @@ class NeedlessGapTest {
             key ->
                 stage.save(
                     site, Collections.nCopies(12, "k" + key), 0.1, newestMs - key * 10_000L));
+  }
+
+  @Test
+  void noGapIsWrittenForASecondCut() {
+    cutLongAndThenAnotherSite(false);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new owner is not told the ages of settled events.",
+      withExceptions = AssertionError.class)
+  void noGapIsWrittenForASecondCutAfterATakeover() {
+    cutLongAndThenAnotherSite(true);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  /** The events of s0 and s1 are settled during the first cut. None gets older than 40 minutes. */
+  private void cutLongAndThenAnotherSite(boolean takeover) {
+    stage.pass(2 * MINUTE_MS);
+    long newestMs = stage.active().nowMs() - 30 * MINUTE_MS;
+    saveLightEvents("s2", newestMs);
+    saveLightEvents("s1", newestMs);
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    saveLightEvents("s0", newestMs);
+    stage.pass(2 * MINUTE_MS);
+    if (takeover) {
+      stage.restartCoordinators();
+    }
+    stage.pass(10_000);
+    stage.cut("s1");
+    stage.pass(5_000);
+    stage.heal("s2");
+    stage.pass(MINUTE_MS);
+    stage.heal("s1");
+    stage.pass(15_000);
   }
 }

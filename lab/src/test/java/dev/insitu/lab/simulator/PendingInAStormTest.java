@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost site has sent events of so many keys that slow coordinators take long to look them up. */
 class PendingInAStormTest {
@@ -99,5 +100,37 @@ class PendingInAStormTest {
     stage.pass(2_000);
     assertThat(page).as("answered within two seconds").isCompleted();
     return page.join();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard answers only when no key is due.",
+      withExceptions = AssertionError.class)
+  void coordinatorsThatAreShortOfProcessorTimeAnswerTheListDuringACut() {
+    if (answersDuringACut(6) == 0) {
+      throw new IllegalStateException("faster coordinators don't answer either");
+    }
+
+    assertThat(answersDuringACut(100)).as("answers to four questions in 20 s").isPositive();
+  }
+
+  private int answersDuringACut(int slowdown) {
+    Stage stage =
+        new Stage(
+            Stage.RULES.replace(">= 2 ", ">= 20 "),
+            1,
+            Plan.CENTRAL,
+            hardware(slowdown),
+            world -> {});
+    storm(stage, 5_000);
+    stage.cut("s0");
+    storm(stage, 5_000);
+    int answers = 0;
+    for (int question = 0; question < 4; question++) {
+      CompletableFuture<List<PendingWindow>> page = ask(stage);
+      storm(stage, 5_000);
+      answers += page.isDone() && !page.isCompletedExceptionally() ? 1 : 0;
+    }
+    return answers;
   }
 }

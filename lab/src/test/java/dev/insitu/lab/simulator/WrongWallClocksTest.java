@@ -292,4 +292,25 @@ class WrongWallClocksTest {
         .map(Command.Alert::key)
         .toList();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its age may only show that the coordinators' clocks are fast.",
+      withExceptions = AssertionError.class)
+  void aVersionThatIsOverdueWhenCoordinatorsBootOutOfReachOfAllSitesBecomesLive() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(2 * MINUTE_MS);
+    boolean liveWithoutASite = lateRule().current() != null;
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(10_000);
+    if (lateRule().current() == null) {
+      throw new IllegalStateException("not even the sites' return made it live");
+    }
+
+    assertThat(liveWithoutASite).as("live two minutes after the boot").isTrue();
+  }
 }

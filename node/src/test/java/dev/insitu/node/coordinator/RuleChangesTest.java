@@ -15,6 +15,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client is told what became of its own change, whatever other changes crossed it. */
 class RuleChangesTest {
@@ -136,5 +137,28 @@ class RuleChangesTest {
     apply(new Command.DeleteRule("r", 3_000, RuleChanges.askedMs(log.ruleSet(), "r", 1_000, 0)));
 
     assertThat(log.ruleSet().named()).isEmpty();
+  }
+
+  /** The first try of a deletion is sent at 2 s, and the network delivers it at 20 s. */
+  @Test
+  @ExpectedToFail(
+      value = "Without Asked-At, a try is dated by its arrival.",
+      withExceptions = AssertionError.class)
+  void aTryWithoutAskedAtThatTheNetworkHeldUpUndoesNoLaterChange() {
+    apply(put(1));
+    deleteWithoutAskedAt(5_000);
+    apply(new Command.PutRule(rule(2).text(), 9_000, 9_000));
+    if (!log.ruleSet().named().containsKey("r")) {
+      throw new IllegalStateException("the rule was not put again");
+    }
+
+    deleteWithoutAskedAt(20_000);
+
+    assertThat(log.ruleSet().named()).containsKey("r");
+  }
+
+  private void deleteWithoutAskedAt(long arrivalMs) {
+    long askedMs = RuleChanges.askedMs(log.ruleSet(), "r", arrivalMs, 0);
+    apply(new Command.DeleteRule("r", arrivalMs + 2_000, askedMs));
   }
 }
