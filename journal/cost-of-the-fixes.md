@@ -10,3 +10,11 @@ Each bug's own file has its cost. This is their sum, from one run of `insitu sim
 
 Upkeep does not grow with the events. At 2 million events a second, the difference would be about 7 bytes for 1,000 events. We have not broken it down, but gateways now
 [log how far each site has reported](site-rolled-back.md) in every beat. The simulator does not count the catalogs' signatures, or the marks that sites keep of the alert log.
+
+The later fixes were measured in the same way, on another trace of that kind. Nearly all of the difference is the [marks of sent events](window-is-not-held.md#cost), which pass among the coordinators.
+
+| | b0c3ff98 | 42ddd196 |
+| --- | --- | --- |
+| record bytes in all | 133,097 | 203,328 |
+| upkeep bytes in the eleventh minute | 3,172,643 | 3,210,922 |
+| slowest alert | 664 ms | 664 ms |
