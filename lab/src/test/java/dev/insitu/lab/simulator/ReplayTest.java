@@ -20,9 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -179,22 +177,19 @@ class ReplayTest {
   @Test
   void trafficThatIsAlsoLateCostsLittleMoreThanCentralizing() throws IOException {
     Traffic traffic = new Traffic(TrafficSpec.of(Scenario.HIGH_SCORES, 8, 6, 150, 25 * MINUTE_MS));
-    Map<Plan, Long> bytes = new EnumMap<>(Plan.class);
+    List<Replay.Outcome> outcomes = new ArrayList<>();
     for (Plan plan : List.of(Plan.ADAPTIVE, Plan.CENTRAL)) {
       SplittableRandom random = new SplittableRandom(1);
       Replay replay =
           new Replay(
               mainRule(), Traffic.CALLS, traffic.sites(), Replay.Settings.of(plan), record -> {});
-      bytes.put(
-          plan,
-          withoutMarks(
-              replay
-                  .delay(() -> random.nextLong(50 * MINUTE_MS, 58 * MINUTE_MS))
-                  .play(traffic.all()),
-              0));
+      outcomes.add(
+          replay.delay(() -> random.nextLong(50 * MINUTE_MS, 58 * MINUTE_MS)).play(traffic.all()));
     }
 
-    assertThat(bytes.get(Plan.ADAPTIVE)).isLessThan(bytes.getOrDefault(Plan.CENTRAL, 0L) * 6 / 5);
+    assertThat(recordBytes(outcomes.get(0), 0)).isLessThan(recordBytes(outcomes.get(1), 0) * 6 / 5);
+    assertThat(withoutMarks(outcomes.get(0), 0))
+        .isLessThan(withoutMarks(outcomes.get(1), 0) * 6 / 5);
   }
 
   @Test
