@@ -10,11 +10,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An honest site has far more undecided keys than a coordinator has room for. */
 class LargeBacklogTest {
   private static final long BUDGET_BYTES = 300_000;
   private static final int KEYS = 2_000;
+
+  /** What a class histogram shows for an open key without events. */
+  private static final long MEASURED_KEY_BYTES = 1_300;
+
+  /** A site's quota goes by this budget if the true one is smaller. */
+  private static final long LEAST_QUOTA_BYTES = 32 << 20;
 
   private final Stage stage = new Stage(Stage.RULES, 1, world -> world.budgetBytes = BUDGET_BYTES);
 
@@ -37,6 +44,34 @@ class LargeBacklogTest {
   /** Its last reports are dropped, and the site has to restate their keys. */
   @Test
   void aBacklogOverTheSitesQuotaLosesNoMatch() {
+    List<String> matching = saveBacklogInCut();
+    stage.heal("s0");
+    stage.pass(40_000);
+
+    assertAlerted(matching);
+  }
+
+  /** Each key that the site's replay names is open until it has been looked up. */
+  @Test
+  @ExpectedToFail(
+      value = "An open key is counted at less than half of its size",
+      withExceptions = AssertionError.class)
+  void aSuccessorOpensNoMoreKeysOfABacklogThanFitItsHeap() {
+    List<String> matching = saveBacklogInCut();
+    stage.heal("s0");
+    stage.pass(4_000);
+    stage.active().kill();
+    stage.pass(2_000);
+    for (int second = 0; second < 60; second++) {
+      stage.pass(1_000);
+      assertThat(openKeys() * MEASURED_KEY_BYTES).isLessThan(2 * LEAST_QUOTA_BYTES);
+    }
+
+    assertAlerted(matching);
+  }
+
+  /** Returns those of its keys that match. */
+  private List<String> saveBacklogInCut() {
     List<String> keys = phones(0, 100_000);
     List<String> matching = new ArrayList<>();
     stage.cut("s0");
@@ -47,10 +82,11 @@ class LargeBacklogTest {
       matching.addAll(keys.subList(first, first + 10));
       stage.pass(500);
     }
-    stage.heal("s0");
-    stage.pass(40_000);
+    return matching;
+  }
 
-    assertAlerted(matching);
+  private long openKeys() {
+    return stage.active().coordinator().stats().stream().mapToLong(ShardStats::openKeys).sum();
   }
 
   private void holdWindowsForS0() {
