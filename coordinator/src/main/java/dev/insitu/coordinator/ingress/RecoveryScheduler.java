@@ -297,7 +297,8 @@ public final class RecoveryScheduler {
       window.poll(() -> delayMs, nowMs);
     }
     boolean open = scanWindow.isOpen(delayMs, nowMs);
-    boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone());
+    // Without room for further names, the lookups must not wait for them.
+    boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
     boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
     if (open) {
       // Until all sites have named their suspects, a light one may yet turn out to be heavy.
@@ -329,6 +330,7 @@ public final class RecoveryScheduler {
     long asked = sites.stream().filter(site -> site.replay.isAsked()).count();
     sites.stream()
         .filter(site -> !site.bulk().isAsked() && site.replay.wantsMore(PAUSE_MS, nowMs))
+        .filter(this::mayName)
         .sorted(Comparator.comparingLong(site -> site.replay.askedMs()))
         .limit(Math.max(0, HURRIED_SITES - asked))
         .forEach(site -> ask(site, site.replay, limits.bytes(largestPartBytes()), send));
@@ -385,7 +387,7 @@ public final class RecoveryScheduler {
       ScanCursor scan = turn.scan();
       if (scan.isAsked()) {
         ask(turn.site(), scan, scan.askedBytes(), send);
-      } else if (scan.wantsMore(PAUSE_MS, nowMs) && mayGoOn.test(turn.site())) {
+      } else if (scan.wantsMore(PAUSE_MS, nowMs) && mayGoOn.test(turn.site()) && fits(turn)) {
         // Most scans of a calm cluster end within a small first part, so those wait for no room.
         int bytes = scan.hasAdvanced() ? partBytes : firstPartBytes;
         room -= bytes;
@@ -400,6 +402,15 @@ public final class RecoveryScheduler {
         }
       }
     }
+  }
+
+  private boolean fits(Turn turn) {
+    return turn.scan() == turn.site().snapshot || mayName(turn.site());
+  }
+
+  /** Suspects and replays only open keys, so they rest while the heap is full of those. */
+  private boolean mayName(SiteStream site) {
+    return dispatcher.quota().hasRoomForReplay(site.site);
   }
 
   /**

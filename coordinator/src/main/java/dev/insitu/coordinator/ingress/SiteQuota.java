@@ -20,13 +20,13 @@ import java.util.function.BiConsumer;
  * <p>All limits are multiples of the budget.
  */
 final class SiteQuota {
-  /** With a smaller budget, a single honest message might never fit. */
-  private static final long LEAST_BUDGET_BYTES = 32 << 20;
-
   private static final double HEAP_FOR_REPORTS = 2;
 
   /** A lost report sets a scan back to its start, so the scan's pages must leave reports room. */
   private static final double HEAP_FOR_RESTATEMENTS = 1.75;
+
+  /** The keys that a replay names stay open until they are looked up, which needs room too. */
+  private static final double HEAP_FOR_REPLAYS = 1.55;
 
   private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
@@ -47,7 +47,7 @@ final class SiteQuota {
   SiteQuota(MemoryBudget memory, SiteIds sites) {
     this.memory = memory;
     this.sites = sites;
-    this.budgetBytes = Math.max(LEAST_BUDGET_BYTES, memory.bytes());
+    this.budgetBytes = memory.quotaBytes();
     this.heapBytes = new long[sites.seats()];
     this.newBytes = new long[sites.seats()];
     this.uncountedBytes = new long[sites.seats()];
@@ -88,12 +88,20 @@ final class SiteQuota {
     return bytes <= HEAP_FOR_EARLY * budgetBytes;
   }
 
-  /** A site that takes less than half as much heap as another is not refused for that. */
+  /** Whether the site's replay may name further keys. */
+  boolean hasRoomForReplay(SiteId site) {
+    return hasRoom(site, HEAP_FOR_REPLAYS, 0);
+  }
+
   boolean admits(SiteId site, Message message, long bytes) {
     double share = message instanceof Message.Reports ? HEAP_FOR_REPORTS : HEAP_FOR_RESTATEMENTS;
-    return memory.spillArea().bytesOf(site) <= DISK * budgetBytes
-        && (totalBytes + bytes <= share * budgetBytes
-            || 2 * (heapBytes[site.seat()] + bytes) < Arrays.stream(heapBytes).max().orElseThrow());
+    return memory.spillArea().bytesOf(site) <= DISK * budgetBytes && hasRoom(site, share, bytes);
+  }
+
+  /** A site that takes less than half as much heap as another is not refused for that. */
+  private boolean hasRoom(SiteId site, double share, long bytes) {
+    return totalBytes + bytes <= share * budgetBytes
+        || 2 * (heapBytes[site.seat()] + bytes) < Arrays.stream(heapBytes).max().orElseThrow();
   }
 
   /** Counts statements that are on their way to the shards. */

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  * notes its part at every tick, and the others see that at once. Safe for concurrent use.
  */
 public final class HeapUse {
-  /** About what an {@link OpenKey} and its requests take beside the key's state. */
-  public static final int OPEN_KEY_BYTES = 512;
+  /** About what an {@link OpenKey} takes beside the key's state, with its places in the queues. */
+  public static final int OPEN_KEY_BYTES = 1280;
 
   private record Part(long[] bySeat, long bytes) {
     static final Part NONE = new Part(new long[0], 0);

@@ -7,7 +7,7 @@ import dev.insitu.protocol.Shards;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * Moves one shard's idle keys from the heap to the disk, where they count as before.
@@ -34,6 +34,9 @@ final class KeySpiller {
 
   /** Above this, even the keys are parked that wait for a site which is heard. */
   private static final double SHARE_FOR_WAITING = 1.5;
+
+  /** Above this, so are those that wait for a lookup, whose answer would soon be refused. */
+  private static final double SHARE_FOR_LOOKUPS = 1.625;
 
   private static final double SHARE_FOR_RESUMED = 1.4;
   private static final double SHARE_SPARED = 0.125;
@@ -64,8 +67,14 @@ final class KeySpiller {
       spillOld();
       parkBacklogs();
       spillAny();
-      park(OpenKey::isOnlyPending, excessOver(SHARE_FOR_ANY));
-      park(key -> true, excessOver(SHARE_FOR_WAITING));
+      MemoryBudget memory = environment.memory();
+      park(
+          (lane, key) -> key.isOnlyPending() && lane.mayPark(key, memory),
+          excessOver(SHARE_FOR_ANY));
+      park((lane, key) -> lane.mayPark(key, memory), excessOver(SHARE_FOR_WAITING));
+      park(
+          (lane, key) -> lane.mayParkAsLastResort(key, memory),
+          excessOver(0) - (long) (SHARE_FOR_LOOKUPS * memory.quotaBytes()));
       spillAny();
     }
     resumeSome();
@@ -115,7 +124,7 @@ final class KeySpiller {
    * Only the sites that hold the most give way, and their keys that were opened first. A few stay,
    * so that no verdict is put off for memory that something else has taken.
    */
-  private void park(Predicate<OpenKey> chosen, long bytes) {
+  private void park(BiPredicate<LaneState, OpenKey> chosen, long bytes) {
     if (bytes <= 0 || lanes.isEmpty()) {
       return;
     }
@@ -126,7 +135,7 @@ final class KeySpiller {
     for (LaneState lane : lanes.values()) {
       List<OpenKey> keys =
           lane.openKeys().stream()
-              .filter(key -> chosen.test(key) && lane.mayPark(key, memory))
+              .filter(key -> chosen.test(lane, key))
               .filter(key -> heaviest.contains(key.state.chargedSite()))
               .toList();
       long freed = 0;
@@ -141,7 +150,7 @@ final class KeySpiller {
 
   /** How many small open keys fit in one shard's part of these bytes. */
   private static long keysIn(long bytes) {
-    return bytes / Shards.COUNT / (2 * HeapUse.OPEN_KEY_BYTES);
+    return bytes / Shards.COUNT / (HeapUse.OPEN_KEY_BYTES + 2 * KeyStateStore.OBJECT_BYTES);
   }
 
   /** Keys that still can't be decided are parked again, and the pace then begins anew. */

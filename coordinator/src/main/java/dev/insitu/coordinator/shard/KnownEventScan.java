@@ -4,6 +4,7 @@ import dev.insitu.coordinator.alertlog.SentMarks;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Shards;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,11 @@ final class KnownEventScan {
   private static final int EVENTS_PER_TURN = 16;
 
   private static final int ROWS_PER_TURN = 256;
+
+  /** The keys that wait for their lookups belong to no site, and may take so much of the budget. */
+  private static final double SHARE_FOR_LOOKUPS = 0.25;
+
+  private static final int LEAST_LOOKUPS = 128;
 
   private final int shard;
   private final Collection<LaneState> lanes;
@@ -47,9 +53,12 @@ final class KnownEventScan {
     return left.isDone();
   }
 
-  /** Returns whether it did anything. */
-  boolean advance(PieceLimits limits) {
-    if (isDone()) {
+  /**
+   * Returns whether it did anything. It stays only so far ahead of the lookups as fits the heap.
+   */
+  boolean advance(PieceLimits limits, KeyCoverage coverage, MemoryBudget memory) {
+    double fitting = SHARE_FOR_LOOKUPS * memory.bytes() / Shards.COUNT / HeapUse.OPEN_KEY_BYTES;
+    if (isDone() || coverage.lookupsUnderWay() >= Math.max(LEAST_LOOKUPS, fitting)) {
       return false;
     }
     left.next(limits.items(ROWS_PER_TURN), limits.items(EVENTS_PER_TURN)).forEach(this::reopen);

@@ -278,14 +278,17 @@ final class LaneEvaluator {
   private void awaitLookup(OpenKey key) {
     if (!key.awaitsLookup) {
       key.awaitsLookup = true;
-      state
-          .coverage()
-          .await(
-              key.state.key,
-              () -> {
-                key.awaitsLookup = false;
-                state.wake(key);
-              });
+      // Only its name is kept, since the key may be parked meanwhile.
+      String name = key.state.key;
+      state.coverage().await(name, () -> onLookedUp(name));
+    }
+  }
+
+  private void onLookedUp(String name) {
+    OpenKey key = state.openKey(name);
+    if (key != null && key.awaitsLookup) {
+      key.awaitsLookup = false;
+      state.wake(key);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,7 +126,12 @@ final class LaneState {
 
   /** Whether an open key only waits for the sites, and only its ends need be kept meanwhile. */
   boolean mayPark(OpenKey key, MemoryBudget memory) {
-    return key.onlyWaitsForSites()
+    return key.onlyWaitsForSites() && mayParkAsLastResort(key, memory);
+  }
+
+  /** The same, but it may wait for its lookup, before which its pending windows are not known. */
+  boolean mayParkAsLastResort(OpenKey key, MemoryBudget memory) {
+    return key.onlyWaitsForSitesOrLookup()
         && !due.contains(key)
         && !key.state.parties().isEmpty()
         && !memory.isLarge(key.state);
@@ -137,7 +143,13 @@ final class LaneState {
     long awaitedBeat = key.awaitedBeats.getOrDefault(rule, 0L);
     Span ends = Objects.requireNonNull(key.takeUndecided());
     key.state.parked =
-        new KeyState.Parked(ends, key.sinceBeat, owedFromMs(key.state, ends), rule, awaitedBeat);
+        new KeyState.Parked(
+            ends,
+            key.sinceBeat,
+            owedFromMs(key.state, ends),
+            rule,
+            awaitedBeat,
+            List.copyOf(key.listedRules));
     parked.merge(key.sinceBeat, 1, Integer::sum);
     key.rules.ids().forEach(id -> parkedBehindMs.merge(id, key.rules.behindSinceMs(id), Math::min));
     close(key);
@@ -386,6 +398,12 @@ final class LaneState {
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */
   void recordPending(KeyState state, Span ends) {
     recovered.record(context, state, ends.events(lane().withinMs()));
+    if (state.parties().isEmpty()) {
+      // Only marks hold them. A key of no site would be neither counted nor parked.
+      context.unheard().stream()
+          .min(Comparator.comparingInt(SiteId::seat))
+          .ifPresent(state::addParty);
+    }
   }
 
   int dueKeys() {
@@ -457,6 +475,7 @@ final class LaneState {
       parkedBehindMs.clear();
     }
     key.sinceBeat = was.sinceBeat();
+    key.listedRules.addAll(was.listedRules());
     if (was.owedFromMs() < context.horizonMs()) {
       // The evaluation finds that these have expired while they waited, and has their gap written.
       key.waiting = new Span(was.owedFromMs(), was.ends().lastMs());

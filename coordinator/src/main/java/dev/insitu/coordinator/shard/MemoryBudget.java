@@ -30,6 +30,12 @@ public final class MemoryBudget {
 
   private static final int TRIAL_BYTES = 16 << 10;
 
+  /** What a coordinator without keys takes of its heap, and as much again for the collector. */
+  private static final long FIXED_BYTES = 48 << 20;
+
+  /** With a smaller one, a single honest message might never fit. */
+  private static final long LEAST_QUOTA_BYTES = 32 << 20;
+
   private final long bytes;
   private final int eventsOfOneKey;
   private final SpillArea spillArea;
@@ -73,8 +79,22 @@ public final class MemoryBudget {
     this.eventsOfOneKey = eventsOfOneKey;
   }
 
+  /**
+   * The budget for a heap of this size. Light sources may add half as much again, and costly
+   * verdicts take up to a quarter of the heap. The rest is for alerts and the collector. A backlog
+   * may take twice the budget, which in a small heap must still leave the fixed part.
+   */
+  public static long bytesFor(long heapBytes) {
+    return Math.min(heapBytes / 5 * 2, Math.max(heapBytes / 4, (heapBytes - FIXED_BYTES) / 2));
+  }
+
   public long bytes() {
     return bytes;
+  }
+
+  /** The budget by which the sites' messages are refused. */
+  public long quotaBytes() {
+    return Math.max(LEAST_QUOTA_BYTES, bytes);
   }
 
   /** Notes what all shards hold now. */

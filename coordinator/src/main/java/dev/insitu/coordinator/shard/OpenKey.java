@@ -261,11 +261,14 @@ final class OpenKey {
 
   /** Whether it has ends open, and all of them wait for sites that are unheard, late or asked. */
   boolean onlyWaitsForSites() {
+    return !awaitsLookup && onlyWaitsForSitesOrLookup();
+  }
+
+  boolean onlyWaitsForSitesOrLookup() {
     return (waiting != null || pending != null)
         && fresh == null
         && recheck == null
         && suspended == null
-        && !awaitsLookup
         && background.isEmpty()
         && proposed.isEmpty()
         && !backlog.hasDelays()

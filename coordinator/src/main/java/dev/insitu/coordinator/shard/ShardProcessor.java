@@ -211,7 +211,7 @@ final class ShardProcessor {
     return marking
         | listing
         | scan()
-        | knownScan.advance(environment.limits())
+        | knownScan.advance(environment.limits(), coverage, environment.memory())
         | listedScan.advance(environment.limits())
         | revisions.hasDue()
         | queries.hasDue();

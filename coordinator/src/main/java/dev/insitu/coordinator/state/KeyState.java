@@ -83,8 +83,15 @@ public final class KeyState {
    * @param owedFromMs if this end expires first, a gap is owed
    * @param rule the id of the one rule for whose watermark it waits, or {@link #ANY_RULE}
    * @param awaitedBeat until that has reached this beat, opening the key decides nothing
+   * @param listedRules the ids of the rules under which its windows may be listed as pending
    */
-  public record Parked(Span ends, long sinceBeat, long owedFromMs, int rule, long awaitedBeat) {
+  public record Parked(
+      Span ends,
+      long sinceBeat,
+      long owedFromMs,
+      int rule,
+      long awaitedBeat,
+      List<Integer> listedRules) {
     public static final int ANY_RULE = -1;
   }
 
@@ -546,6 +553,11 @@ public final class KeyState {
     for (int i = 0; i < lane.members().size() && !notable; i++) {
       notable = partOfHit(lane.members().get(i), Span.from(fromMs)) + lane.allowances() >= WHOLE;
     }
+  }
+
+  /** Has the site count as one that has spoken of the key, if only to say nothing. */
+  public void addParty(SiteId site) {
+    partyOf(site);
   }
 
   Party partyOf(SiteId site) {

@@ -12,6 +12,7 @@ import dev.insitu.rules.Value;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,12 +185,19 @@ final class KeyStateCodec {
     out.writeSignedLong(parked.owedFromMs());
     out.writeSignedLong(parked.rule());
     out.writeSignedLong(parked.awaitedBeat());
+    out.writeVarLong(parked.listedRules().size());
+    parked.listedRules().forEach(out::writeVarLong);
   }
 
   private static KeyState.Parked readParked(ByteReader in) {
     Span ends = new Span(in.readSignedLong(), in.readSignedLong());
     return new KeyState.Parked(
-        ends, in.readLong(), in.readSignedLong(), (int) in.readSignedLong(), in.readSignedLong());
+        ends,
+        in.readLong(),
+        in.readSignedLong(),
+        (int) in.readSignedLong(),
+        in.readSignedLong(),
+        Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
   }
 
   private static ByteWriter begin(String key) {

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An honest site has far more undecided keys than a coordinator has room for. */
 class LargeBacklogTest {
@@ -53,9 +52,6 @@ class LargeBacklogTest {
 
   /** Each key that the site's replay names is open until it has been looked up. */
   @Test
-  @ExpectedToFail(
-      value = "An open key is counted at less than half of its size",
-      withExceptions = AssertionError.class)
   void aSuccessorOpensNoMoreKeysOfABacklogThanFitItsHeap() {
     List<String> matching = saveBacklogInCut();
     stage.heal("s0");
@@ -68,6 +64,25 @@ class LargeBacklogTest {
     }
 
     assertAlerted(matching);
+  }
+
+  /** The successor has only the site's marks of these keys, and no statement. */
+  @Test
+  void keysThatOnlyTheMarksOfAnAbsentSiteHoldAreCountedAndParked() {
+    stage.save("s0", phones(0, KEYS), 0.9, nowMs());
+    stage.save("s0", phones(0, 10), 0.9, nowMs());
+    stage.pass(1_000);
+    stage.cut("s0");
+    stage.active().kill();
+    stage.pass(20_000);
+
+    assertThat(openKeys()).isGreaterThan(KEYS / 2);
+    assertThat(heldBytes()).isBetween(BUDGET_BYTES / 10, BUDGET_BYTES * 2);
+
+    stage.heal("s0");
+    stage.pass(60_000);
+    assertAlerted(phones(0, 10));
+    assertThat(openKeys()).isZero();
   }
 
   /** Returns those of its keys that match. */

@@ -68,11 +68,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private static final String NO_ACTIVE_LOCATION =
       "no location of coordinators is known to be active";
 
-  /**
-   * Light sources may add half as much again, and costly verdicts take up to a quarter of the heap.
-   * The rest is for alerts and the collector.
-   */
-  private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 5 * 2;
+  private static final long BUDGET_BYTES = MemoryBudget.bytesFor(Runtime.getRuntime().maxMemory());
 
   private final Chassis chassis;
   private final AlertLogService logService;
