@@ -145,13 +145,15 @@ those of [the README](../README.md#what-it-promises). "Weaker" names the pages w
 
 ## Results
 
-Each check adds a row to the first table, and a column to the second.
+Each check adds a row to the first table, and a column to one of the others.
 
 | check | date | commit | seed | what was run |
 | --- | --- | --- | --- | --- |
 | 1 | 2027-01-05 | 6c9dd5b | 7101 | An independent check on real processes: 15 clusters, 2.2 million events and about 29,300 alerts. |
 | 2 | 2027-01-05 | 591132f | 7103 | An independent check on real processes: 13 clusters, 2.1 million events and about 28,400 alerts. |
 | 3 | 2027-01-05 | b0c3ff9 | 7201, 7202 | An independent check on real processes: 14 clusters, 2.1 million events and about 28,900 alerts. |
+| 4 | 2027-01-06 | cdabea6 | 7301 | An independent check on real processes: 13 clusters, and the tester's own random load and checker. |
+| 5 | 2027-01-06 | 12589b3 | 7302 | An independent check on real processes: 13 clusters. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -259,3 +261,27 @@ Under the `central` plan none was late this time. The slowest alert outside a st
 | P77 | not checked | not checked | held in that explaining added no rule; the rest was not checked |
 | P78 | not checked | not checked | not checked |
 | P79 | not checked | not checked | held for the exit codes of a malformed file and of a node that runs already; the archive was not tried |
+
+**Checks 4 and 5** repeated the 13 clusters once each, on eight cores, while other work loaded the machine's other cores. The fixes of pending windows and of the replay lie between them.
+The seeds differ too, so one clean run proves no fix. In neither was an acknowledged event lost, or an alert missed, false or double.
+
+| no. | check 4, at cdabea6 | check 5, at 12589b3 |
+| --- | --- | --- |
+| P11 | **broken**: 29 late, by up to 0.6 s | **broken**: 6 late, by up to 0.6 s, when a site's leader and a coordinator failed together |
+| P12 | **broken**: 403 late, by up to 6.7 s | **broken**: 176 late, by up to 4.1 s. There were fewer in the storm with takeovers (15 for 339), but more with changes of rules (134 for 64) and after a restore (27 for none) |
+| P15 | held in the 13 clusters; **broken** once under the tester's own load, on overloaded cores | held |
+| P16 | **broken** under the tester's own load, by [a last revision that lacked events](revision-lacks-late-events.md) | held |
+| P19 | flagged once, but the record was raised after the checker's last read, and all coordinators served it | held |
+| P25 | **broken**: 8 alerts on held windows | held |
+| P26 | **broken**: 27 windows not listed, and no answer for 36 s and for 16 s | the list was complete; **broken** by no answer for 17 s in the storm |
+| P27 | **broken**: 11 windows not listed | held |
+| P10 | held. In a further cluster with a long cut, three expired matches of a rule that waits for all sites were flagged: their `gap` names the awaited site, and the checker wants one of their own | held |
+| P13 | held to the letter, but [a short cut left a needless gap](needless-gap-after-late-events.md) | held |
+| P1 to P7, P14, P17, P18, P20, P21, P23, P24, P28, P29, P33, P36, P37, P39 to P41, P49, P50, P53, P62 | held; no power loss was tried | held; no power loss was tried |
+| P9, P30, P31, P35, P44, P45, P55, P58 | held in the parts that these faults reach | the same |
+| P8, P43, P65, P68 | held | not checked |
+| P38, P51, P52, P54, P66, P69, P77 | held in part | not checked |
+| all others | not checked | not checked |
+
+Beside check 4, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke promises that the 13 clusters hold or do not cover:
+P10, P13, P14, P16, P19, P20, P25, P28, P31, P39 to P41, P44, P46, P47, P49, P52, P53 and P63. Each of those bugs has [its own file](README.md#bugs).
