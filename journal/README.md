@@ -146,6 +146,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A full disk during a flush ended a coordinator](full-disk-in-a-flush.md)
 - [Rules that never went live stayed on disk for good](overtaken-puts.md)
 - [One Kafka record could exhaust a heap](huge-kafka-record.md)
+- [A backlog's open keys took more heap than was counted](open-keys-outgrew-the-heap.md)
 - [A flood over many keys](flood-over-many-keys.md)
 - [Keys that waited for a lagging rule filled a coordinator's memory](keys-that-wait-for-a-lagging-rule.md)
 - [Compiling many of the largest rules holds up other alerts](compiling-many-large-rules.md)
