@@ -18,3 +18,15 @@ In the seed of that test, each alert costs about 7 ms by the simulator's measure
 three seconds later. Trying the next window before searching the rest changed nothing. We kept neither.
 In seed 1009070714 nearly all the work goes to comparing the steps of a pattern, which grows with the square of the events that an evaluation reads.
 A key whose hits are worked off in this way [is listed as evaluating](slow-key-is-not-listed.md) meanwhile.
+
+## Beside other clients
+
+An independent tester ran three harmful loads at 174e28c6, once each, with all nodes on eight cores of a busy machine. Every alert came, no node died, and there was no takeover.
+
+| load | other alerts that were late | the slowest |
+| --- | --- | --- |
+| slow readers | 3 of 75 | 2,885 ms |
+| costly verdicts | 10 of 108 | 3,551 ms |
+| a flood of alerts | 4 of 160 | 2,668 ms |
+
+At 6c9dd5b the first two had taken 2.5 and 2.3 s, and the third had been on time. Whether the code or the machine's load makes the difference is not known, and no fix has been tried.
