@@ -18,3 +18,5 @@ A stall of 0.4 s on all of a leader's paths, and on none of a follower's, now mo
 
 ## What is still open
 A broken link is still noticed later than a death. Where round trips are long, or a second fault follows, an alert can miss the 2 s.
+
+A tester later saw a busy site hand its leadership over twice with no fault, under costly verdicts on a loaded machine. Whether this change is the cause has not been examined.
