@@ -1,4 +1,4 @@
-# Open: `insitu replace` under a clock that is over 30 days ahead locks the node out
+# `insitu replace` under a clock that was over 30 days ahead locked the node out
 
 ## How it showed
 
@@ -6,15 +6,20 @@ An independent tester of the operator's tools found it on real processes. The mo
 
 ## Cause
 
-A certificate always begins after the last one, so that it ends that one whatever the clock says.
+The start of a certificate's validity had two jobs. It had to have passed, and it had to lie after that of the node's last certificate, so that it ended that one whatever the clock said.
 
 ## Fix
 
-None has been made. Two were weighed, and each can leave a stolen machine's certificate in force without any sign, which is worse.
-Ignoring a certificate that lies in the future does so if the clock is now behind. Ignoring the clock does so if `replace` is run in an older copy of the folder.
+Every certificate, also one for HTTPS, is valid from the same instant as its authority's. A node's certificates are ordered by the end of their validity, which may lie as far ahead as a fast clock puts it.
+Certificates that were issued before keep their order, and `certifiedFrom` keeps its meaning.
 
-By the code, the way out is to set the clock right, delete the node's own `.pem` file and its entry under `certifiedFrom`, and run `replace` again. That has not been tried.
+Two other fixes were weighed, and each could leave a stolen machine's certificate in force without any sign. Ignoring a certificate that lies in the future does so if the clock is now behind.
+Ignoring the clock does so if `replace` is run in an older copy of the folder.
 
 ## Test
 
-`AuthorityTest` is expected to fail.
+`AuthorityTest`.
+
+## Cost
+
+A certificate that a fast clock has dated lasts that much longer. It is ended only by a `replace` in a folder that knows of it, so don't run one in an older copy.

@@ -16,7 +16,7 @@ public interface AddressBook {
   }
 
   /**
-   * A certificate of this node that was valid before this instant has been replaced. It never waits
+   * A certificate of this node that is dated before this instant has been replaced. It never waits
    * for a file.
    */
   default Instant certifiedFrom(String node) {

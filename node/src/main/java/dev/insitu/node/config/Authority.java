@@ -48,11 +48,15 @@ public final class Authority {
   private final PrivateKey key;
   private final Path certificate;
 
+  /** All that it issues is valid from here, so a clock that is fast later on locks nobody out. */
+  private final Instant founded;
+
   /** Makes a new authority and writes its certificate. */
   public Authority(Path certificate) throws IOException {
     KeyPair keys = newKeys();
     this.key = keys.getPrivate();
     this.certificate = certificate;
+    this.founded = Instant.now().minus(BACKDATING);
     byte[] mayIssue = new BasicConstraints(0).getEncoded();
     Files.createDirectories(certificate.toAbsolutePath().getParent());
     Files.writeString(
@@ -63,6 +67,7 @@ public final class Authority {
   /** An authority whose key was kept. */
   Authority(Path certificate, Path keyFile) throws IOException {
     this.certificate = certificate;
+    this.founded = validFrom(certificate);
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(keyFile))) {
       if (!(parser.readObject() instanceof PrivateKeyInfo info)) {
         throw new IOException(keyFile + " holds no key in PKCS #8 form");
@@ -81,15 +86,15 @@ public final class Authority {
   }
 
   /**
-   * Peers take the certificate that is valid from the latest instant to replace the others. So
-   * whatever the clock says, this one begins after the given instant, and after the one in the
+   * Peers take the certificate with the latest {@link #dateOf date} to replace the others. So
+   * whatever the clock says, this one is dated after the given instant, and after the one in the
    * folder.
    */
   TlsFiles issue(String node, Path folder, Instant replaced) throws IOException {
     TlsFiles files =
         new TlsFiles(folder.resolve(node + ".pem"), folder.resolve(node + ".key"), certificate);
     KeyPair keys = newKeys();
-    Instant before = Files.exists(files.certificate()) ? validFrom(files.certificate()) : replaced;
+    Instant before = Files.exists(files.certificate()) ? dateOf(files.certificate()) : replaced;
     Instant earliest = latest(before, replaced).plusSeconds(1);
     write(files.key(), keys.getPrivate());
     Files.writeString(
@@ -97,12 +102,29 @@ public final class Authority {
     return files;
   }
 
+  /**
+   * The instant that orders a node's certificates. It is read from the end of the validity, which
+   * may lie as far ahead as a fast clock puts it, while the start must have passed.
+   */
+  public static Instant dateOf(Instant validFrom, Instant validUntil) {
+    return latest(validFrom, validUntil.minus(VALIDITY).minus(BACKDATING));
+  }
+
+  static Instant dateOf(Path certificate) throws IOException {
+    X509CertificateHolder holder = read(certificate);
+    return dateOf(holder.getNotBefore().toInstant(), holder.getNotAfter().toInstant());
+  }
+
   static Instant validFrom(Path certificate) throws IOException {
+    return read(certificate).getNotBefore().toInstant();
+  }
+
+  private static X509CertificateHolder read(Path certificate) throws IOException {
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(certificate))) {
       if (!(parser.readObject() instanceof X509CertificateHolder holder)) {
         throw new IOException(certificate + " holds no certificate");
       }
-      return holder.getNotBefore().toInstant();
+      return holder;
     }
   }
 
@@ -134,13 +156,13 @@ public final class Authority {
   private String sign(
       X500Name subject, KeyPair subjectKeys, Instant earliest, Extension... extensions)
       throws IOException {
-    Instant now = Instant.now();
+    Instant date = latest(latest(earliest, founded), Instant.now().minus(BACKDATING));
     X509v3CertificateBuilder builder =
         new JcaX509v3CertificateBuilder(
             ISSUER,
             new BigInteger(63, random),
-            Date.from(latest(earliest, now.minus(BACKDATING))),
-            Date.from(now.plus(VALIDITY)),
+            Date.from(founded),
+            Date.from(date.plus(BACKDATING).plus(VALIDITY)),
             subject,
             subjectKeys.getPublic());
     for (Extension extension : extensions) {

@@ -173,7 +173,7 @@ public record DeploymentFolder(Path root) {
     for (String node : new Placement(before.addresses()).nodesOn(oldHost)) {
       Instant replaced = before.certifiedFrom().getOrDefault(node, Instant.MIN);
       TlsFiles tls = authority.issue(node, nodeFolder(node), replaced);
-      after = after.certifying(node, Authority.validFrom(tls.certificate()));
+      after = after.certifying(node, Authority.dateOf(tls.certificate()));
       certifyHost(node, after);
     }
     save(after);

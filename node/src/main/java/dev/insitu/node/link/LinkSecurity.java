@@ -1,6 +1,7 @@
 package dev.insitu.node.link;
 
 import dev.insitu.node.config.AddressBook;
+import dev.insitu.node.config.Authority;
 import dev.insitu.node.config.TlsFiles;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
@@ -102,7 +103,10 @@ public final class LinkSecurity {
     SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
     X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
     String name = nameIn(certificate);
-    if (!replaced.admit(name, certificate.getNotBefore().toInstant(), channel)) {
+    Instant date =
+        Authority.dateOf(
+            certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant());
+    if (!replaced.admit(name, date, channel)) {
       throw new SecurityException("it has a certificate of " + name + " that has been replaced");
     }
     return name;

@@ -9,8 +9,8 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /**
- * A node's certificate replaces all that it had before. They are ordered by the instant from which
- * they are valid, so no clock is read here.
+ * A node's certificate replaces all that it had before. They are ordered by the dates that their
+ * issuer gave them, so no clock is read here.
  *
  * <p>A certificate is known to be replaced once a later one has been shown to this node, or once
  * the deployment file says so. Only the file is remembered through a restart.
@@ -26,14 +26,14 @@ final class ReplacedCertificates {
   }
 
   /** Whether a certificate is still its node's. If so, the channel is closed when that ends. */
-  boolean admit(String node, Instant validFrom, Channel channel) {
-    if (include(node, validFrom)) {
+  boolean admit(String node, Instant date, Channel channel) {
+    if (include(node, date)) {
       return false;
     }
-    shown.merge(node, validFrom, (one, other) -> one.isAfter(other) ? one : other);
+    shown.merge(node, date, (one, other) -> one.isAfter(other) ? one : other);
     Runnable check =
         () -> {
-          if (channel.isOpen() && include(node, validFrom)) {
+          if (channel.isOpen() && include(node, date)) {
             // Below TLS, which would first try to say goodbye.
             channel.pipeline().firstContext().close();
           }
@@ -43,8 +43,8 @@ final class ReplacedCertificates {
     return true;
   }
 
-  private boolean include(String node, Instant validFrom) {
-    return validFrom.isBefore(listed.apply(node))
-        || validFrom.isBefore(shown.getOrDefault(node, Instant.MIN));
+  private boolean include(String node, Instant date) {
+    return date.isBefore(listed.apply(node))
+        || date.isBefore(shown.getOrDefault(node, Instant.MIN));
   }
 }

@@ -8,12 +8,9 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorityTest {
-  /** A known issue: see journal/certificate-from-the-future.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aCertificateThatAFastClockHasDatedCanBeReplacedByAValidOne(@TempDir Path folder)
       throws IOException {
     Authority authority = new Authority(folder.resolve("authority.pem"));
@@ -21,5 +18,18 @@ class AuthorityTest {
 
     assertThat(Authority.validFrom(authority.issue("a", folder).certificate()))
         .isBefore(Instant.now());
+  }
+
+  @Test
+  void aCertificateThatIsDatedAheadIsValidAtOnceAndIsEndedByTheNext(@TempDir Path folder)
+      throws IOException {
+    Authority authority = new Authority(folder.resolve("authority.pem"));
+    Instant nextYear = Instant.now().plus(Duration.ofDays(365));
+    Path certificate = authority.issue("a", folder, nextYear).certificate();
+    Instant date = Authority.dateOf(certificate);
+
+    assertThat(Authority.validFrom(certificate)).isBefore(Instant.now());
+    assertThat(date).isAfter(nextYear);
+    assertThat(Authority.dateOf(authority.issue("a", folder).certificate())).isAfter(date);
   }
 }

@@ -101,7 +101,7 @@ class NodeConfigTest {
     TlsFiles tls = NodeConfig.read(folder.nodeFile("s0a")).tls();
     for (String oldHost : List.of("a", newHost)) {
       String oldKey = Files.readString(tls.key());
-      Instant old = Authority.validFrom(tls.certificate());
+      Instant old = Authority.dateOf(tls.certificate());
       folder.replace(oldHost, newHost);
       Files.setLastModifiedTime(folder.deploymentFile(), FileTime.from(old));
       peer.peers().topology();
@@ -109,7 +109,7 @@ class NodeConfigTest {
       assertThat(Files.readString(tls.key())).isNotEqualTo(oldKey);
       assertThat(peer.peers().certifiedFrom("s0a"))
           .isAfter(old)
-          .isEqualTo(Authority.validFrom(tls.certificate()));
+          .isEqualTo(Authority.dateOf(tls.certificate()));
       assertThat(peer.peers().certifiedFrom("s0b")).isEqualTo(Instant.MIN);
     }
   }
