@@ -66,7 +66,9 @@ final class DataFormat {
       throw new IOException(
           folder
               + " was written under another shardSecret than the deployment file has now."
-              + " Put the earlier shardSecret back.");
+              + " Put the earlier shardSecret back. If it was never changed, "
+              + marker
+              + " is damaged: copy that file from another coordinator.");
     }
   }
 

@@ -51,6 +51,20 @@ class DataFormatTest {
   }
 
   @Test
+  void aDamagedMarkOfTheSecretIsMendedAsTheRefusalSays(@TempDir Path data) throws IOException {
+    ShardSecret secret = new ShardSecret(1, 2);
+    Path damaged = data.resolve("c0");
+    DataFormat.claimSharding(data.resolve("c1"), secret);
+    DataFormat.claimSharding(damaged, secret);
+    Files.writeString(damaged.resolve("sharding"), "1");
+    assertThatThrownBy(() -> DataFormat.claimSharding(damaged, secret))
+        .hasMessageContaining("copy that file from another coordinator");
+
+    Files.write(damaged.resolve("sharding"), Files.readAllBytes(data.resolve("c1/sharding")));
+    DataFormat.claimSharding(damaged, secret);
+  }
+
+  @Test
   void aLogThatComesWithoutItsMarkIsNotTakenUnderASecret(@TempDir Path data) throws IOException {
     Files.createDirectory(data.resolve("log"));
     assertThatThrownBy(() -> DataFormat.claimSharding(data, new ShardSecret(1, 2)))
