@@ -20,8 +20,3 @@ The console says that the pending windows are not known, and shows such a decima
 ## Cost
 
 None.
-
-## What is left
-
-A console that is opened after a restore begins its list at the restore's `gap`, as the log can't be read backwards across the jump of offsets. `insitu alerts` lists the earlier records.
-`ConsoleAfterARestoreTest` shows that, and is expected to fail.

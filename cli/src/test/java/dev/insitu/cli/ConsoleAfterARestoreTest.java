@@ -15,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The console's list of alerts in a real browser, with made-up answers in place of a cluster. */
 class ConsoleAfterARestoreTest {
@@ -33,9 +32,6 @@ class ConsoleAfterARestoreTest {
   private boolean readToTheEnd;
 
   @Test
-  @ExpectedToFail(
-      value = "It begins 200 offsets before the end, which is within the jump.",
-      withExceptions = AssertionError.class)
   void theRecordsFromBeforeTheGapAreListed() {
     Optional<Path> chromium = ConsoleTour.findChromium();
     assumeTrue(chromium.isPresent(), "Put chromium on the PATH, or name it in CHROMIUM.");

@@ -10,7 +10,7 @@ const LEAST_GAP_MS = 250;
 
 export function followAlerts(records) {
   const list = byId("alerts");
-  let next = Math.max(0, records - MOST_SHOWN);
+  let next;
 
   function open(record, button) {
     list.querySelector("[aria-current]")?.removeAttribute("aria-current");
@@ -19,10 +19,8 @@ export function followAlerts(records) {
   }
 
   whileSeen(LEAST_GAP_MS, async () => {
-    const page = await get(`v1/alerts?from=${next}&wait=${LONG_POLL_MS}`).catch((problem) =>
-      // Retention has removed that offset.
-      problem.status === 410 ? { records: [], next: problem.first } : Promise.reject(problem),
-    );
+    next ??= await startOfLast(MOST_SHOWN, records);
+    const page = await read(`from=${next}&wait=${LONG_POLL_MS}`);
     next = page.next;
     for (const record of page.records.slice(-MOST_SHOWN)) {
       list.prepend(html("li", {}, record.type === "gap" ? gapRow(record) : alertRow(record, open)));
@@ -32,6 +30,31 @@ export function followAlerts(records) {
     // What a person is reading stays put, so only the first alert opens by itself.
     if (!byId("evidence").hasChildNodes()) list.querySelector("button")?.click();
   });
+}
+
+function read(query) {
+  return get(`v1/alerts?${query}`).catch((problem) =>
+    // Retention has removed that offset.
+    problem.status === 410 ? { records: [], next: problem.first } : Promise.reject(problem),
+  );
+}
+
+/** The offset from which so many records lie before the end. Offsets jump ahead at a restore. */
+async function startOfLast(count, end) {
+  const offsetAtOrAfter = async (from) => (await read(`from=${from}&limit=1`)).records[0]?.offset ?? from;
+  const start = Math.max(0, end - count);
+  const first = start < end ? await offsetAtOrAfter(start) : start;
+  if (first === start || start === 0) return start;
+
+  // The start was jumped over. The log can't be read backwards, so bisect for where the jump began.
+  let low = 0;
+  let high = start;
+  while (low < high) {
+    const middle = low + Math.floor((high - low) / 2);
+    if ((await offsetAtOrAfter(middle)) >= first) high = middle;
+    else low = middle + 1;
+  }
+  return startOfLast(count - (end - first), low);
 }
 
 function alertRow(alert, open) {
