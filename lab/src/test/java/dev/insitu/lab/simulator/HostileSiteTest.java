@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A member of s0 sends whatever the link's codec can carry, in its place in the site's reports. No
  * coordinator may fail or hang, and a rule of the other sites must go on.
  */
+@Isolated("It has a limit in real time.")
 class HostileSiteTest {
   private static final String RULES =
       Stage.RULES

@@ -29,7 +29,8 @@ import java.util.stream.IntStream;
  * @param rules the streams and rules that a new cluster starts with
  * @param authority the certificate that signed those of all nodes
  * @param addresses where each node is reached
- * @param certifiedFrom for each node whose machine was replaced, the date of its present certificate. Its earlier ones are refused.
+ * @param certifiedFrom for each node whose machine was replaced, the date of its present
+ *     certificate. Its earlier ones are refused.
  * @param shardSecret keeps senders from choosing keys that share a shard. It is off if the file has
  *     none, since all nodes must have the same, and {@code insitu deploy} draws one. Give one to
  *     every new cluster. The gain was not measured. See journal/chosen-shards.md.

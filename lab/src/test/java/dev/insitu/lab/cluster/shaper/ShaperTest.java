@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated("It measures real time.")
 class ShaperTest {
   private static final int ROUND_TRIP_MS = 40;
   private static final int TIMEOUT_MS = 30_000;
