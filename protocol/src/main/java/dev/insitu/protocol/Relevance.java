@@ -20,6 +20,9 @@ public record Relevance(long digest, int gapMs) {
   /** Rules with longer windows do not differ by them. */
   private static final int LONGEST_GAP_MS = 60_000;
 
+  /** It keeps a key's marks to one a second, however many events are dated ahead. */
+  public static final int GAP_AHEAD_MS = 1_000;
+
   public static Relevance of(Rule rule) {
     Stream<String> key =
         rule.key().parts().stream()
@@ -28,6 +31,14 @@ public record Relevance(long digest, int gapMs) {
     return new Relevance(
         KeyedHash.shared(term(rule.stream().name(), list(key), list(tests))),
         (int) Math.min(LONGEST_GAP_MS, rule.withinMs()));
+  }
+
+  /**
+   * What to mark an event with that is dated ahead. A version with a shorter window may yet be put,
+   * and answer for the windows around it.
+   */
+  public Relevance ahead() {
+    return new Relevance(digest, Math.min(gapMs, GAP_AHEAD_MS));
   }
 
   /** An event is relevant if it may satisfy one of these. */

@@ -165,7 +165,7 @@ final class EventMarker {
     long timeMs = raise.violationMs();
     LaneRule rule = mayCount(timeMs) ? lane.lane().member(raise.rule()) : null;
     if (rule != null) {
-      Mark mark = new Mark(rule.relevance(), raise.key(), site.name(), timeMs, timeMs);
+      Mark mark = new Mark(markedAs(rule.relevance(), timeMs), raise.key(), site.name(), timeMs, timeMs);
       handOn(raise.key(), List.of(mark), sinceBeat);
     }
   }
@@ -225,6 +225,7 @@ final class EventMarker {
     long units = 0;
     List<Mark> near = List.of();
     Span looked = null;
+    Relevance relevance = task.relevance();
     do {
       PushedEvent pushed = task.events.get(task.next++);
       long timeMs = pushed.timeMs();
@@ -232,19 +233,31 @@ final class EventMarker {
       units += UNITS_PER_EVENT;
       if (rule == null || !mayCount(timeMs)) {
         continue;
-      } else if (looked == null || !looked.contains(new Span(timeMs, timeMs))) {
+      }
+      Relevance own = markedAs(task.relevance(), timeMs);
+      if (looked == null || !looked.contains(new Span(timeMs, timeMs)) || !own.equals(relevance)) {
+        relevance = own;
         looked = new Span(timeMs - Time.COARSE_GRAIN_MS, timeMs + Time.COARSE_GRAIN_MS);
-        near = logged.of(task.relevance(), key, site, looked.firstMs(), looked.lastMs());
+        near = logged.of(relevance, key, site, looked.firstMs(), looked.lastMs());
         units += UNITS_PER_TASK;
       }
       if (near.stream().noneMatch(mark -> mark.meets(timeMs, timeMs))) {
         units += rule.units(pushed.event());
         if (rule.evaluator().isRelevant(pushed.event())) {
-          marks.add(new Mark(task.relevance(), key, site, timeMs, timeMs));
+          marks.add(new Mark(relevance, key, site, timeMs, timeMs));
         }
       }
     } while (!task.isDone() && units < mostUnits);
     return units;
+  }
+
+  /**
+   * A version that is put later answers only for windows that end later still. If such a window
+   * meets a mark of past events, it therefore holds the last of them, however short it is.
+   */
+  private Relevance markedAs(Relevance relevance, long timeMs) {
+    boolean ahead = timeMs > lane.context().nowMs() + Time.CLOCK_TOLERANCE_MS;
+    return ahead ? relevance.ahead() : relevance;
   }
 
   private boolean mayCount(long timeMs) {

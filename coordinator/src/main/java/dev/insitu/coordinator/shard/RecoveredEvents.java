@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.Relevance;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
@@ -79,9 +80,22 @@ final class RecoveredEvents {
     if (context.unheard().isEmpty()) {
       return List.of();
     }
+    List<Command.Mark> marks = marksOf(context, rule.relevance(), key, span);
+    // The marks from before this version can't show that so short a window falls between events.
+    Span early = span.within(Time.MIN_TIME, rule.fromMs() + Time.EARLIEST_MS);
+    if (rule.withinMs() < Relevance.GAP_AHEAD_MS && !early.isEmpty()) {
+      Relevance ahead = new Relevance(rule.relevance().digest(), Relevance.GAP_AHEAD_MS);
+      marksOf(context, ahead, key, early)
+          .forEach(mark -> marks.add(mark.within(Time.MIN_TIME, rule.fromMs() + Time.EARLIEST_MS)));
+    }
+    return marks;
+  }
+
+  private List<Command.Mark> marksOf(
+      EvaluationContext context, Relevance relevance, String key, Span span) {
     List<Command.Mark> marks =
         SentMarks.bearingOn(
-            rule.relevance(),
+            relevance,
             environment.proposer().marks().of(key),
             span.firstMs(),
             span.lastMs());
@@ -90,7 +104,7 @@ final class RecoveredEvents {
       marks.addAll(
           alertLog
               .marks()
-              .bearingOn(rule.relevance(), key, site.name(), span.firstMs(), span.lastMs()));
+              .bearingOn(relevance, key, site.name(), span.firstMs(), span.lastMs()));
     }
     return marks;
   }

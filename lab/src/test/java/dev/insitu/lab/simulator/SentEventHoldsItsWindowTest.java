@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -156,9 +155,6 @@ class SentEventHoldsItsWindowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A mark tells only of its first and last event to a window shorter than its gap.",
-      withExceptions = AssertionError.class)
   void aWindowThatIsShortenedDuringTheCutWaitsForAnEventInsideAMark() {
     Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
     long aheadMs = stage.active().nowMs() + 30_000;
@@ -172,6 +168,34 @@ class SentEventHoldsItsWindowTest {
     stage.pass(3_000);
 
     assertThat(stage.alerts()).isEmpty();
+  }
+
+  /** The site has sent five events, and the window ends so long after the third. */
+  @ParameterizedTest
+  @CsvSource({
+    "10000, 5000, 4999, true",
+    "10000, 5000, 5000, false",
+    "500, 5000, 0, true",
+    "500, 100, 0, true",
+    "10000, 100, 100, false"
+  })
+  void aShortenedWindowAmongEventsThatAreDatedAhead(
+      int apartMs, int withinMs, int afterMs, boolean held) {
+    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
+    long middleMs = stage.active().nowMs() + 30_000;
+    for (int i = -2; i <= 2; i++) {
+      stage.call("s0", 1, 0.1, middleMs + (long) i * apartMs);
+    }
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, RULE.replace("10 MINUTES", withinMs + " MILLISECONDS").replace(";", ""));
+    stage.call("s1", 2, 0.9, middleMs + afterMs);
+    stage.pass(3_000);
+    assertThat(stage.alerts()).hasSize(held ? 0 : 1);
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    assertThat(stage.alerts()).anyMatch(alert -> alert.endMs() == middleMs + afterMs);
   }
 
   @Test
