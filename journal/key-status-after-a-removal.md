@@ -16,6 +16,4 @@ The status names the same removed sites as an alert would. While it names one, t
 ## Cost
 For a window and a minute after a removal, no key of a rule that covered the site is `clear`, even if the site was drained first.
 
-## What is still open
-An alert that left out one site, and is no hit without the events of another that has been removed since, gets no revision when the first returns.
-The log has those events, but nothing evaluates events of a site that has left. `SiteListTest.anAlertThatNeedsARemovedSitesEventIsRevised` is expected to fail.
+The same tester found [an alert that got no revision after a removal](revision-after-a-removal.md).

@@ -15,6 +15,7 @@ final class LoggedWindow {
   private final Command.Alert alert;
   private final CountedEvents log;
   private @Nullable List<CountedEvents.Whole> logged;
+  private List<SiteId> removed = List.of();
 
   LoggedWindow(Command.Alert alert, CountedEvents log) {
     this.alert = alert;
@@ -29,6 +30,12 @@ final class LoggedWindow {
   /** Whether the log has all that a revision needs of this site, as of the alert or later. */
   boolean has(SiteId site) {
     return latestOf(site) != null;
+  }
+
+  /** Counts these removed sites from now on, as far as the log has events of theirs. */
+  List<SiteId> recallRemoved(List<SiteId> sites) {
+    removed = sites;
+    return sites.stream().filter(this::has).toList();
   }
 
   List<PushedEvent> eventsOf(SiteId site, LaneRule rule) {
@@ -55,8 +62,14 @@ final class LoggedWindow {
         .filter(whole -> whole.window().asOfMs() >= alert.asOfMs())
         .filter(whole -> isCertain() || !isCertain(whole.window()))
         .filter(whole -> !whole.window().unheard().contains(site.name()))
+        // What was logged after a removal neither has that site's events nor says so.
+        .filter(whole -> !removed.contains(site) || hasEventOf(whole, site))
         .reduce((earlier, later) -> later)
         .orElse(null);
+  }
+
+  private static boolean hasEventOf(CountedEvents.Whole whole, SiteId site) {
+    return whole.events().stream().anyMatch(one -> one.event().site().equals(site.name()));
   }
 
   private static boolean isCertain(Command.Alert record) {

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * it ({@link LoggedWindow}). If the returning site's events were saved later than that, they are
  * logged too. The record is then set aside until the unheard sites change, and the site that is
  * away owes a gap in case it returns too late.
+ *
+ * <p>A site that has been removed never returns. A revision leaves it out if the other sites prove
+ * the hit, and else counts the events that the log has of it.
  */
 final class Revisions {
   private static final int PAGE = 64;
@@ -55,6 +58,9 @@ final class Revisions {
     final WindowFetch window;
     final LoggedWindow logged;
     final Set<SiteId> unheard = new HashSet<>();
+
+    /** The removed sites whose logged events count. */
+    List<SiteId> removed = List.of();
 
     boolean prefetched;
     AlertProposer.@Nullable Ticket ticket;
@@ -238,6 +244,8 @@ final class Revisions {
     context.unheard().stream()
         .filter(site -> !isKnownInFull(task, site, context) && task.logged.has(site))
         .forEach(site -> recalled.put(site, task.logged.eventsOf(site, task.window.member)));
+    task.removed.forEach(
+        site -> recalled.put(site, task.logged.eventsOf(site, task.window.member)));
     task.window.recall(recalled);
     if (back.stream().noneMatch(task.window::involves)) {
       ruleOut(task, back);
@@ -308,6 +316,10 @@ final class Revisions {
     } else if (!tookPart && !finding.awaitsBeat()) {
       ruleOut(task, back);
     } else if (finding.missesKnownEvent() || !moreMayCount) {
+      if (task.removed.isEmpty() && recallRemoved(task)) {
+        due.add(task);
+        return;
+      }
       live.unheard().stream()
           .filter(site -> lost.contains(site) || isLacking(task, site, live))
           .forEach(site -> owe(site, task.alert));
@@ -319,10 +331,19 @@ final class Revisions {
     }
   }
 
+  /** Returns whether the log has events of the window from sites that have been removed since. */
+  private boolean recallRemoved(Task task) {
+    task.removed = task.logged.recallRemoved(environment.sites().former());
+    return !task.removed.isEmpty();
+  }
+
   /** The latest context in which these unheard sites count too. */
   private static EvaluationContext counting(
       Task task, List<SiteId> lost, Set<SiteId> recalled, EvaluationContext live) {
     EvaluationContext context = live;
+    for (SiteId site : task.removed) {
+      context = task.logged.counting(site, context);
+    }
     for (SiteId site : lost) {
       context =
           recalled.contains(site)
@@ -337,7 +358,7 @@ final class Revisions {
     if (!finding.isTooLarge()) {
       CountedParts.forRecord(revision, finding.counted()).forEach(environment.proposer()::propose);
     }
-    task.ticket = environment.propose(revision, task.window.member.rule());
+    task.ticket = environment.propose(revision, task.window.member.rule(), task.removed);
   }
 
   /** These sites have no event in the window. */

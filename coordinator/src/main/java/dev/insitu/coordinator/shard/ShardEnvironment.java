@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.state.SiteIds;
@@ -34,8 +35,14 @@ public record ShardEnvironment(
    * window, and the log refuses it if a site has been added that this owner does not know.
    */
   AlertProposer.Ticket propose(Command.Alert alert, Rule rule) {
+    return propose(alert, rule, List.of());
+  }
+
+  /** The same for a revision that counts the events of these removed sites. */
+  AlertProposer.Ticket propose(Command.Alert alert, Rule rule, List<SiteId> counted) {
     List<String> unheard = new ArrayList<>(alert.unheard());
     unheard.addAll(removedSitesOf(rule, alert.endMs()));
+    counted.forEach(site -> unheard.remove(site.name()));
     return proposer.propose(alert.withUnheard(unheard).withSeats(sites.seats()));
   }
 

@@ -14,10 +14,14 @@ public final class SiteIds {
   private final Map<String, SiteId> byName = new HashMap<>();
   private final Map<String, SiteId> byMember = new HashMap<>();
   private final List<String> removed;
+  private final List<SiteId> former = new ArrayList<>();
 
   public SiteIds(Topology topology) {
     removed = topology.siteList().removed();
     bySeat = new SiteId[topology.roster().seats().size()];
+    removed.stream()
+        .filter(topology.roster().seats()::contains)
+        .forEach(name -> former.add(new SiteId(topology.roster().seatOf(name), name)));
     for (Topology.Group group : topology.sites()) {
       SiteId site = new SiteId(topology.roster().seatOf(group.name()), group.name());
       all.add(site);
@@ -35,6 +39,11 @@ public final class SiteIds {
   /** The names of the sites that have left. */
   public List<String> removed() {
     return removed;
+  }
+
+  /** Those of them that had a seat. They have no position, and can't be asked anything. */
+  public List<SiteId> former() {
+    return former;
   }
 
   /** The length of an array that is indexed by seat. */

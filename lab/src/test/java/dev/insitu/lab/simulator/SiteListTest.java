@@ -1,7 +1,9 @@
 package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
@@ -15,7 +17,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The site s2 is added or removed, and only some coordinators have the new deployment file. */
 class SiteListTest {
@@ -202,9 +203,6 @@ class SiteListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A revision does not take a removed site's events from the log.",
-      withExceptions = AssertionError.class)
   void anAlertThatNeedsARemovedSitesEventIsRevised() {
     Stage stage = start(Stage.RULES, WITH);
     stage.cut("s1");
@@ -220,6 +218,32 @@ class SiteListTest {
     stage.pass(10_000);
 
     assertThat(stage.alerts()).map(Command.Alert::revision).containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.8, 0.736", "1, 1"})
+  void suchARevisionHasTheFullProbabilityAndNamesNoSite(double chance, double expected) {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.cut("s1");
+    stage.pass(3_000);
+    long endMs = stage.active().nowMs();
+    stage.call("s0", 1, chance, endMs - 2);
+    stage.call("s1", 1, 0.3, endMs - 1);
+    stage.call("s2", 1, chance, endMs);
+    stage.pass(3_000);
+
+    restart(stage, stage.active(), AFTER);
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .map(Command.Alert::unheard)
+        .containsExactly(List.of("s1"), List.of());
+    Command.Alert revision = stage.alerts().get(1);
+    assertThat(revision.probability()).isCloseTo(expected, within(1e-9));
+    assertThat(revision.evidence())
+        .map(shown -> shown.event().site())
+        .containsExactly("s0", "s1", "s2");
   }
 
   private static List<Object> status(Stage stage) {
