@@ -17,6 +17,10 @@ known event or the oldest event that any site has reported since the key opened,
 ## Cost
 About 70 numbers on each coordinator.
 
-## What is still open
-A new owner is not told the ages of settled events. For a key that was open before those were settled, it still goes by the start of the claims, and may write a gap too many.
-`NeedlessGapTest.noGapIsWrittenForASecondCutAfterATakeover` shows that, and is expected to fail.
+## After a takeover
+A new owner is not told the ages of settled events. For a key that was open before those were settled, it went by the start of the claims, and wrote a gap too many at a second cut.
+
+Events of an open key are settled only while the key waits for an unheard site, and the last owner has logged the oldest window that waits for that site. The new owner now takes that for their age (`GapTracker.oldestSettled`).
+If the log has no such debt, it still goes by the claims, since a missing gap is worse than a needless one.
+
+The tests are `noGapIsWrittenForASecondCutAfterATakeover` and `aSecondCutAfterATakeoverStillGetsTheGapForSettledEventsThatExpireInIt`. It costs nothing further.

@@ -91,20 +91,36 @@ public final class GapTracker {
    * opened.
    */
   public void onPending(ShardOutput.Pending pending, long nowMs) {
-    long eventMs = Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), nowMs));
+    long eventMs = Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), pending.site(), nowMs));
     onWaiting(pending.site(), Math.max(pending.fromMs(), eventMs), nowMs);
   }
 
-  /** No event that was reported since this beat is older. */
-  private long oldestSince(long beat, long nowMs) {
-    if (beat < Math.max(knownSinceBeat, topology.beatOf(nowMs - Time.LATEST_MS))
-        || beat > topology.beatOf(nowMs)) {
+  /** No event that was reported since this beat, and that still waits for the site, is older. */
+  private long oldestSince(long beat, SiteId site, long nowMs) {
+    if (beat < topology.beatOf(nowMs - Time.LATEST_MS) || beat > topology.beatOf(nowMs)) {
       return Time.MIN_TIME;
     }
     // A site's clock may be a little ahead of this one.
     long firstMinute = Math.floorDiv(topology.timeOf(beat), MINUTE_MS) - 1;
-    return oldestByMinute.tailMap(firstMinute).values().stream()
-        .reduce(Math::min)
+    long toldMs =
+        oldestByMinute.tailMap(firstMinute).values().stream()
+            .reduce(Math::min)
+            .orElse(Time.MIN_TIME);
+    return beat < knownSinceBeat ? Math.min(toldMs, oldestSettled(beat, site)) : toldMs;
+  }
+
+  /**
+   * No scan tells of settled events. But those of a key that is still open were waiting for an
+   * unheard site when they were settled, so the last owner has put them into that site's debt. That
+   * is this site, or one that has not been settled since the key opened.
+   */
+  private long oldestSettled(long beat, SiteId site) {
+    return streams.all().stream()
+        .map(stream -> stream.site.name())
+        .filter(name -> name.equals(site.name()) || alertLog.settledBeat(name) <= beat)
+        .mapToLong(alertLog::owedFromMs)
+        .filter(owedMs -> owedMs < Time.MAX_TIME)
+        .min()
         .orElse(Time.MIN_TIME);
   }
 

@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims for late events reach back twice as far as the events, and s2 is cut off meanwhile. */
 class NeedlessGapTest {
@@ -76,13 +75,37 @@ class NeedlessGapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new owner is not told the ages of settled events.",
-      withExceptions = AssertionError.class)
   void noGapIsWrittenForASecondCutAfterATakeover() {
     cutLongAndThenAnotherSite(true);
 
     assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void aSecondCutAfterATakeoverStillGetsTheGapForSettledEventsThatExpireInIt() {
+    stage.pass(2 * MINUTE_MS);
+    long newestMs = stage.active().nowMs() - 54 * MINUTE_MS;
+    saveLightEvents("s2", newestMs);
+    saveLightEvents("s1", newestMs);
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    saveLightEvents("s0", newestMs);
+    stage.pass(2 * MINUTE_MS);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    stage.cut("s1");
+    stage.pass(5_000);
+    stage.heal("s2");
+    stage.pass(6 * MINUTE_MS);
+    stage.heal("s1");
+    stage.pass(15_000);
+
+    long oldestMs = newestMs - 5 * MINUTE_MS;
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap ->
+                gap.site().equals("s1") && gap.fromMs() <= oldestMs && oldestMs <= gap.untilMs());
   }
 
   /** The events of s0 and s1 are settled during the first cut. None gets older than 40 minutes. */
