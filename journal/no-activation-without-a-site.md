@@ -20,5 +20,12 @@ A version waits for the time to be confirmed for the 55 s that it may prepare, a
 ## Cost
 
 If the wall clocks were wrong, `live_from` is off by as much as the put's date.
-A version that is over 55 s old when such coordinators first see it still waits for a site, since its age may only show that their clocks are fast.
-`WrongWallClocksTest.aVersionThatIsOverdue…` shows that, and is expected to fail.
+
+## A version that is overdue at the boot
+
+A version that was over 55 s old when such coordinators first saw it went on waiting for a site, since its age might only show that their clocks are fast, and `live_from` must not lie in the future.
+
+It now waits for 20 s, counted in the lead's rounds. It is then live from an instant that has come whatever the wall clocks say: its put, or the last beat that the log has of any site if that is later, plus those 20 s.
+No site was heard after that beat, so the version before it has judged nothing since. In both cases, a version whose window is longer than the sites are sure to have kept events for is now refused, as it is when the time is confirmed.
+
+The tests are `WrongWallClocksTest.aVersionThatIsOverdue…` and the three after it. The cost is that such a version's `live_from` lies within the outage, so it also answers for the windows that ended during the rest of that.

@@ -286,6 +286,14 @@ public final class AlertLogStateMachine {
         : last.beats().getOrDefault(site, Message.Subscribe.NEVER);
   }
 
+  /** The last instant that the log knows any site to have reported on, or {@link Time#MIN_TIME}. */
+  public long lastHeardMs() {
+    return heard.values().stream()
+        .flatMap(last -> last.beats().values().stream())
+        .mapToLong(topology::timeOf)
+        .reduce(Time.MIN_TIME, Math::max);
+  }
+
   /** See {@link Command.Heard#DOUBTED}. */
   public boolean doubtsReportsOf(String site) {
     return doubted.get(site) != null;

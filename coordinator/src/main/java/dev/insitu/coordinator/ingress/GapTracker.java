@@ -91,7 +91,8 @@ public final class GapTracker {
    * opened.
    */
   public void onPending(ShardOutput.Pending pending, long nowMs) {
-    long eventMs = Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), pending.site(), nowMs));
+    long eventMs =
+        Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), pending.site(), nowMs));
     onWaiting(pending.site(), Math.max(pending.fromMs(), eventMs), nowMs);
   }
 

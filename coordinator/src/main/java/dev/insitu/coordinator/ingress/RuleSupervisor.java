@@ -35,6 +35,12 @@ public final class RuleSupervisor {
   /** Leaves time for the notice and for a takeover, within the minute that users are promised. */
   private static final long LONGEST_PREPARATION_MS = 55_000;
 
+  /** After a boot, the sites get so long to confirm the time before an overdue version is live. */
+  private static final long CONFIRMATION_MS = 20_000;
+
+  /** No round counts for more of that, since the time may jump until it is confirmed. */
+  private static final long ROUND_MS = 1_000;
+
   private static final long PROGRESS_EVERY_MS = 2_000;
 
   /**
@@ -75,6 +81,9 @@ public final class RuleSupervisor {
     long hopelessSinceMs = Time.MAX_TIME;
     long onTimeSinceMs = Time.MAX_TIME;
     long loggedMs = Time.MIN_TIME;
+    boolean overdueAtFirstSight;
+    long seenMs;
+    long watchedMs;
     AlertProposer.@Nullable Ticket ticket;
   }
 
@@ -133,8 +142,9 @@ public final class RuleSupervisor {
   }
 
   /**
-   * While no site has confirmed the time, a version waits for that as long as it may. One that was
-   * overdue at first sight is not activated, as that may only show that the time is wrong.
+   * While no site has confirmed the time, a version waits for that as long as it may. If it was
+   * overdue at first sight, that may only show that the time is fast. It is then live from an
+   * instant that has surely come: the last that the log knows of, plus the time it was watched for.
    */
   private void activateOverdue(long nowMs) {
     Set<VersionId> waiting = new HashSet<>();
@@ -145,15 +155,36 @@ public final class RuleSupervisor {
       }
       VersionId id = new VersionId(rule.name(), version.version());
       waiting.add(id);
-      Watch watch = watches.get(id);
-      if (nowMs - version.fromMs() < LONGEST_PREPARATION_MS) {
-        watches.computeIfAbsent(id, unused -> new Watch());
-      } else if (watch != null && (watch.ticket == null || watch.ticket.isDone())) {
-        watch.ticket =
-            proposer.propose(new Command.ActivateRule(id.name(), id.version(), nowMs + NOTICE_MS));
+      boolean overdue = nowMs - version.fromMs() >= LONGEST_PREPARATION_MS;
+      boolean isNew = !watches.containsKey(id);
+      Watch watch = watches.computeIfAbsent(id, unused -> new Watch());
+      watch.overdueAtFirstSight |= isNew && overdue;
+      watch.watchedMs += isNew ? 0 : Math.max(0, Math.min(ROUND_MS, nowMs - watch.seenMs));
+      watch.seenMs = nowMs;
+      boolean due = watch.overdueAtFirstSight ? watch.watchedMs >= CONFIRMATION_MS : overdue;
+      if (due && (watch.ticket == null || watch.ticket.isDone())) {
+        long comeMs =
+            watch.overdueAtFirstSight
+                ? Math.max(version.fromMs(), alertLog.lastHeardMs()) + watch.watchedMs
+                : nowMs;
+        watch.ticket = proposer.propose(verdictOn(id, Math.min(comeMs, nowMs), nowMs));
       }
     }
     watches.keySet().retainAll(waiting);
+  }
+
+  /** A longer window than the sites are sure to have kept events for needs their word. */
+  private Command verdictOn(VersionId id, long atMs, long nowMs) {
+    for (EvaluationContext context : shards.contexts(nowMs)) {
+      for (LaneRule member : context.lane().members()) {
+        boolean same = id.equals(new VersionId(member.rule().name(), member.version()));
+        String lack = same ? MissingEvents.refusal(context, member, true) : null;
+        if (lack != null) {
+          return new Command.RefuseRule(id.name(), id.version(), lack, atMs);
+        }
+      }
+    }
+    return new Command.ActivateRule(id.name(), id.version(), atMs + NOTICE_MS);
   }
 
   private void noteRetiredLags(EvaluationContext context) {

@@ -165,7 +165,8 @@ final class EventMarker {
     long timeMs = raise.violationMs();
     LaneRule rule = mayCount(timeMs) ? lane.lane().member(raise.rule()) : null;
     if (rule != null) {
-      Mark mark = new Mark(markedAs(rule.relevance(), timeMs), raise.key(), site.name(), timeMs, timeMs);
+      Mark mark =
+          new Mark(markedAs(rule.relevance(), timeMs), raise.key(), site.name(), timeMs, timeMs);
       handOn(raise.key(), List.of(mark), sinceBeat);
     }
   }

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.Relevance;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
@@ -14,6 +13,7 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
@@ -95,16 +95,11 @@ final class RecoveredEvents {
       EvaluationContext context, Relevance relevance, String key, Span span) {
     List<Command.Mark> marks =
         SentMarks.bearingOn(
-            relevance,
-            environment.proposer().marks().of(key),
-            span.firstMs(),
-            span.lastMs());
+            relevance, environment.proposer().marks().of(key), span.firstMs(), span.lastMs());
     marks.removeIf(mark -> !context.unheardNames().contains(mark.site()));
     for (SiteId site : context.unheard()) {
       marks.addAll(
-          alertLog
-              .marks()
-              .bearingOn(relevance, key, site.name(), span.firstMs(), span.lastMs()));
+          alertLog.marks().bearingOn(relevance, key, site.name(), span.firstMs(), span.lastMs()));
     }
     return marks;
   }

@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;

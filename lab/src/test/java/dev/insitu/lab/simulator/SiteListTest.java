@@ -3,7 +3,6 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The site s2 is added or removed, and only some coordinators have the new deployment file. */

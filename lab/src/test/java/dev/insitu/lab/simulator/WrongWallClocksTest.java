@@ -294,9 +294,6 @@ class WrongWallClocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its age may only show that the coordinators' clocks are fast.",
-      withExceptions = AssertionError.class)
   void aVersionThatIsOverdueWhenCoordinatorsBootOutOfReachOfAllSitesBecomesLive() {
     stage.world.sites.keySet().forEach(stage::cut);
     putLateRule();
@@ -312,5 +309,54 @@ class WrongWallClocksTest {
     }
 
     assertThat(liveWithoutASite).as("live two minutes after the boot").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20})
+  void suchAVersionAnswersForWhatIsSavedOnceItIsLive(long fastMinutes) {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, fastMinutes * MINUTE_MS));
+    stage.pass(40_000);
+    assertThat(lateRule().current()).isNotNull();
+    assertThat(lateRule().current().fromMs()).isLessThan(trueMs());
+
+    stage.save("s0", List.of("+1"), 0.9, trueMs());
+    stage.pass(1_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(15_000);
+    assertThat(alertedKeys()).containsExactly("+1");
+  }
+
+  @Test
+  void suchAVersionAlsoAnswersForWhatWasSavedLateInALongOutage() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, 80 * MINUTE_MS);
+    stage.save("s0", List.of("+1"), 0.9, trueMs());
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(40_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(15_000);
+
+    assertThat(alertedKeys()).containsExactly("+1");
+  }
+
+  @Test
+  void suchAVersionIsRefusedIfTheSitesMayLackEventsOfItsWindow() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    String rule =
+        "CREATE RULE late ON calls PARTITION BY caller WITHIN 5 HOURS HAVING COUNT(*) >= 9;";
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(400);
+    cutPower(stage.world.coordinators, MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(40_000);
+
+    assertThat(lateRule().refusal()).startsWith(Command.RefuseRule.LACKS_EVENTS);
   }
 }
