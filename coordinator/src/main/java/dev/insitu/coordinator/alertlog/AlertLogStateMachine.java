@@ -457,7 +457,9 @@ public final class AlertLogStateMachine {
       pending.add(batch, windows);
     } else if (command instanceof Command.Gap gap) {
       if (gap.rule().isEmpty()) {
-        publish(batch, gap);
+        if (publish(batch, gap)) {
+          publishHeld(batch, gap.site(), gap.fromMs(), gap.untilMs(), gap.raisedAtMs());
+        }
       } else if (!gap.site().equals(Command.Gap.ALL_SITES)) {
         publishRuleGap(batch, gap);
       } else if (rulebook.abandon(gap)) {
@@ -588,7 +590,7 @@ public final class AlertLogStateMachine {
       }
       // What was never settled may be part of an earlier loss, of which the site could not tell.
       long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settledBeat(site)));
-      publish(batch, gapForEvents(site, savedFromMs, next.sinceMs(), register.atMs()));
+      publishLostEvents(batch, gapForEvents(site, savedFromMs, next.sinceMs(), register.atMs()));
       changeRules(batch, register);
     }
     sites.put(batch, site, register);
@@ -619,7 +621,7 @@ public final class AlertLogStateMachine {
     leaving.removeAll(later.names());
     for (String site : leaving) {
       long savedFromMs = Math.min(topology.timeOf(settledBeat(site)), file.atMs());
-      publish(batch, gapForEvents(site, savedFromMs, file.atMs(), file.atMs()));
+      publishLostEvents(batch, gapForEvents(site, savedFromMs, file.atMs(), file.atMs()));
     }
     listed.put(batch, LATEST, new Command.ListSites(later, file.atMs()));
   }
@@ -711,6 +713,7 @@ public final class AlertLogStateMachine {
         batch,
         debt ->
             settledBeat(debt.site()) > before.laggards().getOrDefault(debt.site(), before.beat()));
+    publishHeldOfExpiring(batch, topology.timeOf(later.beat()));
     changeRules(batch, later);
     counted.expire(batch, horizonMs());
     unrevised.expire(batch, horizonMs());
@@ -787,9 +790,38 @@ public final class AlertLogStateMachine {
     }
   }
 
-  private void publish(Batch batch, Command.Gap gap) {
+  /**
+   * A rule that waits for all sites has also held back the matches with no event at the site. No
+   * reader would look for those in that site's gap, so the rule gets a gap at all sites.
+   */
+  private void publishHeld(Batch batch, String site, long fromMs, long untilMs, long atMs) {
+    rulebook
+        .heldBack(new Command.Gap(site, fromMs, untilMs, atMs), Time.MAX_TIME)
+        .forEach(gap -> records.append(batch, gap));
+  }
+
+  /** The same for the versions that are about to be dropped, before the site's gap is written. */
+  private void publishHeldOfExpiring(Batch batch, long nowMs) {
+    owed.values().stream()
+        .map(debt -> new Command.Gap(debt.site(), debt.fromMs(), Time.MAX_TIME, nowMs))
+        .flatMap(ofSite -> rulebook.heldBack(ofSite, nowMs - Time.KEPT_MS - 1).stream())
+        .distinct()
+        .forEach(gap -> records.append(batch, gap));
+  }
+
+  /** A site's loss or removal ends the wait for it, and its gap tells only of its own events. */
+  private void publishLostEvents(Batch batch, Command.Gap gap) {
+    long owedMs = owedFromMs(gap.site());
+    long atMs = gap.raisedAtMs();
+    if (publish(batch, gap) && owedMs < atMs - Time.EVALUATED_MS) {
+      publishHeld(batch, gap.site(), owedMs, atMs - Time.LATEST_MS, atMs);
+    }
+  }
+
+  /** Returns whether it is new. */
+  private boolean publish(Batch batch, Command.Gap gap) {
     if (hasGap(gap.site(), gap.fromMs(), gap.untilMs())) {
-      return;
+      return false;
     }
     records.append(batch, gap);
     lastGaps.put(batch, gap.site(), gap);
@@ -797,5 +829,6 @@ public final class AlertLogStateMachine {
     if (owedMs >= gap.fromMs() && owedMs < gap.untilMs()) {
       owed.put(batch, gap.site(), new Command.Owed(gap.site(), gap.untilMs()));
     }
+    return true;
   }
 }

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.alertlog;
 
+import java.util.TreeMap;
+import java.util.Collection;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
@@ -208,6 +210,34 @@ final class Rulebook {
       publish(catalog.changedMs());
     }
     return any;
+  }
+
+  /**
+   * One gap for each rule that has waited for a site in the span of its gap, because it waits for
+   * all sites. Only the versions count that end by the given instant.
+   */
+  Collection<Command.Gap> heldBack(Command.Gap ofSite, long endingByMs) {
+    Map<String, Command.Gap> gaps = new TreeMap<>();
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      Rule rule = rules.ruleOf(member);
+      long fromMs = Math.max(ofSite.fromMs(), member.fromMs());
+      long untilMs = Math.min(ofSite.untilMs(), member.untilMs());
+      if (rule.waitsForAllSites()
+          && rule.covers(ofSite.site())
+          && member.untilMs() <= endingByMs
+          && fromMs <= untilMs) {
+        Command.Gap other = gaps.get(rule.name());
+        gaps.put(
+            rule.name(),
+            new Command.Gap(
+                Command.Gap.ALL_SITES,
+                other == null ? fromMs : Math.min(fromMs, other.fromMs()),
+                other == null ? untilMs : Math.max(untilMs, other.untilMs()),
+                ofSite.raisedAtMs(),
+                rule.name()));
+      }
+    }
+    return gaps.values();
   }
 
   void refilter(Command.Refilter change) {

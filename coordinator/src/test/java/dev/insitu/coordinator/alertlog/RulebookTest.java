@@ -104,6 +104,12 @@ class RulebookTest {
       return state.catalog().lanes().stream().flatMap(lane -> lane.members().stream()).toList();
     }
 
+    List<Command.Published> records() {
+      return state.records().read(AlertFilter.ALL, 0, 100).items().stream()
+          .map(AlertPage.Item::record)
+          .toList();
+    }
+
     long gaps() {
       return state.records().count();
     }
@@ -462,6 +468,36 @@ class RulebookTest {
     assertThat(log.members())
         .extracting(LaneSpec.Member::text, LaneSpec.Member::version)
         .contains(tuple(rule("first", "b = 'y'"), 2), tuple(rule("first", "b = 'n'"), own));
+  }
+
+  @Test
+  void aRuleThatWaitedForASiteGetsItsGapWhenItIsDroppedBeforeThatReturns() {
+    Log log = waitingForS0().then(new Command.DeleteRule("patient", 50_000));
+    log.then(new Command.Settled(10_000, Map.of("s0", 0L)));
+    log.then(new Command.Settled(10_120, Map.of("s0", 0L)));
+
+    assertThat(log.records())
+        .containsExactly(new Command.Gap("*", 30_000, 50_000, 5_000_000, "patient"));
+  }
+
+  @Test
+  void soItDoesWhenThatSiteIsRemoved() {
+    Log log =
+        waitingForS0()
+            .then(new Command.ListSites(new SiteList(List.of(), List.of("s0")), 5_000_000));
+
+    assertThat(log.records())
+        .contains(new Command.Gap("*", 30_000, 1_400_000, 5_000_000, "patient"));
+  }
+
+  private static Log waitingForS0() {
+    String waiting = rule("patient", "b = 'y'").replace(";", "") + " WAIT FOR ALL SITES";
+    return founded()
+        .then(ONE_SITE)
+        .then(new Command.PutRule(waiting, 20))
+        .activate("patient", 20)
+        .then(new Command.Settled(1, Map.of("s0", 0L)))
+        .then(new Command.Owed("s0", 30_000));
   }
 
   /** No command tells a log that was rolled back in place of its loss until a site reports. */

@@ -1,5 +1,7 @@
 package dev.insitu.lab.history;
 
+import dev.insitu.rules.Rule;
+import java.util.stream.Stream;
 import dev.insitu.lab.history.History.Sighting;
 import dev.insitu.lab.history.History.Term;
 import dev.insitu.lab.history.Violation.Kind;
@@ -55,7 +57,8 @@ public final class Checker {
     SavedCheck.run(history, violations);
     StatusCheck.run(history, violations);
     PreparationCheck.run(history, endMs, violations);
-    List<Sighting> log = agreedLog(history, violations);
+    List<Sighting> log = new ArrayList<>(agreedLog(history, violations));
+    log.removeIf(sighting -> repeatsASitesGap(history, sighting));
     int alerts = 0;
     for (Sighting sighting : log) {
       if (sighting.record() instanceof Command.Alert alert) {
@@ -104,6 +107,37 @@ public final class Checker {
     return gap.rule().isEmpty()
         ? hadOutage(history, gap.site(), seenMs) || Lags.explainSiteGap(history, gap, seenMs)
         : Lags.explainRuleGap(history, gap);
+  }
+
+  /**
+   * A rule that waits for all sites gets a gap for the windows that expired while one was away. It
+   * excuses nothing here, so that site's own gap is still demanded.
+   */
+  private static boolean repeatsASitesGap(History history, Sighting sighting) {
+    return sighting.record() instanceof Command.Gap gap
+        && gap.site().equals(Command.Gap.ALL_SITES)
+        && gap.untilMs() + Time.LATEST_MS <= sighting.seenAtMs()
+        && !Lags.explainRuleGap(history, gap)
+        && history.terms.stream()
+            .filter(term -> term.fromMs() <= gap.untilMs() && gap.fromMs() <= term.untilMs())
+            .map(Term::rule)
+            .filter(rule -> rule.name().equals(gap.rule()) && rule.waitsForAllSites())
+            .anyMatch(rule -> waitedForASite(history, rule, gap, sighting.seenAtMs()));
+  }
+
+  private static boolean waitedForASite(History history, Rule rule, Command.Gap gap, long seenMs) {
+    Stream<String> sites =
+        Stream.concat(
+            history.faults.stream().filter(Fault::delaysItsSite).map(Fault::site),
+            history.sightings.stream()
+                .map(Sighting::record)
+                .filter(Command.Gap.class::isInstance)
+                .map(other -> ((Command.Gap) other).site())
+                .filter(site -> !site.equals(Command.Gap.ALL_SITES)));
+    return sites
+        .filter(rule::covers)
+        .map(site -> new Command.Gap(site, gap.fromMs(), gap.untilMs(), gap.raisedAtMs()))
+        .anyMatch(ofSite -> hasCause(history, ofSite, seenMs));
   }
 
   private static boolean hadOutage(History history, String site, long beforeMs) {

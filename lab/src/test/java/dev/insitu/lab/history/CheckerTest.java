@@ -367,6 +367,19 @@ class CheckerTest {
   }
 
   @Test
+  void takesTheGapOfAWaitingRuleOnlyAfterAnOutageAndNotInPlaceOfTheSites() {
+    history = start(true);
+    publish(new Command.Gap("*", 5_000, HOUR_MS, 2 * HOUR_MS, "twice"), 2 * HOUR_MS);
+    assertThat(broken()).contains(Kind.GAP);
+
+    fault(Fault.Kind.SITE_CUT, "s2", 5_000, 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP);
+
+    publish(new Command.Gap("s2", 5_000, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void demandsAGapRecordForWhatGrewTooOld() {
     fault(Fault.Kind.SITE_CUT, "s0", 5_000, 2 * HOUR_MS);
     assertThat(broken()).containsExactly(Kind.GAP);
