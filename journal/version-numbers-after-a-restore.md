@@ -25,7 +25,13 @@ The restored log gave out the number 2 again. The lost version 2 had to move to 
 
 A rule that is put in that time has a version of nine digits from then on. On emptied disks, a version can end up with a higher number than its put was answered with.
 
-## What is left
+## After a rollback in place
 
-A lost version still moves if a log gives out its number, and alerts under it, without knowing of the loss, as just after a rollback in place.
-`RulebookTest.aLostVersionKeepsItsNumberThoughItsRuleIsPut…` shows that, and is expected to fail.
+A log that is rolled back in place knows of no loss until a site reports. It gave out a lost version's number, alerted under it, and the lost version then had to move.
+
+What such a log does see is that no site was heard for a while, since a rollback takes a stop of the coordinators. So after 5 s in which it has heard no site, new versions take their numbers from the time too, until every site has been heard again.
+A cut of some sites alone changes nothing. The sites of a new cluster get a minute to be heard at all.
+
+The tests are `RulebookTest.aLostVersionKeepsItsNumberThoughItsRuleIsPut…` and the two after it. `lostVersionsKeepTheirNumbers…` puts a version after just such a silence, and now expects it to be numbered by the time.
+
+The cost is a version of nine digits for a rule that is put while all sites are away, or after a stop of all coordinators and before the last site is heard. The log has one more row, and the formats of the data and of the links are raised.

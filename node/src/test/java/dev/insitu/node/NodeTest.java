@@ -258,6 +258,9 @@ class NodeTest {
     startAll(coordinators);
     String changed = RULES.substring(RULES.indexOf("CREATE RULE")).replace("1000", "2000");
     putAndAwait("x", "long_talk", changed);
+    // It takes its number from the time if the site has yet to be heard after a slow restart.
+    int version = call("x", "PUT", "/v1/rules/long_talk", changed).get("version").asInt();
+    assertThat(version).isGreaterThan(1);
     // This waits until the site has had time to hear of both changes.
     call("x", "PUT", "/v1/streams/texts", "CREATE STREAM texts (sender TEXT)");
 
@@ -272,7 +275,7 @@ class NodeTest {
       startAll(coordinators);
       save("a", emptied + ",3000,1");
 
-      assertThat(awaitAlert(Boolean.toString(emptied)).get("version").asInt()).isEqualTo(2);
+      assertThat(awaitAlert(Boolean.toString(emptied)).get("version").asInt()).isEqualTo(version);
       assertThat(call("z", "GET", "/v1/alerts?from=5", "").at("/records/0/type").asText())
           .isEqualTo("gap");
       assertThat(call("z", "GET", "/v1/alerts", "").at("/records/0/type").asText())

@@ -54,6 +54,15 @@ public final class AlertLogStateMachine {
   /** No rule is edited more often than this for long. */
   private static final long MS_PER_VERSION = 10_000;
 
+  /**
+   * The coordinators may have been stopped and rolled back if no site was heard for so long. A
+   * version can't be put, go live and alert, and the coordinators restart, in less.
+   */
+  private static final long SILENCE_MS = 5_000;
+
+  /** The sites of a new cluster get so long to be heard at all. */
+  private static final long FIRST_SILENCE_MS = 60_000;
+
   /** A match that is this close to expiring may do so before a replay reaches it. */
   private static final long REPLAY_MS = 60_000;
 
@@ -81,6 +90,10 @@ public final class AlertLogStateMachine {
       map("checkpoints", Command.Checkpoint.class);
   private final CommandMap<Command.Heard> heard = map("heard", Command.Heard.class);
   private final CommandMap<Command.Heard> doubted = map("doubted", Command.Heard.class);
+
+  /** The last beat that was heard before the latest silence of all sites. */
+  private final CommandMap<Command.Heard> silence = map("silence", Command.Heard.class);
+
   private final CommandMap<Command.Posted> posted = map("posted", Command.Posted.class);
   private final CommandMap<Command.Secret> secret = map("secret", Command.Secret.class);
   private final CommandMap<Command.Signer> signers = map("signers", Command.Signer.class);
@@ -689,12 +702,26 @@ public final class AlertLogStateMachine {
   /**
    * A site that has not been heard since a loss may bring back versions whose alerts were
    * published. Until then, new versions are numbered by the time, as offsets are, to leave those
-   * their numbers.
+   * their numbers. All that the log sees of a rollback in place is a silence, so that counts too.
    */
   private int leastVersionAt(long atMs) {
     long lossBeat = lossFoundMs().stream().map(topology::beatOf).findAny().orElse(Long.MIN_VALUE);
-    boolean someUnheard = siteList().names().stream().anyMatch(site -> heardBeat(site) < lossBeat);
-    return someUnheard ? (int) (atMs / MS_PER_VERSION) : 1;
+    Command.Heard last = silence.get(LATEST);
+    long silentBeat = last == null ? Long.MIN_VALUE : last.beats().getOrDefault(LATEST, lossBeat);
+    boolean someUnheard =
+        siteList().names().stream()
+            .mapToLong(this::heardBeat)
+            .anyMatch(beat -> beat < lossBeat || beat <= silentBeat);
+    return someUnheard || isSilentAt(atMs) ? (int) (atMs / MS_PER_VERSION) : 1;
+  }
+
+  /** Whether the log has heard no site for a while before this instant. */
+  private boolean isSilentAt(long atMs) {
+    Command.ListSites sites = listed.get(LATEST);
+    return sites != null
+        && (heard.values().isEmpty()
+            ? atMs - sites.atMs() > FIRST_SILENCE_MS
+            : atMs - lastHeardMs() > SILENCE_MS);
   }
 
   private void settle(Batch batch, Command.Settled later) {
@@ -779,6 +806,11 @@ public final class AlertLogStateMachine {
 
   private void noteHeard(Batch batch, String site, long beat) {
     if (beat > heardBeat(site) && !doubtsReportsOf(site)) {
+      if (heardBeat(site) < beat - topology.beatOf(SILENCE_MS)
+          && isSilentAt(topology.timeOf(beat))) {
+        long lastBeat = Math.max(Message.Subscribe.NEVER, topology.beatOf(lastHeardMs()));
+        silence.put(batch, LATEST, new Command.Heard(Map.of(LATEST, lastBeat)));
+      }
       heard.put(batch, site, new Command.Heard(Map.of(site, beat)));
     }
   }

@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams, founding and recovery, as commands of the log. */
 class RulebookTest {
@@ -355,7 +354,7 @@ class RulebookTest {
             tuple(rule("first", "b = 'x'"), 1),
             tuple(rule("first", "b = 'y'"), 2),
             tuple(rule("first", "b = 'z'"), 3),
-            tuple(rule("first", "b = 'n'"), fromACopy ? 10 : 4));
+            tuple(rule("first", "b = 'n'"), 10));
   }
 
   @Test
@@ -502,9 +501,6 @@ class RulebookTest {
 
   /** No command tells a log that was rolled back in place of its loss until a site reports. */
   @Test
-  @ExpectedToFail(
-      value = "The log has given the number out again, and alerted under it.",
-      withExceptions = AssertionError.class)
   void aLostVersionKeepsItsNumberThoughItsRuleIsPutJustAfterARollbackInPlace() {
     Message.Catalog lost = founded().then(ONE_SITE).put("first", "b = 'y'", 20).state.catalog();
     Log log = founded().then(ONE_SITE).put("first", "b = 'n'", 100_000);
@@ -514,5 +510,37 @@ class RulebookTest {
         .filteredOn(member -> member.text().contains("'y'"))
         .extracting(LaneSpec.Member::version)
         .containsExactly(2);
+  }
+
+  @Test
+  void soDoesOneThatOnlyASiteKnowsOfWhichIsCutOffAfterTheRollback() {
+    Message.Catalog lost = bothHeard().put("first", "b = 'y'", 11_000).state.catalog();
+    Log log = bothHeard().then(new Command.Heard(Map.of("s0", 60L))).put("first", "b = 'n'", 31_000);
+    log.alert("first", log.named("first").current().version(), 35_000).recover(lost, 40_000);
+
+    assertThat(log.members())
+        .filteredOn(member -> member.text().contains("'y'"))
+        .extracting(LaneSpec.Member::version)
+        .containsExactly(2);
+  }
+
+  @Test
+  void versionsAreCountedAsEverInACutAndOnceAllSitesAreHeardAfterASilence() {
+    Log log = bothHeard();
+    for (long beat = 21; beat <= 100; beat++) {
+      log.then(new Command.Heard(Map.of("s0", beat)));
+    }
+    assertThat(log.put("first", "b = 'y'", 51_000).rules()).containsExactly("first/2");
+
+    log.then(new Command.Heard(Map.of("s0", 200L, "s1", 200L)));
+    assertThat(log.put("first", "b = 'n'", 101_000).rules()).containsExactly("first/3");
+  }
+
+  private static Log bothHeard() {
+    List<Topology.Group> two =
+        List.of(new Topology.Group("s0", List.of("s0a")), new Topology.Group("s1", List.of("s1a")));
+    return founded()
+        .then(new Command.ListSites(new SiteList(two, List.of("s0", "s1")), 10))
+        .then(new Command.Heard(Map.of("s0", 20L, "s1", 20L)));
   }
 }
