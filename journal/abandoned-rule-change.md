@@ -25,4 +25,18 @@ The same header tells a repeated deletion from one of a rule that is not there. 
 
 Two more times in two commands, and a row for each name of a rule. For a few seconds after a pause, a coordinator answers 503 to a change of a rule that was changed since that pause began.
 `insitu rules` makes one more call. Another client is safe from delays in the network only if it sends the header too.
-`RuleChangesTest.aTryWithoutAskedAt…` shows that, and is expected to fail.
+
+## Why no server can do without the header
+
+Take two runs. In both, a rule is deleted at 5 s and put again at 9 s, and at 20 s a coordinator receives `DELETE /v1/rules/r` with no `Asked-At`. In the first, that is a try from 2 s which a proxy has held up.
+In the second, an operator has just decided to delete the rule again, and sends it through the same proxy. The same bytes arrive on the same kind of connection at the same instant, so every node does the same in both runs.
+The second deletion must take effect, because a plain `DELETE` is how a rule is deleted. So it takes effect in the first run too. The same goes for a `PUT` of an earlier text, which may be a held-up try or a wanted return to that text.
+
+| other option | why not |
+| --- | --- |
+| Demand `Asked-At` or `If-Match` | A plain `PUT` or `DELETE` is promised to work, and clients that send them would all fail. |
+| Refuse a change that repeats an earlier one | It refuses the second run, and the client that is told to send it again may be the proxy. |
+| Drop a request whose connection has closed | A proxy keeps its own connection open, and a client may close its side once it has sent all. |
+
+So a client that has had no answer must count on its change taking effect at any later time, unless it sends the header.
+`RuleChangesTest.aTryWithoutAskedAt…` shows the first run, and is expected to fail. `aRuleThatWasPutAgainCanBeDeletedAgainWithoutAskedAt` shows the second, with the very same inputs.

@@ -158,8 +158,9 @@ public sealed interface Command {
    * Matches that end in this span and waited for this site may have been missed. A rule that waits
    * for all sites gets a gap of its own too, as its matches need not have an event there.
    *
-   * @param rule empty, unless only this rule's matches are meant. For {@link #ALL_SITES}, a proposed
-   *     gap also makes the log drop the rule's versions that had ended by the end of the span.
+   * @param rule empty, unless only this rule's matches are meant. For {@link #ALL_SITES}, a
+   *     proposed gap also makes the log drop the rule's versions that had ended by the end of the
+   *     span.
    */
   record Gap(String site, long fromMs, long untilMs, long raisedAtMs, String rule)
       implements Published {

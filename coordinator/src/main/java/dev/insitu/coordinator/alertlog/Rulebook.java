@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.alertlog;
 
-import java.util.TreeMap;
-import java.util.Collection;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
@@ -14,6 +12,7 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;

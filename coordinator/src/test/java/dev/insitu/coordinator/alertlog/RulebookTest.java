@@ -515,7 +515,8 @@ class RulebookTest {
   @Test
   void soDoesOneThatOnlyASiteKnowsOfWhichIsCutOffAfterTheRollback() {
     Message.Catalog lost = bothHeard().put("first", "b = 'y'", 11_000).state.catalog();
-    Log log = bothHeard().then(new Command.Heard(Map.of("s0", 60L))).put("first", "b = 'n'", 31_000);
+    Log log =
+        bothHeard().then(new Command.Heard(Map.of("s0", 60L))).put("first", "b = 'n'", 31_000);
     log.alert("first", log.named("first").current().version(), 35_000).recover(lost, 40_000);
 
     assertThat(log.members())

@@ -1,17 +1,17 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.rules.Rule;
-import java.util.stream.Stream;
 import dev.insitu.lab.history.History.Sighting;
 import dev.insitu.lab.history.History.Term;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Time;
+import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Holds a {@link History} against the promises, with the reference as the only judge of rules. */
 public final class Checker {

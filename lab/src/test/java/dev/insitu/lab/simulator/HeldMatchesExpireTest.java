@@ -11,8 +11,7 @@ class HeldMatchesExpireTest {
   private static final String RULE = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
 
   private final Stage stage =
-      new Stage(
-          Stage.RULES + RULE.replace("busy", "patient").replace(";", " WAIT FOR ALL SITES;"));
+      new Stage(Stage.RULES + RULE.replace("busy", "patient").replace(";", " WAIT FOR ALL SITES;"));
 
   @Test
   void itsRuleGetsAGapAtAllSites() {

@@ -157,6 +157,19 @@ class RuleChangesTest {
     assertThat(log.ruleSet().named()).containsKey("r");
   }
 
+  /** The coordinators see just what they see above, so no server can pass both tests. */
+  @Test
+  void aRuleThatWasPutAgainCanBeDeletedAgainWithoutAskedAt() {
+    apply(put(1));
+    deleteWithoutAskedAt(5_000);
+    apply(new Command.PutRule(rule(2).text(), 9_000, 9_000));
+    assertThat(log.ruleSet().named()).containsKey("r");
+
+    deleteWithoutAskedAt(20_000);
+
+    assertThat(log.ruleSet().named()).isEmpty();
+  }
+
   private void deleteWithoutAskedAt(long arrivalMs) {
     long askedMs = RuleChanges.askedMs(log.ruleSet(), "r", arrivalMs, 0);
     apply(new Command.DeleteRule("r", arrivalMs + 2_000, askedMs));
