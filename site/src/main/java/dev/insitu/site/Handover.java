@@ -14,6 +14,10 @@ import java.util.Optional;
  * probes all coordinators that it has links to. Only a leader that gets no answer, while a follower
  * goes on getting them, hands over. So a site that is wholly cut off, even one way, keeps its
  * leader.
+ *
+ * <p>A leader that is merely slow must keep its place, since a successor has the same work to do.
+ * So its own stalls do not count as silence. And it probes when the followers do, so that its
+ * answers come with theirs however long the site's line delays them all.
  */
 final class Handover {
   /** The leader's probes may go unanswered for twice as long as the last took, within these. */
@@ -26,12 +30,24 @@ final class Handover {
 
   private static final long PROBE_EVERY_MS = 150;
 
+  /** Of the time between two polls, only so much counts. Answers may wait unread for the rest. */
+  private static final long MOST_STEP_MS = 50;
+
   /** The site saves nothing while its leader waits for a successor, so it seldom tries again. */
   private static final long RETRY_MS = 10_000;
 
   private final String node;
   private final int site;
   private final Network network;
+  private long polledMs = Time.MAX_TIME;
+
+  /** The clock of the times below. It stands still while the member's thread does. */
+  private long awakeMs;
+
+  /** When the leader sent the first of its probes that have had no answer. */
+  private long askedMs = Time.MAX_TIME;
+
+  private long answeredMs = Time.MIN_TIME;
   private long unansweredSinceMs = Time.MAX_TIME;
   private long patienceMs = MOST_PATIENCE_MS;
   private long probedMs = Time.MIN_TIME;
@@ -44,12 +60,17 @@ final class Handover {
     this.network = network;
   }
 
+  /** Call it every few milliseconds. */
+  void poll(long nowMs) {
+    awakeMs += Math.max(0, Math.min(MOST_STEP_MS, nowMs - polledMs));
+    polledMs = nowMs;
+  }
+
   void receiveAsFollower(String from, Message message, Topology topology) {
     if (Topology.indexOf(topology.teams(), from) < 0) {
       return;
     }
-    if (message instanceof Message.Subscribe subscription
-        && subscription.action() == Message.Subscribe.Action.TRY) {
+    if (isTry(message)) {
       network.send(from, new Message.Probe());
     } else if (message instanceof Message.ProbeAck) {
       topology.sites().get(site).members().stream()
@@ -58,29 +79,41 @@ final class Handover {
     }
   }
 
-  void receiveAsLeader(String from, Message message, Topology topology, long nowMs) {
+  void receiveAsLeader(String from, Message message, Topology topology) {
+    if (isTry(message) && Topology.indexOf(topology.teams(), from) >= 0) {
+      askedMs = Math.min(askedMs, awakeMs);
+      network.send(from, new Message.Probe());
+    }
     if (!(message instanceof Message.ProbeAck)) {
       return;
     }
     if (Topology.indexOf(topology.teams(), from) >= 0) {
-      if (unansweredSinceMs != Time.MAX_TIME) {
-        long tookMs = nowMs - unansweredSinceMs;
+      if (askedMs != Time.MAX_TIME) {
+        long tookMs = awakeMs - askedMs;
         patienceMs = Math.max(LEAST_PATIENCE_MS, Math.min(MOST_PATIENCE_MS, 2 * tookMs));
       }
       unansweredSinceMs = Time.MAX_TIME;
+      askedMs = Time.MAX_TIME;
+      answeredMs = awakeMs;
     } else if (topology.sites().get(site).members().contains(from)
-        && Math.abs(nowMs - probedMs) >= PROBE_EVERY_MS) {
+        && awakeMs - Math.max(probedMs, answeredMs) >= PROBE_EVERY_MS) {
       unansweredSinceMs =
-          nowMs - probedMs > MOST_GAP_MS ? nowMs : Math.min(unansweredSinceMs, nowMs);
-      probedMs = nowMs;
+          awakeMs - probedMs > MOST_GAP_MS ? awakeMs : Math.min(unansweredSinceMs, awakeMs);
+      probedMs = awakeMs;
+      askedMs = Math.min(askedMs, awakeMs);
       topology.teams().stream()
           .flatMap(team -> topology.gateways(team, site).stream())
           .forEach(gateway -> network.send(gateway, new Message.Probe()));
-      if (nowMs - unansweredSinceMs >= patienceMs && Math.abs(nowMs - triedMs) >= RETRY_MS) {
-        triedMs = nowMs;
+      if (awakeMs - unansweredSinceMs >= patienceMs && Math.abs(polledMs - triedMs) >= RETRY_MS) {
+        triedMs = polledMs;
         successor = Optional.of(from);
       }
     }
+  }
+
+  private static boolean isTry(Message message) {
+    return message instanceof Message.Subscribe subscription
+        && subscription.action() == Message.Subscribe.Action.TRY;
   }
 
   Optional<String> takeSuccessor() {

@@ -420,7 +420,7 @@ public final class Site {
   public void receive(String from, Message message) {
     Message content = message instanceof Message.Relay relay ? relay.message() : message;
     if (leading) {
-      handover.receiveAsLeader(from, content, topology, nowMs);
+      handover.receiveAsLeader(from, content, topology);
     } else if (isReady() && nowMs != Time.MIN_TIME) {
       handover.receiveAsFollower(from, content, topology);
     }
@@ -525,6 +525,7 @@ public final class Site {
   private void poll(long nowMs, long provenMs) {
     this.nowMs = nowMs;
     this.provenMs = provenMs;
+    handover.poll(nowMs);
     admission.poll(nowMs, state == null ? nowMs : topology.timeOf(state.reportedBeat()));
     catchUp();
     if (state != null) {

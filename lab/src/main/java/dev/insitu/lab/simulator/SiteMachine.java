@@ -16,7 +16,11 @@ import java.util.concurrent.CompletableFuture;
 final class SiteMachine extends Machine {
   private static final long RETRY_MS = 20;
 
+  /** A leader counts the silence after a probe only while it is polled often. */
+  private static final long PROBING_MS = 1_000;
+
   private Site site;
+  private long probingUntilMs = Long.MIN_VALUE;
   private boolean retrying;
   private long chargedUnits;
   private boolean hasRoomForRules = true;
@@ -94,6 +98,9 @@ final class SiteMachine extends Machine {
 
   @Override
   void handle(String from, Message message) {
+    if (message instanceof Message.ProbeAck && processor() == null && log.leader() == this) {
+      probingUntilMs = monotonicMs() + PROBING_MS;
+    }
     poll();
     // If only the first member follows the log here, the others would know what it knows.
     Site first = Objects.requireNonNull(world.sites.get(location)).get(0).site;
@@ -133,6 +140,9 @@ final class SiteMachine extends Machine {
   }
 
   private void poll() {
+    if (monotonicMs() < probingUntilMs) {
+      pollSoon();
+    }
     if (clock().isSet() && log.isCaughtUp(this)) {
       for (boolean behind = true; behind; ) {
         behind = site.catchUp();
