@@ -39,6 +39,7 @@ final class Reporter {
   private final SiteState state;
   private final AdmissionControl admission;
   private final PacedAnswers paced;
+  private final CostlyPulls costlyPulls;
   private final RuleThrottle throttle;
   private final Map<LaneCache, LaneFilter> filters = new LinkedHashMap<>();
   private final Map<LaneCache, ArrayDeque<KeyHistory>> uncarried = new HashMap<>();
@@ -60,6 +61,7 @@ final class Reporter {
     this.throttle = new RuleThrottle(admission);
     this.state = state;
     this.paced = new PacedAnswers(state);
+    this.costlyPulls = new CostlyPulls(state);
   }
 
   void receive(Message.Requests received) {
@@ -104,7 +106,7 @@ final class Reporter {
     if (reportDue || (urgent && beat == lastBeat)) {
       reportDue = false;
       pollThrottle(nowMs);
-      planReport();
+      planReport(lineIsFree);
       return planned.remove();
     }
     if (beat != lastBeat) {
@@ -133,7 +135,10 @@ final class Reporter {
       return new Entry.Seal(state.step());
     }
     if (state.lanes().stream().anyMatch(LaneCache::canOpen)) {
-      planReport();
+      planReport(lineIsFree);
+    } else if (lineIsFree && costlyPulls.hasWaiting()) {
+      urgent = true;
+      planReport(lineIsFree);
     } else if (lineIsFree && filters.values().stream().anyMatch(LaneFilter::lags)) {
       pollThrottle(nowMs);
       planCatchUp();
@@ -170,7 +175,7 @@ final class Reporter {
     }
   }
 
-  private void planReport() {
+  private void planReport(boolean lineIsFree) {
     state.indexer().catchUp();
     filters.keySet().retainAll(state.lanes());
     uncarried.keySet().retainAll(state.lanes());
@@ -187,8 +192,15 @@ final class Reporter {
     }
     paced.forgetIdle();
     requests.removeIf(paced::take);
+    requests.removeIf(costlyPulls::take);
     // Slices follow the report of a beat, so that no watermark waits for them.
     boolean closesBeat = state.reportedBeat() < state.closedBeat();
+    if (closesBeat || lineIsFree) {
+      List<Request> pulls = costlyPulls.next(!closesBeat);
+      // A key may have begun to flood while its pull waited.
+      pulls.removeIf(paced::take);
+      requests.addAll(pulls);
+    }
     if (closesBeat && admission.takeStrain()) {
       CostlyRuleDetector.find(state, admission.hasOneSource()).ifPresent(this::makeFallBehind);
     }
