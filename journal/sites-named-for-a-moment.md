@@ -1,19 +1,24 @@
-# A site can be named for a moment after two faults
+# A site was named for a moment after two faults
 
-This is open.
+## How it showed
+A site was `unheard` for about a second, and revisions followed. Found by the ordeal, in two ways.
 
-## How it shows
-A site is `unheard` for about a second, and revisions follow. Found by the ordeal, in two ways.
-
-| when | seeds | test, which is expected to fail |
+| when | seeds | test |
 | --- | --- | --- |
-| Its leader lost the wide area while no coordinator ran, or went deaf before a takeover. | 200077000011, 200077000015, 200581000007 | `BrokenLinkTest.norIsOneWhoseLeaderWasCutOffWhileTheCoordinatorsWereDown` |
-| Its line is full of reports for a gateway that has just failed. | 200577000033 | `BusyLineTest.aLineThatIsFullOfWhatTheLastGatewayAskedForGetsNoSiteNamed` |
+| Its leader lost the wide area while no coordinator ran, or went deaf before a takeover. | 200077000011, 200077000015, 200581000007 | `BrokenLinkTest.norIsOneWhoseLeaderWasCutOffWhileTheCoordinatorsWereDown` and `norIsOneWhoseLeaderWentDeafBeforeATakeover` |
+| Its line was full of reports for a gateway that had just failed. | 200577000033 | `BusyLineTest.aLineThatIsFullOfWhatTheLastGatewayAskedForGetsNoSiteNamed` |
 
 ## Cause
 In the first case, the leader can't tell its own cut from the coordinators' absence until a follower hears them again. Its handover then takes longer than the 600 ms that the probers allow.
 In the second, the answers to probes wait behind those reports, and only the last gateway was told how large they are.
 
-## Why it stays
-In both, nothing of the site's reports reaches the gateway, so every alert waits for as long as the site is not given up. A longer wait would make the matches of all other sites late
-whenever a site has really failed. We did not try that. A [deaf leader whose reports still come](deaf-leader-gets-its-site-named.md) holds up nobody, and is waited for.
+## Fix
+A longer wait for every site would make all other matches late whenever a site has really failed. So a new gateway waits only on evidence (`SiteSubscription`).
+
+- While no leader has answered it, it asks the followers for the last beat in their log. If beats are still being closed, the site has a leader that is about to hand over, and gets up to 1.5 s.
+  A site that has lost its majority closes none, and is named as soon as before (`BrokenLinkTest.aSiteThatLosesItsMajorityAtATakeoverIsNamedInTime`).
+- A site announces a message of 32 kB or more to every coordinator that may become its gateway. One that does so waits for its first answer until a line of 1 Mbit/s would have carried that message.
+
+## Cost
+Other sites' alerts wait meanwhile, where they used to go out with the site wrongly named. A site that is cut off just after such a message, and at a takeover, is named up to 4 s later.
+A stolen member can hold up a takeover in the same way for 8 s, as it can an active gateway. Each large message brings a few more of some bytes.

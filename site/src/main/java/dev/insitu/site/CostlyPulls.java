@@ -44,7 +44,9 @@ final class CostlyPulls {
     this.state = state;
   }
 
-  /** Returns whether the request is one of those. It takes the place of its key's and rule's last. */
+  /**
+   * Returns whether the request is one of those. It takes the place of its key's and rule's last.
+   */
   boolean take(Request request) {
     if (request instanceof Request.Rest rest) {
       return waiting.computeIfPresent(

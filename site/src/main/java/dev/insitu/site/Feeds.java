@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The leader's way to the coordinators. Normally there is one {@link Feed}, straight to the site's
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 final class Feeds {
   /** While a gateway is fed by a detour, the direct path is tried once in so many beats. */
   private static final int HELLO_EVERY_BEATS = 4;
+
+  /** A message of this size can still fill the line when its gateway has been replaced. */
+  private static final int OUTLASTING_BYTES = 32 << 10;
 
   /** The way to a gateway. It is direct if {@code via} is the gateway itself. */
   record Path(String gateway, String via) {
@@ -71,6 +75,11 @@ final class Feeds {
   }
 
   void send(Path path, Message message) {
+    if (message instanceof Message.Announcement large && large.bytes() >= OUTLASTING_BYTES) {
+      possibleGateways()
+          .filter(other -> !other.equals(path.gateway()))
+          .forEach(other -> network.send(other, large));
+    }
     network.send(
         path.via(), path.isDirect() ? message : new Message.Relay(node, path.gateway(), message));
   }
@@ -112,14 +121,14 @@ final class Feeds {
   void announce() {
     if (!announced) {
       announced = true;
-      int site = Topology.indexOf(topology.get().sites(), node);
-      for (Topology.Group location : topology.get().teams()) {
-        topology
-            .get()
-            .gateways(location, site)
-            .forEach(gateway -> network.send(gateway, new Message.Hello()));
-      }
+      possibleGateways().forEach(gateway -> network.send(gateway, new Message.Hello()));
     }
+  }
+
+  private Stream<String> possibleGateways() {
+    Topology known = topology.get();
+    int site = Topology.indexOf(known.sites(), node);
+    return known.teams().stream().flatMap(location -> known.gateways(location, site).stream());
   }
 
   /** Sends what is due. */

@@ -84,6 +84,9 @@ public final class SiteGateway {
   /** The first scans for such a site are kept, since asking again would take a round trip. */
   private final Map<SiteId, List<Message>> earlyScans = new HashMap<>();
 
+  /** Until when the lines of other gateways' sites may be taken up by what they have announced. */
+  private final Map<SiteId, Long> drainedMs = new HashMap<>();
+
   private final Set<String> unreachable = new TreeSet<>();
 
   private ClusterView view;
@@ -155,7 +158,9 @@ public final class SiteGateway {
   /** Takes a message from a site's member, which came by way of this or another coordinator. */
   public void fromSite(SiteId site, String member, String via, Message message, long nowMs) {
     SiteSubscription subscription = subscriptions.get(site);
-    if (subscription == null) {
+    if (subscription == null && message instanceof Message.Announcement large) {
+      drainedMs.merge(site, clock.awakeMs() + SiteSubscription.busyMs(large.bytes()), Math::max);
+    } else if (subscription == null) {
       turnAway(site, member, via, message);
     } else if (message instanceof Message.Hello) {
       subscription.onHello(member, via);
@@ -190,6 +195,10 @@ public final class SiteGateway {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
     } else if (message instanceof Message.ClosedBeat closed) {
       witness.onClosedBeat(site.name(), member, closed.beat());
+      if (isBeat(closed.beat()) && closed.beat() <= lastCredibleBeat(nowMs)) {
+        long sinceBeatMs = nowMs - topology.timeOf(closed.beat());
+        subscription.onClosedBeat(clock.awakeMs() - sinceBeatMs + topology.beatMs());
+      }
     } else if (message instanceof Message.NoRoom declined) {
       bootstrap.refuse(site.name(), declined, nowMs);
     } else if (message instanceof Message.Catalog catalog) {
@@ -305,8 +314,11 @@ public final class SiteGateway {
       if (subscription.isOverdue(slackMs / 2, awakeMs)) {
         subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
         // A deaf leader hands over to a follower that is reached, which takes longer than a probe.
-        boolean handsOver = subscription.seemsDeaf(awakeMs) && reached.contains(site);
-        if (view.silent().contains(site) && awakeMs >= subscription.sparedUntilMs && !handsOver) {
+        boolean handsOver =
+            (subscription.seemsDeaf(awakeMs) || subscription.hasHiddenLeader(awakeMs))
+                && reached.contains(site);
+        boolean spared = awakeMs < subscription.sparedUntilMs || subscription.isDraining(awakeMs);
+        if (view.silent().contains(site) && !spared && !handsOver) {
           unreachable.add(site);
         }
         if (!unreachable.contains(site)
@@ -354,6 +366,7 @@ public final class SiteGateway {
         if (assignment.members().contains(before.gatewayOf(position))) {
           fresh.sparedUntilMs = clock.awakeMs() + HANDOVER_MS;
         }
+        fresh.drainedMs = drainedMs.getOrDefault(site, Time.MIN_TIME);
         fresh.sharedMs = clock.awakeMs();
         fresh.witnessedBeat = () -> witness.heardBeat(site.name());
         subscriptions.put(site, fresh);

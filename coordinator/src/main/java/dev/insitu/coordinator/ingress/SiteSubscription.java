@@ -30,11 +30,17 @@ final class SiteSubscription {
   /** However much is on a line, an answer is awaited no longer than this for it. */
   private static final long MOST_BUSY_MS = 4 * Timeouts.ALERT_DEADLINE_MS;
 
+  /** From the first subscription, a leader that is cut off has handed over within this time. */
+  private static final long HANDOVER_MS = 3 * Timeouts.ALERT_DEADLINE_MS / 4;
+
   final SiteId site;
   final int position;
 
   /** The site is not given up before this, however silent it is. */
   long sparedUntilMs = Time.MIN_TIME;
+
+  /** Until when the site's line may be taken up by a message for the last gateway. */
+  long drainedMs = Time.MIN_TIME;
 
   /** When it last had reports or restatements to pass on, or else when it began. */
   long sharedMs;
@@ -70,6 +76,11 @@ final class SiteSubscription {
   private boolean firstTry;
 
   private long subscribedMs = Time.MIN_TIME;
+  private long firstSubscribedMs = Time.MAX_TIME;
+
+  /** When the site's next beat was due, by the latest word of a follower. */
+  private long followersBeatDueMs = Time.MIN_TIME;
+
   private long reportDueMs = Time.MIN_TIME;
 
   /** Since when the site has owed an urgent answer, and has given none. */
@@ -131,6 +142,32 @@ final class SiteSubscription {
         && nowMs - askedMs < Timeouts.ALERT_DEADLINE_MS;
   }
 
+  /**
+   * Whether no leader has answered yet, although the followers say that one goes on closing beats.
+   * It may have been cut off long ago, and finds that out only from this subscription.
+   */
+  boolean hasHiddenLeader(long nowMs) {
+    // They are asked every two round trips, and answer within a third.
+    return leader.isEmpty()
+        && nowMs - followersBeatDueMs < 3 * Timeouts.ROUND_TRIP_MS
+        && nowMs - firstSubscribedMs < HANDOVER_MS;
+  }
+
+  /** Takes a follower's word that the site has closed the beat before the one due at this time. */
+  void onClosedBeat(long nextDueMs) {
+    followersBeatDueMs = Math.max(followersBeatDueMs, nextDueMs);
+  }
+
+  /** Whether the first answer to this subscription may wait behind what the last one was sent. */
+  boolean isDraining(long nowMs) {
+    return leader.isEmpty() && nowMs < drainedMs + 2 * Timeouts.ROUND_TRIP_MS;
+  }
+
+  /** For how long an announced message may take up the line. */
+  static long busyMs(int bytes) {
+    return Math.min(lineMs(bytes), MOST_BUSY_MS);
+  }
+
   /** How long the slowest line that is planned for takes for so many bytes. */
   static long lineMs(int bytes) {
     return bytes / LINE_BYTES_PER_MILLISECOND;
@@ -141,6 +178,12 @@ final class SiteSubscription {
     if (nowMs - subscribedMs >= 2 * Timeouts.ROUND_TRIP_MS + slackMs
         || confirmed && nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS) {
       firstTry &= subscribedMs == Time.MIN_TIME;
+      firstSubscribedMs = Math.min(firstSubscribedMs, nowMs);
+      if (leader.isEmpty()
+          && nowMs > firstSubscribedMs
+          && nowMs - firstSubscribedMs < HANDOVER_MS) {
+        sendToAll(new Message.ClosedBeatRequest());
+      }
       confirmed = false;
       subscribedMs = nowMs;
       members.forEach(member -> subscribe(Subscribe.Action.TRY, node, member));
@@ -188,8 +231,8 @@ final class SiteSubscription {
     }
     boolean reconnected = confirms && !(firstTry && via.equals(node));
     if (confirms) {
-      if (!from.equals(leader) && seemsDeaf(nowMs)) {
-        // The probers have yet to hear the successor, and still call the site silent.
+      if (!from.equals(leader) && seemsDeaf(nowMs) || isDraining(nowMs) || hasHiddenLeader(nowMs)) {
+        // The probers have yet to hear this leader, and still call the site silent.
         sparedUntilMs = Math.max(sparedUntilMs, nowMs + Timeouts.SESSION_TIMEOUT_MS);
       }
       firstTry = false;
@@ -215,7 +258,7 @@ final class SiteSubscription {
 
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
-    busyUntilMs = nowMs + Math.min(lineMs(bytes), MOST_BUSY_MS);
+    busyUntilMs = nowMs + busyMs(bytes);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }

@@ -143,9 +143,6 @@ class BrokenLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The handover begins only when the coordinators are back.",
-      withExceptions = AssertionError.class)
   void norIsOneWhoseLeaderWasCutOffWhileTheCoordinatorsWereDown() {
     start("1 1 1");
     world.coordinators.forEach(Machine::kill);
@@ -157,6 +154,31 @@ class BrokenLinkTest {
 
     requireAllAlerts();
     assertThat(everUnheard).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void norIsOneWhoseLeaderWentDeafBeforeATakeover(long network) {
+    seed = network;
+    start("1 1 1");
+    cut(leaderOf(farthestSite()), CoordinatorMachine.class::isInstance, Ways.IN);
+    pass(8_000);
+    activeVoter().kill();
+    pass(SETTLED_MS);
+
+    assertThat(everUnheard).isEmpty();
+  }
+
+  @Test
+  void aSiteThatLosesItsMajorityAtATakeoverIsNamedInTime() {
+    start("1 1 1");
+    Machine leader = leaderOf("s0");
+    world.sites.get("s0").stream().filter(it -> it != leader).limit(1).forEach(Machine::kill);
+    leader.kill();
+    activeVoter().kill();
+    pass(1_500);
+
+    assertThat(everUnheard).containsExactly("s0");
   }
 
   @Test

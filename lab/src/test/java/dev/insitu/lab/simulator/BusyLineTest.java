@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long random keys fill a healthy site's line for seconds, and probes wait behind them. */
 class BusyLineTest {
@@ -42,9 +41,6 @@ class BusyLineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The next gateway is not told how much is on the line.",
-      withExceptions = AssertionError.class)
   void aLineThatIsFullOfWhatTheLastGatewayAskedForGetsNoSiteNamed() {
     Stage stage = new Stage(Stage.RULES);
     stage.save("s0", keys(450, 750), 0.9, stage.active().nowMs());
