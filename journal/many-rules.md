@@ -1,7 +1,7 @@
 # 200 rules at one site, on real processes
 
-**With the rules in the starting file, a site takes 5,000 events a second and no alert is late. Putting 197 rules into a running
-cluster, one a second, does not work yet:** the site keeps up, but most of the new rules lag for minutes.
+**With the rules in the starting file, a site takes 5,000 events a second and no alert is late. When 197 rules were put into a running
+cluster, one a second, most of them lagged for minutes.** Puts now [wait for the sites](#the-fix).
 
 `benchmarks/many-rules start|put` runs three sites under the three example rules and 197 random ones. The busiest site takes 5,000 events a second from
 about 75,000 phones. Each run below had 16 cores of a quiet machine, and each member had `-Xmx2g`. There is one run for each row, so none shows a spread.
@@ -35,7 +35,7 @@ every key that had a new event.
 
 We guessed that admission would refuse the source wrongly, and that the catalog's size would show. We saw neither.
 
-## Rules put under load: still missed
+## Rules put under load
 
 With 600 s of history, no batch was refused, no task over 0.2 s was seen, and no site was seen over 0.6 s behind. Rules became live when their 55 s of preparation ran out,
 and then lagged. The check of the alerts was cut off in all three runs, so **we have not shown that the example rules' alerts were on time**.
@@ -61,9 +61,28 @@ The coordinators stayed near 10% of their cores, and the site's thread was full 
 
 So it is plain work, two thirds of it in `Rescanner`, and we found no small change that would spare most of it.
 
-`ManyRulesTest` shows it, and is expected to fail. It has a hundredth of the phones, and charges the site for the work that it counts, as if half of its thread were free for that. Rules lag from about the seventieth put on.
-With the whole thread, each was ready within about half a minute. So that work has to be about halved.
-
-Until this is mended, put a large rulebook in the starting file. We did not find the pace of puts that a site can follow.
+`ManyRulesTest` shows it. It has a hundredth of the phones, and charges the site for the work that it counts, as if half of its thread were free for that. Rules lagged from about the seventieth put on.
 
 The check itself takes two minutes on 16 cores for 4.7 million events under 200 rules.
+
+## The fix
+
+The cause is that puts were acknowledged at any pace, while a version must become live within a minute, prepared or not. Versions already share a site's pass over its keys, but each makes that pass longer.
+Once a pass takes over a minute, every new version lags, and the passes only grow.
+
+We first tried to make the pass cheap enough. Two changes in `Rescanner` are kept:
+
+- Each event that the leading rule passed was tested for all other rules, again and again, though their keys had yet to be read. A busy key's load now answers for most of them.
+- A key was looked at closely for a rule without an allowance even if none of its events was relevant.
+
+With those, and with the oldest rule always leading, at most 49 rules lagged at once in place of 121. What is left is the reading and testing itself, and a faster client or a fuller cache would outrun any saving.
+
+So the alert log now bounds the versions that prepare at once (`PreparationLimit`): 48, or 20 once one of them has taken 20 s. The log itself decides, so clients of several coordinators can't exceed it together.
+A put that finds no room waits up to 4 s at its coordinator, and then gets 429 before anything is acknowledged. No rule becomes `refused` for this.
+
+**Tests.** `ManyRulesTest` passes, since the log turns away the puts that come too fast, and its client does not send them again. In a variant whose client does, 180 rules were taken in 390 s, and none ever lagged.
+Nor did any when 48 other rules were put in one instant. `RuleChangesTest` has the limits and the 429.
+
+**Cost.** Under that load a cluster takes about one rule every two seconds, and `insitu rules` gives up after 10 s of 429. Twenty versions that are slow to prepare keep any other put waiting, for up to 40 s.
+A site that needs over a minute for twenty versions still makes them lag, though no longer ever more of them. We have not run `benchmarks/many-rules put` again.
+A log that an earlier build wrote could hold puts that this one would turn away, so the data format has changed.

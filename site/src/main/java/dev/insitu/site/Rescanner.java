@@ -131,15 +131,36 @@ final class Rescanner {
     if (isInDoubt(leader.rule, key, saved)) {
       return check(leader, key, saved);
     }
+    KeyHistory history = cache.find(key);
     for (Rescan other : running) {
-      if (other != leader && other.needs(saved) && !other.rule.state().postpones(saved.event())) {
-        slice.chargeTests(saved.event(), other.rule.state(), 1);
-        if (!isInDoubt(other.rule, key, saved)) {
-          other.markChecked(saved.seq());
-        }
+      if (other != leader
+          && other.needs(saved)
+          && !other.rule.state().postpones(saved.event())
+          && passesAlong(other.rule, key, history, saved)) {
+        other.markChecked(saved.seq());
       }
     }
     return true;
+  }
+
+  /**
+   * Whether an event that the leader has passed needs no check for another rule either. A busy
+   * key's load mostly tells without a test. If it has no bound for the rule, the key has yet to be
+   * read for that, and the reading will cover this event.
+   */
+  private boolean passesAlong(
+      RuleFilter rule, String key, @Nullable KeyHistory history, SavedEvent saved) {
+    long timeMs = saved.event().time();
+    if (history != null && history.load != null) {
+      slice.chargeComparison();
+      if (LaneCache.isUnderClaim(rule.state(), rule.allowance(), history, timeMs)) {
+        return true;
+      } else if (history.load.bound(rule.state(), timeMs) == Double.POSITIVE_INFINITY) {
+        return false;
+      }
+    }
+    slice.chargeTests(saved.event(), rule.state(), 1);
+    return !isInDoubt(rule, key, saved);
   }
 
   private boolean isInDoubt(RuleFilter rule, String key, SavedEvent saved) {
@@ -238,8 +259,10 @@ final class Rescanner {
       Due one = due.get(i);
       RuleFilter rule = one.rescan().rule;
       int ceiling = one.ceiling(filter);
+      // Where every relevant event weighs something, a sum of 0 shows that there is none.
       boolean fits =
           bounded[i]
+              || rule.rule().lightest() > 0 && rule.state().weightOf(sums) == 0
               || ceiling > Level.NONE && rule.state().weightOf(sums) <= Level.weight(ceiling);
 
       if (fits || one.rescan() == leader || report.hasRoomFor(rule)) {

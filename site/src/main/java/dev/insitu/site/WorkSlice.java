@@ -18,6 +18,8 @@ final class WorkSlice {
 
   private static final int COLUMN_UNITS = 40;
 
+  private static final int COMPARISON_UNITS = 20;
+
   /** The rules' cost is looked up for one event in so many. */
   private static final int SAMPLED = 8;
 
@@ -71,6 +73,11 @@ final class WorkSlice {
   /** Pays for an event that was decoded among its neighbours, and passed over. */
   void chargeSkip(Event event) {
     spent += READ_UNITS / 4 + widthUnits(event);
+  }
+
+  /** Pays for holding a bound that is known against its ceiling. */
+  void chargeComparison() {
+    spent += COMPARISON_UNITS;
   }
 
   void end() {

@@ -167,7 +167,8 @@ final class Rulebook {
       history.noteAsked(rule.name(), put.seenMs());
       rules.dropCandidate(rule.name());
       publish(put.atMs());
-    } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()) {
+    } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()
+        && PreparationLimit.hasRoom(rules.all().values(), rule.name(), put.atMs())) {
       history.noteAsked(rule.name(), put.seenMs());
       rules.prepare(rules.enter(rule, put.atMs(), leastVersion));
       publish(put.atMs());

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The busiest site of {@code benchmarks/many-rules put}, with a hundredth of its phones. It takes a
@@ -42,9 +41,6 @@ class ManyRulesTest {
   private static final int SECONDS = HISTORY_SECONDS + RULES + 60;
 
   @Test
-  @ExpectedToFail(
-      value = "A site can't go through its events for a new rule every second.",
-      withExceptions = AssertionError.class)
   void rulesThatArePutOneASecondDoNotLag() throws IOException {
     Stage stage =
         new Stage(

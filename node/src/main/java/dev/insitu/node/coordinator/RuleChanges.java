@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.NamedRule;
+import dev.insitu.coordinator.alertlog.PreparationLimit;
 import dev.insitu.coordinator.alertlog.RuleSet;
 import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.alertlog.StreamLimit;
@@ -31,6 +32,14 @@ import java.util.stream.Stream;
 final class RuleChanges {
   /** Lets reachable sites hear of a change before it takes effect. */
   private static final long NOTICE_MS = 2000;
+
+  /** A put waits so long for other versions to end their preparation. */
+  private static final long LONGEST_WAIT_MS = 4_000;
+
+  private static final long RETRY_MS = 250;
+
+  private static final String TOO_MANY_PREPARING =
+      "the sites are still preparing many other rules, which takes at most a minute; send it again";
 
   private static final String UNCONFIRMED =
       "the coordinators did not confirm the change in time; it is safe to send it again";
@@ -86,7 +95,21 @@ final class RuleChanges {
     long waitMs = pacer.reserve(rule, chassis.monotonicMs());
     return new CompletableFuture<Rule>()
         .completeOnTimeout(rule, waitMs, MILLISECONDS)
-        .thenCompose(paced -> putNow(paced, asked));
+        .thenCompose(paced -> putWhenThereIsRoom(paced, asked));
+  }
+
+  /** Where sites hold few events, a version is prepared so soon that no client need try again. */
+  private CompletableFuture<Integer> putWhenThereIsRoom(Rule rule, Asked asked) {
+    return putNow(rule, asked)
+        .exceptionallyCompose(
+            failure ->
+                Objects.requireNonNullElse(failure.getCause(), failure) instanceof Problem problem
+                        && problem.status() == 429
+                        && chassis.monotonicMs() - asked.arrival().monotonicMs() < LONGEST_WAIT_MS
+                    ? new CompletableFuture<Rule>()
+                        .completeOnTimeout(rule, RETRY_MS, MILLISECONDS)
+                        .thenCompose(again -> putWhenThereIsRoom(again, asked))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Call it whenever the rules may have changed. */
@@ -99,6 +122,10 @@ final class RuleChanges {
             before -> {
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
                 requireRoom(before.ruleSet(), rule, chassis.nowMs());
+                if (!PreparationLimit.hasRoom(
+                    before.ruleSet().named().values(), rule.name(), chassis.nowMs())) {
+                  throw Problem.overloaded(TOO_MANY_PREPARING);
+                }
               }
               long askedMs = askedMs(before, rule.name(), asked);
               return new Command.PutRule(
@@ -109,7 +136,16 @@ final class RuleChanges {
                 append(put)
                     .thenCompose(
                         appended ->
-                            readLatest(after -> outcome(rule, put.atMs(), after.ruleSet()))));
+                            readLatest(after -> outcome(rule, put, after.ruleSet()))));
+  }
+
+  /** A put that has left no trace found too many versions preparing, even if there is room now. */
+  static int outcome(Rule rule, Command.PutRule put, RuleSet after) {
+    if (runningVersion(rule, after).isEmpty() && after.lastAskedMs(rule.name()) < put.askedMs()) {
+      requireRoom(after, rule, put.atMs());
+      throw Problem.overloaded(TOO_MANY_PREPARING);
+    }
+    return outcome(rule, put.atMs(), after);
   }
 
   /**

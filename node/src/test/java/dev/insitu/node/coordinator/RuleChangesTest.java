@@ -14,6 +14,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -59,6 +60,39 @@ class RuleChangesTest {
     apply(new Command.RefuseRule("r", 1, "too costly", 2));
 
     assertThat(outcome(1)).isOne();
+  }
+
+  @Test
+  void aPutBeyondTheVersionsThatMayPrepareAtOnceMustBeSentAgain() {
+    IntStream.range(0, 48).forEach(number -> assertThat(putNumbered(number, 1_000)).isOne());
+    assertMustWait(48, 1_000);
+
+    apply(new Command.ActivateRule("r0", 1, 2_000));
+    assertThat(putNumbered(48, 2_000)).isOne();
+  }
+
+  @Test
+  void fewerVersionsMayPrepareAtOnceWhileTheSitesAreSlow() {
+    assertThat(putNumbered(0, 1_000)).isOne();
+    IntStream.range(1, 20).forEach(number -> assertThat(putNumbered(number, 30_000)).isOne());
+    assertMustWait(20, 30_000);
+
+    apply(new Command.ActivateRule("r0", 1, 31_000));
+    IntStream.range(20, 30).forEach(number -> assertThat(putNumbered(number, 31_000)).isOne());
+  }
+
+  private void assertMustWait(int number, long atMs) {
+    assertThatExceptionOfType(Problem.class)
+        .isThrownBy(() -> putNumbered(number, atMs))
+        .satisfies(problem -> assertThat(problem.status()).isEqualTo(429));
+    assertThat(log.ruleSet().named()).doesNotContainKey("r" + number);
+  }
+
+  private int putNumbered(int number, long atMs) {
+    String text = rule(1).text().replace("RULE r ", "RULE r" + number + " ");
+    Command.PutRule put = new Command.PutRule(text, atMs, atMs);
+    apply(put);
+    return RuleChanges.outcome(Script.parseRule(text, STREAMS), put, log.ruleSet());
   }
 
   private int outcome(int site) {
