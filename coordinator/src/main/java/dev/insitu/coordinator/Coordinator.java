@@ -230,6 +230,14 @@ public final class Coordinator {
     return ready;
   }
 
+  /**
+   * Whether it has compiled all rules that its log holds, which after a start or a cut can take
+   * seconds. Any thread may ask.
+   */
+  public boolean hasCompiledRules() {
+    return dispatcher.hasCompiledCatalog();
+  }
+
   /** The sites that verdicts leave out, as far as this coordinator knows. */
   public List<String> unreachable() {
     return List.copyOf(view.unheard());

@@ -61,6 +61,7 @@ sealed interface Entry {
       boolean carriedAll)
       implements Move {}
 
+  /** It compiles a portion of the new rules, and is repeated until none is left. */
   record Adopt(long step, Message.Catalog catalog) implements Move {}
 
   /**

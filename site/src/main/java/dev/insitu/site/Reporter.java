@@ -126,10 +126,12 @@ final class Reporter {
       confirmation = null;
       return confirm;
     }
-    if (offered != null && offered.version() > state.catalogVersion()) {
+    Message.Catalog latest =
+        offered != null && offered.version() > state.catalogVersion() ? offered : state.catalog();
+    if (latest.version() > state.catalogVersion() || !state.hasAllRules()) {
       reportDue = true;
       urgent = true;
-      return new Entry.Adopt(state.step(), CatalogDelta.of(offered, state.catalog()));
+      return new Entry.Adopt(state.step(), CatalogDelta.of(latest, state.catalog()));
     }
     if (state.closedMs() - state.checkpointMs() >= CHECKPOINT_EVERY_MS) {
       return new Entry.Seal(state.step());

@@ -3,7 +3,6 @@ package dev.insitu.site;
 import dev.insitu.protocol.CatalogDelta;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneCompiler;
-import dev.insitu.protocol.LaneSpec;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
@@ -87,7 +86,7 @@ final class SiteState {
     this.closedSeq = start.nextSeq();
     this.reportedBeat = start.closedBeat();
     this.reportedSeq = start.nextSeq();
-    adopt(start.catalog());
+    adopt(start.catalog(), compiler.compile(start.catalog()));
     start.allowances().forEach(this::apply);
     apply(start);
   }
@@ -138,6 +137,14 @@ final class SiteState {
 
   long catalogVersion() {
     return catalog.version();
+  }
+
+  /**
+   * Whether the lanes have all of the catalog's rules. Each {@link Entry.Adopt} compiles only a
+   * portion of those that are new, so that saves and beats go on between.
+   */
+  boolean hasAllRules() {
+    return compiler.isComplete();
   }
 
   /** The number of the next move. */
@@ -288,7 +295,8 @@ final class SiteState {
     } else if (move instanceof Entry.Report report) {
       file(report);
     } else if (move instanceof Entry.Adopt adopt) {
-      adopt(CatalogDelta.apply(adopt.catalog(), catalog).orElseThrow());
+      Message.Catalog later = CatalogDelta.apply(adopt.catalog(), catalog).orElseThrow();
+      adopt(later, compiler.compileSome(later));
     } else if (move instanceof Entry.Confirm confirm) {
       confirmedMs = confirm.atMs();
     } else if (move instanceof Entry.Resume resume) {
@@ -306,6 +314,10 @@ final class SiteState {
       throw new IllegalStateException(
           "this member counts %d saved events where its leader counted %d, so it must not serve"
               .formatted(store.nextSeq(), checkpoint.nextSeq()));
+    }
+    // A member that replays from here starts with all of the rules.
+    if (!hasAllRules()) {
+      adopt(catalog, compiler.compile(catalog));
     }
     if (!checkpoint.incarnation().equals(incarnation)) {
       incarnation = checkpoint.incarnation();
@@ -348,9 +360,13 @@ final class SiteState {
 
   /**
    * The first instant that a rule may need which was put since the last confirmation. While the
-   * site is in touch, that is later than what it keeps anyway.
+   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be
+   * compiled may need any event.
    */
   private long reservedFromMs() {
+    if (!hasAllRules()) {
+      return Time.MIN_TIME;
+    }
     return Math.max(confirmedMs - CONFIRMATION_SLACK_MS, closedMs() - Time.KEPT_MS)
         - Time.SURE_WINDOW_MS;
   }
@@ -411,19 +427,17 @@ final class SiteState {
     Objects.requireNonNull(lanes.get(statement.lane())).apply(statement, closedMs());
   }
 
-  private void adopt(Message.Catalog later) {
+  private void adopt(Message.Catalog later, Map<Integer, Lane> compiled) {
     catalog = later;
     store.adopt(later.streams());
     indexer.onNewRules();
-    lanes.keySet().retainAll(later.lanes().stream().map(LaneSpec::id).toList());
-    Map<Integer, Lane> compiled = compiler.compile(later);
-    for (LaneSpec spec : later.lanes()) {
-      LaneCache known = lanes.get(spec.id());
-      Lane lane = Objects.requireNonNull(compiled.get(spec.id()));
+    lanes.keySet().retainAll(compiled.keySet());
+    for (Lane lane : compiled.values()) {
+      LaneCache known = lanes.get(lane.id());
       if (known != null) {
         known.update(lane);
       } else if (lane.covers(site)) {
-        lanes.put(spec.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
+        lanes.put(lane.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
       }
     }
   }

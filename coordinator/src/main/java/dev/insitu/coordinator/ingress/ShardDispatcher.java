@@ -75,6 +75,9 @@ public final class ShardDispatcher {
   private long statements;
 
   private long catalogVersion;
+
+  /** The same, once compiling has ended. */
+  private volatile long compiledVersion;
   private long owned;
 
   // Sets of shards: with statements, that must hear of a change, and that have missed a move.
@@ -227,7 +230,13 @@ public final class ShardDispatcher {
               .lane =
           lane;
     }
+    compiledVersion = catalogVersion;
     onChanged();
+  }
+
+  /** Any thread may ask. */
+  public boolean hasCompiledCatalog() {
+    return compiledVersion == environment.alertLog().catalog().version();
   }
 
   /**

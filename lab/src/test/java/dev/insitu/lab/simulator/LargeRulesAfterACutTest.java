@@ -10,7 +10,6 @@ import dev.insitu.site.Site;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compiling takes no simulated time, so this counts how much of it a site does at one instant. See
@@ -23,9 +22,6 @@ class LargeRulesAfterACutTest {
   private final Site site = stage.world.sites.get("s0").get(0).site();
 
   @Test
-  @ExpectedToFail(
-      value = "A site compiles all that is new in a catalog when it adopts that.",
-      withExceptions = AssertionError.class)
   void aSiteThatReturnsCompilesTheRulesThatItMissedInPortions() {
     stage.pass(2_000);
     stage.cut("s0");

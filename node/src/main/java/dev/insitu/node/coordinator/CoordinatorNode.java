@@ -248,7 +248,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       LivenessTracker liveness = coordinator.liveness();
       Runnable poll =
           () -> {
-            liveness.setWarm(WarmupCluster.isDone());
+            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules());
             liveness.setCommitting(chassis.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             liveness.poll(chassis.hindrance().isEmpty(), monotonicMs(), chassis.nowMs());
           };
