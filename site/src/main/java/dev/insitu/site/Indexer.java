@@ -11,6 +11,9 @@ final class Indexer {
   /** Ten to forty milliseconds of indexing for cheap rules. */
   private static final int CATCH_UP_EVENTS = 16_384;
 
+  /** In budgets. A member refuses batches before its indexes and histories take so much. */
+  private static final double MOST_WITH_HISTORIES = 2.5;
+
   private final SiteState state;
   private long budgetBytes = Long.MAX_VALUE;
   private boolean mayExtend;
@@ -148,6 +151,22 @@ final class Indexer {
     state
         .lanes()
         .forEach(cache -> cache.index().limitTables(budgetBytes / 2 / state.lanes().size()));
+  }
+
+  /**
+   * A log can't be refused, and may hold more keys with claims than this member would have
+   * admitted: its heap may be smaller than it was, or than the others' are. Call it between moves.
+   */
+  void shelveHistories() {
+    long inHeap = 0;
+    long rest = 0;
+    for (LaneCache cache : state.lanes()) {
+      inHeap += cache.histories().heldBytes();
+      rest += cache.histories().shelvedBytes() + cache.index().heldBytes();
+    }
+    if (inHeap > budgetBytes / 2 && inHeap + rest > MOST_WITH_HISTORIES * budgetBytes) {
+      state.lanes().forEach(cache -> cache.histories().shelve());
+    }
   }
 
   private void shelveExcess() {

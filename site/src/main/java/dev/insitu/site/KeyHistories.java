@@ -12,20 +12,31 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The histories of one lane's keys. A sweep visits each in turn, and drops what has expired. */
+/**
+ * The histories of one lane's keys. A sweep visits each in turn, and drops what has expired.
+ *
+ * <p>Between two moves of the log they may be moved to a {@link HistoryShelf}, and come back as new
+ * objects when they are asked for. So nobody may keep a history from one move to the next.
+ */
 final class KeyHistories {
   /** Every history sheds what has expired once in so many beats. */
   private static final int SWEEP_BEATS = 256;
+
+  /** In each beat, so many buckets come back from the shelf to be swept. */
+  private static final int UNSHELVED_A_BEAT = 2;
 
   /** A history's objects, its key's header, its places in the collections, and typical terms. */
   private static final int HISTORY_BYTES = 232;
@@ -68,6 +79,7 @@ final class KeyHistories {
   }
 
   private final EventStore store;
+  private final Tape tape;
   private final Map<String, KeyHistory> histories = new Object2ObjectOpenCustomHashMap<>(KEYED);
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
@@ -75,24 +87,60 @@ final class KeyHistories {
   private long historyBytes;
   private int sweepCredit;
 
-  KeyHistories(EventStore store) {
+  private @Nullable HistoryShelf shelf;
+  private int nextUnshelved;
+  private int shelvedKeys;
+  private long shelvedBytes;
+
+  KeyHistories(EventStore store, Tape tape) {
     this.store = store;
+    this.tape = tape;
   }
 
   @Nullable KeyHistory get(String key) {
+    KeyHistory history = histories.get(key);
+    if (history != null || shelf == null) {
+      return history;
+    }
+    int slot = Slots.of(key);
+    shelved(slot / SLOTS_PER_BUCKET, other -> other == slot).forEach(this::takeBack);
     return histories.get(key);
   }
 
-  Collection<KeyHistory> all() {
-    return Collections.unmodifiableCollection(sweep);
+  int size() {
+    return histories.size() + shelvedKeys;
+  }
+
+  /** Every key that has a history now, and keeps it until its turn. Later ones may come too. */
+  Iterator<String> keys() {
+    return shelf == null
+        ? sweep.stream().map(history -> history.key).toList().iterator()
+        : IntStream.range(0, HistoryShelf.BUCKETS)
+            .boxed()
+            .flatMap(bucket -> bucketOf(bucket * SLOTS_PER_BUCKET, Time.MIN_TIME).stream())
+            .map(history -> history.key)
+            .iterator();
+  }
+
+  void forgetLoads() {
+    sweep.forEach(history -> history.load = null);
   }
 
   /**
    * The histories in this slot's bucket, by slot and key, if any was mentioned since an instant.
+   * They are only to be read.
    */
   List<KeyHistory> bucketOf(int slot, long sinceMs) {
-    Bucket bucket = buckets.get(slot / SLOTS_PER_BUCKET);
-    return bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket.histories;
+    int number = slot / SLOTS_PER_BUCKET;
+    Bucket bucket = buckets.get(number);
+    List<KeyHistory> inHeap =
+        bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket.histories;
+    if (shelf == null || !shelf.has(number) || shelf.mentionedMs(number) < sinceMs) {
+      return inHeap;
+    }
+    return Stream.concat(inHeap.stream(), shelved(number, any -> true).stream())
+        .sorted(BY_SLOT)
+        .toList();
   }
 
   /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
@@ -121,14 +169,75 @@ final class KeyHistories {
   }
 
   long heldBytes() {
-    return historyBytes;
+    return historyBytes + (shelf == null ? 0 : shelf.heldBytes());
+  }
+
+  /** What the histories on the shelf would take in the heap. */
+  long shelvedBytes() {
+    return shelvedBytes;
+  }
+
+  /** What the tape must keep. */
+  long firstShelvedPosition() {
+    return shelf == null ? Long.MAX_VALUE : shelf.firstPosition();
+  }
+
+  /** Moves all histories out of the heap. */
+  void shelve() {
+    if (histories.isEmpty()) {
+      return;
+    }
+    HistoryShelf target = shelf != null ? shelf : new HistoryShelf(tape, this::canonical);
+    shelf = target;
+    for (int number : buckets.keySet().toIntArray()) {
+      if (target.isFull(number)) {
+        unshelve(number);
+      }
+      List<KeyHistory> all = Objects.requireNonNull(buckets.remove(number)).histories;
+      for (KeyHistory history : all) {
+        history.load = null;
+        recount(history);
+        historyBytes -= history.countedBytes;
+        shelvedBytes += history.countedBytes;
+        shelvedKeys++;
+        histories.remove(history.key);
+      }
+      if (!all.isEmpty()) {
+        target.add(number, all);
+      }
+    }
+    sweep.clear();
+  }
+
+  /** Those of a bucket's histories that are only on the shelf. */
+  private List<KeyHistory> shelved(int bucket, IntPredicate slots) {
+    return shelf == null
+        ? List.of()
+        : shelf.read(bucket, slots).stream().filter(it -> !histories.containsKey(it.key)).toList();
+  }
+
+  private void unshelve(int bucket) {
+    shelved(bucket, any -> true).forEach(this::takeBack);
+    Objects.requireNonNull(shelf).clear(bucket);
+  }
+
+  private void takeBack(KeyHistory history) {
+    shelvedKeys--;
+    shelvedBytes -= history.countedBytes;
+    history.countedBytes = 0;
+    add(history);
+    Bucket bucket = bucketOf(history);
+    bucket.mentionedMs = Math.max(bucket.mentionedMs, history.mentionedMs());
+  }
+
+  private KeyHistory.Sent canonical(KeyHistory.Sent how) {
+    return waysSent.computeIfAbsent(how, Function.identity());
   }
 
   KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
-    history.markSent(
-        saved.seq(), saved.event().time(), waysSent.computeIfAbsent(how, Function.identity()));
+    history.markSent(saved.seq(), saved.event().time(), canonical(how));
     if (history.sentByTime == null && history.sentCount() > MOST_UNSORTED) {
       SeqsByTime byTime = new SeqsByTime();
       for (long seq : history.sentSeqs()) {
@@ -155,7 +264,7 @@ final class KeyHistories {
   }
 
   List<Note> restate(Lane lane, String key, long[] seqs) {
-    KeyHistory history = histories.get(key);
+    KeyHistory history = get(key);
     List<Note> notes = new ArrayList<>();
     if (history == null) {
       return notes;
@@ -175,34 +284,65 @@ final class KeyHistories {
   }
 
   void sweep(Lane lane, long floorMs, long nowMs) {
+    sweepShelf(lane, floorMs, nowMs);
     sweepCredit += sweep.size();
     for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
       KeyHistory history = sweep.remove();
-      history.forgetBefore(store.firstSeq(), floorMs, lane);
-      history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
-      if (history.isBlank()) {
-        histories.remove(history.key);
-        List<KeyHistory> sorted = bucketOf(history).histories;
-        sorted.remove(Collections.binarySearch(sorted, history, BY_SLOT));
-        historyBytes -= history.countedBytes;
-      } else {
+      if (!shed(history, lane, floorMs, nowMs)) {
         sweep.add(history);
-        recount(history);
       }
     }
   }
 
+  /** What comes back is swept at once, as it may be shelved again before its turn. */
+  private void sweepShelf(Lane lane, long floorMs, long nowMs) {
+    if (shelf == null) {
+      return;
+    }
+    boolean anyGone = false;
+    for (int i = 0; i < UNSHELVED_A_BEAT; i++) {
+      nextUnshelved = (nextUnshelved + 1) % HistoryShelf.BUCKETS;
+      unshelve(nextUnshelved);
+      for (KeyHistory history : List.copyOf(bucketOf(nextUnshelved * SLOTS_PER_BUCKET, Time.MIN_TIME))) {
+        anyGone |= shed(history, lane, floorMs, nowMs);
+      }
+    }
+    if (anyGone) {
+      sweep.removeIf(history -> history.isBlank() && !histories.containsKey(history.key));
+    }
+    shelf = shelf.firstPosition() == Long.MAX_VALUE ? null : shelf;
+  }
+
+  /** Returns whether the history is gone. A blank one stays while it may hide an older copy. */
+  private boolean shed(KeyHistory history, Lane lane, long floorMs, long nowMs) {
+    history.forgetBefore(store.firstSeq(), floorMs, lane);
+    history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
+    if (!history.isBlank() || shelf != null && shelf.has(history.slot / SLOTS_PER_BUCKET)) {
+      recount(history);
+      return false;
+    }
+    histories.remove(history.key);
+    List<KeyHistory> sorted = bucketOf(history).histories;
+    sorted.remove(Collections.binarySearch(sorted, history, BY_SLOT));
+    historyBytes -= history.countedBytes;
+    return true;
+  }
+
   /** The key's history, which is begun if it has none. */
   KeyHistory open(String key, long seenMs) {
-    KeyHistory history = histories.get(key);
+    KeyHistory history = get(key);
     if (history == null) {
       history = new KeyHistory(key, seenMs);
-      histories.put(key, history);
-      List<KeyHistory> sorted = bucketOf(history).histories;
-      sorted.add(-Collections.binarySearch(sorted, history, BY_SLOT) - 1, history);
-      recount(history);
-      sweep.add(history);
+      add(history);
     }
     return history;
+  }
+
+  private void add(KeyHistory history) {
+    histories.put(history.key, history);
+    List<KeyHistory> sorted = bucketOf(history).histories;
+    sorted.add(-Collections.binarySearch(sorted, history, BY_SLOT) - 1, history);
+    recount(history);
+    sweep.add(history);
   }
 }

@@ -6,12 +6,17 @@ import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Slots;
 import dev.insitu.protocol.Terms;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.ByteReader;
+import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.wire.Plain;
 import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
 import it.unimi.dsi.fastutil.longs.LongHash;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One key in one lane at this site: its terms, and which of its events have been pushed. */
@@ -68,6 +73,48 @@ final class KeyHistory {
     this.key = key;
     this.slot = Slots.of(key);
     this.lastSeenMs = seenMs;
+  }
+
+  /** It leaves out what is only a cache. */
+  void write(ByteWriter out) {
+    out.writeString(key);
+    out.writeSignedLong(lastSeenMs);
+    out.writeVarLong(countedBytes);
+    Plain.writeTerms(out, terms);
+    out.writeSignedLong(oldestSentMs);
+    out.writeSignedLong(newestSentMs);
+    out.writeSignedLong(mentionedMs);
+    out.writeSignedLong(mentionedLateMs);
+    out.writeSignedLong(latenessMs);
+    out.writeVarLong(sentCount());
+    for (long seq : sentSeqs()) {
+      Sent how = Objects.requireNonNull(sent(seq));
+      out.writeVarLong(seq);
+      Plain.writeProjection(out, how.columns());
+      out.writeBoolean(how.exhibit());
+    }
+  }
+
+  static KeyHistory read(ByteReader in, UnaryOperator<Sent> canonical) {
+    KeyHistory history = new KeyHistory(in.readString(), in.readSignedLong());
+    history.countedBytes = in.readVarInt();
+    history.terms = Plain.readTerms(in);
+    history.oldestSentMs = in.readSignedLong();
+    history.newestSentMs = in.readSignedLong();
+    history.mentionedMs = in.readSignedLong();
+    history.mentionedLateMs = in.readSignedLong();
+    history.latenessMs = in.readSignedLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      history.markSent(
+          in.readVarLong(),
+          history.oldestSentMs,
+          canonical.apply(new Sent(Plain.readProjection(in), in.readBoolean())));
+    }
+    return history;
+  }
+
+  long mentionedMs() {
+    return mentionedMs;
   }
 
   /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */

@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +60,7 @@ final class LaneCache {
     this.lane = lane;
     this.store = store;
     this.index = new LaneIndex(store, tape, lane, closedSeq);
-    this.histories = new KeyHistories(store);
+    this.histories = new KeyHistories(store, tape);
     this.floods = new FloodingKeys(limits, lane.plan());
     update(lane);
     // After a replay, this is the only way for the rules to have any bound from the index.
@@ -97,7 +96,7 @@ final class LaneCache {
     if (slots > 16 + 2 * later.members().stream().mapToInt(rule -> rule.filters().size()).sum()) {
       slots = 0;
       ruleList.forEach(this::assignSlots);
-      histories.all().forEach(history -> history.load = null);
+      histories.forgetLoads();
     }
     weigher = new EventWeigher(ruleList, slots, weigher);
     index.update(later);
@@ -168,8 +167,8 @@ final class LaneCache {
     return index.heldBytes() + histories.heldBytes();
   }
 
-  Collection<KeyHistory> histories() {
-    return histories.all();
+  KeyHistories histories() {
+    return histories;
   }
 
   /** By key, the numbers of the new events that the filter has yet to see. */

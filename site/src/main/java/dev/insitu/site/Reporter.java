@@ -10,6 +10,7 @@ import dev.insitu.site.admission.AdmissionControl;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class Reporter {
   private final CostlyPulls costlyPulls;
   private final RuleThrottle throttle;
   private final Map<LaneCache, LaneFilter> filters = new LinkedHashMap<>();
-  private final Map<LaneCache, ArrayDeque<KeyHistory>> uncarried = new HashMap<>();
+  private final Map<LaneCache, Iterator<String>> uncarried = new HashMap<>();
   private final ArrayDeque<Entry.Move> planned = new ArrayDeque<>();
   private final List<Request> requests = new ArrayList<>();
   private Message.@Nullable Catalog offered;
@@ -183,7 +184,7 @@ final class Reporter {
     uncarried.keySet().retainAll(state.lanes());
     if (carryingEpoch != state.epoch()) {
       carryingEpoch = state.epoch();
-      state.lanes().forEach(cache -> uncarried.put(cache, new ArrayDeque<>(cache.histories())));
+      state.lanes().forEach(cache -> uncarried.put(cache, cache.histories().keys()));
     }
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
@@ -247,23 +248,23 @@ final class Reporter {
 
   /** Carries the terms of the lane's next few keys forward, and returns those keys. */
   private List<KeyHistory> carry(LaneCache cache, List<Statement> carried) {
-    ArrayDeque<KeyHistory> left = uncarried.get(cache);
+    Iterator<String> left = uncarried.get(cache);
     if (left == null) {
       return List.of();
     }
     List<KeyHistory> visited = new ArrayList<>();
     for (int count = 16 + cache.histories().size() / CARRY_REPORTS;
-        count > 0 && !left.isEmpty() && carriedBytes < BYTES_PER_REPORT;
+        count > 0 && left.hasNext() && carriedBytes < BYTES_PER_REPORT;
         count--) {
-      KeyHistory history = left.remove();
-      if (!history.terms.equals(Terms.SILENT)) {
+      KeyHistory history = cache.find(left.next());
+      if (history != null && !history.terms.equals(Terms.SILENT)) {
         Statement restated = new Statement.Restate(cache.lane().id(), history.key, history.terms);
         carried.add(restated);
         carriedBytes += Notes.plainBytes(restated);
         visited.add(history);
       }
     }
-    if (left.isEmpty()) {
+    if (!left.hasNext()) {
       uncarried.remove(cache);
     }
     return visited;

@@ -269,7 +269,17 @@ public final class Site {
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
-  /** Keeps the indexes within so much memory, by moving their oldest parts to the {@link Pages}. */
+  /** How much more it would take, had the keys' histories not been moved to the {@link Pages}. */
+  public long shelvedBytes() {
+    return state == null
+        ? 0
+        : state.lanes().stream().mapToLong(cache -> cache.histories().shelvedBytes()).sum();
+  }
+
+  /**
+   * Keeps the indexes within so much memory, by moving their oldest parts to the {@link Pages}. The
+   * keys' histories follow if they grow far beyond it.
+   */
   public void limitIndexes(long bytes) {
     indexBudgetBytes = bytes;
     if (state != null) {
@@ -394,6 +404,7 @@ public final class Site {
   public void reset() {
     state = null;
     caughtUp = false;
+    tape.keepFrom(Long.MAX_VALUE);
     tape.discardBefore(tape.end());
     trimPoints.clear();
     standDown();

@@ -306,6 +306,7 @@ final class SiteState {
     } else {
       pass((Entry.Checkpoint) move);
     }
+    indexer.shelveHistories();
     return true;
   }
 
@@ -348,6 +349,10 @@ final class SiteState {
       floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
     }
     if (expires) {
+      tape.keepFrom(
+          lanes().stream()
+              .mapToLong(cache -> cache.histories().firstShelvedPosition())
+              .reduce(Long.MAX_VALUE, Math::min));
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));

@@ -12,6 +12,7 @@ final class Tape {
   private byte[] open = {};
 
   private long end;
+  private long keptFrom = Long.MAX_VALUE;
 
   Tape(Pages pages) {
     this.pages = pages;
@@ -60,7 +61,12 @@ final class Tape {
     return bytes;
   }
 
+  /** Nothing from this position on is discarded, until another is given. */
+  void keepFrom(long position) {
+    keptFrom = position;
+  }
+
   void discardBefore(long position) {
-    pages.discardBefore(position / PAGE_BYTES);
+    pages.discardBefore(Math.min(position, keptFrom) / PAGE_BYTES);
   }
 }

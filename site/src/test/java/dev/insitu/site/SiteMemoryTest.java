@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Input that is within all limits must not take more of the heap than the site counts. */
 class SiteMemoryTest {
@@ -161,9 +160,6 @@ class SiteMemoryTest {
 
   /** A replay can't refuse events, so what does not fit must move to the pages. */
   @Test
-  @ExpectedToFail(
-      value = "The histories of keys with claims stay in the heap.",
-      withExceptions = AssertionError.class)
   void keysWithClaimsThatOutgrowTheBudgetMoveToThePages() {
     long budgetBytes = 1 << 20;
     if (heapForEventsOf(10, budgetBytes) >= budgetBytes) {

@@ -73,7 +73,7 @@ final class IngestGate {
       measuredRules.stream().filter(name -> !held.contains(name)).forEach(ruleSeconds::remove);
       measuredRules.retainAll(held);
     }
-    long heldBytes = site.heldBytes();
+    long heldBytes = site.heldBytes() + site.shelvedBytes();
     nearlyFull = heldBytes > budgetBytes;
     full = heldBytes > budgetBytes * (1 + RESERVE);
     site.admission().setRoomForRules(heldBytes < budgetBytes * FOR_RULES);
