@@ -16,7 +16,7 @@ The reports themselves are used at once, so no alert waits.
 ## What is still open
 A stolen *leader* that reports on into the outage, without a break, is believed. The coordinators then see just what they would see if all three members had run on and been rolled back.
 Telling the two apart takes a second member's word for every beat. Sent by itself, that doubles a quiet site's traffic. Carried by the leader, it comes a beat later, and so doubles the span in which a true rollback goes unnoticed.
-We kept the better check for lost data. Such a leader can also stop its site through the site's own log.
+We kept the better check for lost data. Such a leader can also stop its site through the site's own log, so [no check can end this](what-a-lying-leader-can-do.md).
 
 ## Test
 `StolenMemberTest.reportsDuringAnOutageDoNotMakeTheSiteLookRolledBack` and `aFormerLeadersReportsDoNotMakeTheSiteLookRolledBack` fail without the fix.

@@ -41,3 +41,17 @@ Limits counted events, and not bytes.
 
 An index that outgrows its budget is read from the disk, which slows the filter and so may bring a 429. A key with large events is giant
 sooner: its new events are pushed unless they plainly fit, and its pulls are paced. Keys count as two bytes a character.
+
+## A heap that is smaller than the log
+
+Admission keeps the keys' histories (their claims, and which events were pushed) within the heap of the member that takes a batch. But a log can't be refused. A member whose heap had been made smaller,
+or was smaller than the others', ran out of memory in every replay. A review found that, and `SiteMemoryTest.keysWithClaimsThatOutgrowTheBudgetMoveToThePages` showed it.
+
+Once indexes and histories together take more than admission would ever allow, the histories now move to the scratch files between two moves of the log (`HistoryShelf`), whenever those in the heap pass an eighth of it.
+Each bucket of slots has a chain of chunks there. A key that is asked for comes back alone, and a scan reads a bucket without bringing it back. The sweep brings each bucket back every 17 minutes,
+so old chunks can be discarded, and the shelf empties by itself once there is room. A member whose heap suits its log never uses it.
+
+`HistoryShelfTest` checks that such a leader restates just what a member with room does, also after its events have expired and its log has been trimmed.
+
+**Cost.** Such a member is slow, since each event whose key is not in the heap reads a bucket from the disk, and it writes the histories again and again. Shelved histories still count
+against its budget, so it answers batches with 429 until they have expired. Give it its heap back. The heads of the batches stay in the heap. We have not tried this on a real process with a small heap.

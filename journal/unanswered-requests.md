@@ -22,7 +22,7 @@ A bulk request that an idle site has not answered for 2 s no longer takes room i
 
 ## What is still open
 A site that answers a pull by claiming a part in the key is waited for without limit, and with it that key's verdict. An honest site does just that with a key that floods, and
-may then send nothing for minutes, so a deadline would name healthy sites. A member that is behind with a beat every few seconds escapes the 10 s too.
+may then send nothing for minutes, so a deadline would name healthy sites. A member that is behind with a beat every few seconds escapes the 10 s too. [No fix can end this](what-a-lying-leader-can-do.md).
 
 ## Test
 `LyingLeaderTest`. Its seeded test changes every field of the real leader's messages, by reflection, and makes up messages of every kind; `-Dseeds=1000` searches further.

@@ -303,7 +303,8 @@ final class KeyHistories {
     for (int i = 0; i < UNSHELVED_A_BEAT; i++) {
       nextUnshelved = (nextUnshelved + 1) % HistoryShelf.BUCKETS;
       unshelve(nextUnshelved);
-      for (KeyHistory history : List.copyOf(bucketOf(nextUnshelved * SLOTS_PER_BUCKET, Time.MIN_TIME))) {
+      for (KeyHistory history :
+          List.copyOf(bucketOf(nextUnshelved * SLOTS_PER_BUCKET, Time.MIN_TIME))) {
         anyGone |= shed(history, lane, floorMs, nowMs);
       }
     }

@@ -365,8 +365,8 @@ final class SiteState {
 
   /**
    * The first instant that a rule may need which was put since the last confirmation. While the
-   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be
-   * compiled may need any event.
+   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled
+   * may need any event.
    */
   private long reservedFromMs() {
     if (!hasAllRules()) {

@@ -78,6 +78,7 @@ public final class ShardDispatcher {
 
   /** The same, once compiling has ended. */
   private volatile long compiledVersion;
+
   private long owned;
 
   // Sets of shards: with statements, that must hear of a change, and that have missed a move.

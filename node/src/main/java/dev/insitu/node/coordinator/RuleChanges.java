@@ -135,8 +135,7 @@ final class RuleChanges {
             put ->
                 append(put)
                     .thenCompose(
-                        appended ->
-                            readLatest(after -> outcome(rule, put, after.ruleSet()))));
+                        appended -> readLatest(after -> outcome(rule, put, after.ruleSet()))));
   }
 
   /** A put that has left no trace found too many versions preparing, even if there is room now. */
