@@ -32,10 +32,10 @@ The last 2,700 alerts came only after a pause of at least 15 s in which almost n
 
 ## Cost
 A coordinator keeps about half as many keys open as before, so parking and dropping set in sooner, and a backlog that does not fit is worked off later.
-While a replay or the scan of marks rests, `/v1/pending` can answer 503 for longer. A key that is parked before its lookup is not listed there until it is opened again.
+While a replay or the scan of marks rests, `/v1/pending` can answer 503 for longer.
 
 ## What is left
-Two more independent testers then ran the first case and four others to their ends. Every alert came, exact, and no coordinator died. They also saw the following, for which no fix has been tried and no test written.
+Two more independent testers then ran the first case and four others to their ends. Every alert came, exact, and no coordinator died. They also saw the following, which [has its own entry](listing-under-a-backlog.md).
 
 - With 112 MB of heap, matches at a healthy site took up to 36 s while another site's backlog was worked off. With 600 MB they took at most 2.1 s. The build before the fix ran out of memory there.
 - The rules say `live`, and the lag metric stays low, while thousands of alerts are still to come.

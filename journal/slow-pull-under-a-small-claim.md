@@ -17,6 +17,7 @@ unless that rule lags, which its status says.
 ## Cost
 A key whose pull is held up by a fault can be listed as `evaluating` for a moment, although it does not flood.
 
-## Still open
-For about a second after a takeover, the list can lack a flooding key whose verdicts are overdue, since only the last owner knew how long they had waited.
-Found by the ordeal, seed 300592000003. `SlowKeyListingTest.inTheFirstSecondAfterATakeover` is expected to fail.
+## After a takeover
+For about a second after a takeover, the list could lack a flooding key whose verdicts were overdue, since only the last owner knew how long they had waited.
+Found by the ordeal, seed 300592000003. A page now waits for the urgent keys that are being looked up, and for their first pulls, and lists those that take over a second.
+That can make a page a second slower just after a takeover. The test is `SlowKeyListingTest.inTheFirstSecondAfterATakeover`.

@@ -522,6 +522,7 @@ public final class Coordinator {
       receiver.onUnanswered(owed.site(), owed.sinceMs());
     } else if (output instanceof ShardOutput.Alerted alerted) {
       alertLatencies.accept(alerted.latencyMs());
+      supervisor.onAlert(alerted, nowMs);
     } else if (output instanceof ShardOutput.LookUp lookup) {
       recovery.lookUp(lookup.slot(), lookup.urgent());
     } else if (output instanceof ShardOutput.Replay replay) {

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.alertlog.RuleVersion;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.PostponedWork;
+import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Command.RuleProgress;
@@ -91,6 +92,7 @@ public final class RuleSupervisor {
   private final AlertProposer proposer;
   private final ShardDispatcher shards;
   private final ExpiredEventGaps expiredEvents;
+  private final LateBacklogs lateBacklogs;
   private final Map<VersionId, Watch> watches = new HashMap<>();
 
   /**
@@ -105,6 +107,11 @@ public final class RuleSupervisor {
     this.proposer = proposer;
     this.shards = shards;
     this.expiredEvents = new ExpiredEventGaps(alertLog, proposer);
+    this.lateBacklogs = new LateBacklogs(shards);
+  }
+
+  public void onAlert(ShardOutput.Alerted alert, long nowMs) {
+    lateBacklogs.onAlert(alert, nowMs);
   }
 
   /** Call it about once a second. */
@@ -121,6 +128,8 @@ public final class RuleSupervisor {
     PostponedWork.ofAll(shards.stats())
         .forEach((name, work) -> backlogSinceMs.put(name, nowMs - work.lagMs()));
     lanes.forEach(this::noteRetiredLags);
+    lateBacklogs.poll(
+        lanes, nowMs, (name, sinceMs) -> backlogSinceMs.merge(name, sinceMs, Math::min));
     for (EvaluationContext context : lanes) {
       for (LaneRule member : context.lane().members()) {
         NamedRule rule = rules.get(member.rule().name());

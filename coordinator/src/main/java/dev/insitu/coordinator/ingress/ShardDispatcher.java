@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.OverdueKeys;
 import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.shard.ShardBatch;
@@ -28,6 +29,7 @@ import dev.insitu.protocol.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +142,19 @@ public final class ShardDispatcher {
     List<ShardStats> stats = new ArrayList<>();
     Shards.forEach(owned, id -> stats.add(shards.get(id).stats()));
     return stats;
+  }
+
+  /** By the name of the rule, as of the shards' last ticks. */
+  Map<String, OverdueKeys> overdueKeys() {
+    Map<String, OverdueKeys> byRule = new HashMap<>();
+    Shards.forEach(
+        owned,
+        id ->
+            shards
+                .get(id)
+                .overdueKeys()
+                .forEach((rule, own) -> byRule.merge(rule, own, OverdueKeys::plus)));
+    return byRule;
   }
 
   /** Whether there is a catalog, and every shard has what it needs of every heard site. */

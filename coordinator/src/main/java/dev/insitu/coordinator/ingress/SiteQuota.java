@@ -61,10 +61,7 @@ final class SiteQuota {
       bytes += KeyStateStore.OBJECT_BYTES * unitsOf(statement);
       if (statement instanceof Statement.OfKey ofKey && !ofKey.key().equals(lastKey)) {
         lastKey = ofKey.key();
-        bytes +=
-            HeapUse.OPEN_KEY_BYTES
-                + KeyStateStore.OBJECT_BYTES
-                + (long) Character.BYTES * lastKey.length();
+        bytes += HeapUse.bytesToOpen(lastKey);
       }
     }
     return bytes;
@@ -95,7 +92,22 @@ final class SiteQuota {
 
   boolean admits(SiteId site, Message message, long bytes) {
     double share = message instanceof Message.Reports ? HEAP_FOR_REPORTS : HEAP_FOR_RESTATEMENTS;
-    return memory.spillArea().bytesOf(site) <= DISK * budgetBytes && hasRoom(site, share, bytes);
+    refund(site);
+    // A report that only closes a beat takes no room, and all verdicts wait for it.
+    return memory.spillArea().bytesOf(site) <= DISK * budgetBytes
+        && (bytes == 0 || hasRoom(site, share, bytes));
+  }
+
+  /** Answers to pulls and lookups are mostly on keys that are open, and counted, already. */
+  private void refund(SiteId site) {
+    int seat = site.seat();
+    long bytes =
+        Math.min(memory.use().takeUnneededBytes(site), uncountedBytes[seat] + newBytes[seat]);
+    long ofOlder = Math.min(bytes, uncountedBytes[seat]);
+    uncountedBytes[seat] -= ofOlder;
+    newBytes[seat] -= bytes - ofOlder;
+    heapBytes[seat] -= bytes;
+    totalBytes -= bytes;
   }
 
   /** A site that takes less than half as much heap as another is not refused for that. */
@@ -118,6 +130,7 @@ final class SiteQuota {
    */
   void startRound(boolean counted, BiConsumer<SiteId, Message> send) {
     for (SiteId site : sites.all()) {
+      refund(site);
       int seat = site.seat();
       uncountedBytes[seat] = newBytes[seat] + (counted ? 0 : uncountedBytes[seat]);
       newBytes[seat] = 0;

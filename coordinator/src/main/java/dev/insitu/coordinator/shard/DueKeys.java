@@ -90,7 +90,11 @@ final class DueKeys {
 
   /** Whether the key waits for a turn of either kind. */
   boolean contains(OpenKey key) {
-    return due.queueOf(key) != KeyQueues.NONE || isPostponed(key);
+    return isDue(key) || isPostponed(key);
+  }
+
+  boolean isDue(OpenKey key) {
+    return due.queueOf(key) != KeyQueues.NONE;
   }
 
   boolean isPostponed(OpenKey key) {

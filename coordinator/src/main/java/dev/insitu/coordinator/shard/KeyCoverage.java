@@ -24,6 +24,10 @@ final class KeyCoverage {
 
   private final Consumer<ShardOutput> output;
   private Map<Integer, Lookup> underWay = new LinkedHashMap<>();
+
+  /** The slots that are being looked up for parked keys, which have no place among those. */
+  private IntSet forParked = new IntOpenHashSet();
+
   private IntSet lookedUp = new IntOpenHashSet();
 
   /** Those of the looked-up slots that an absent site has been left out of. */
@@ -40,8 +44,28 @@ final class KeyCoverage {
     return loading;
   }
 
+  /** How many lookups open keys wait for. */
   int lookupsUnderWay() {
     return underWay.size();
+  }
+
+  int lookupsForParked() {
+    return forParked.size();
+  }
+
+  /** A key that waits for its lookup is parked, and need not be told when that is done. */
+  void onParked(String key) {
+    int slot = Slots.of(key);
+    Lookup lookup = underWay.get(slot);
+    if (lookup != null && lookup.waiters.size() == 1 && !lookup.urgent) {
+      underWay.remove(slot);
+      forParked.add(slot);
+    }
+  }
+
+  boolean isUnderWay(String key) {
+    int slot = Slots.of(key);
+    return forParked.contains(slot) || underWay.containsKey(slot);
   }
 
   boolean isComplete(String key) {
@@ -58,6 +82,9 @@ final class KeyCoverage {
       return true;
     }
     int slot = Slots.of(key);
+    if (forParked.remove(slot)) {
+      underWay.put(slot, new Lookup());
+    }
     Lookup lookup = underWay.get(slot);
     if (lookup == null || urgent && !lookup.urgent) {
       underWay.computeIfAbsent(slot, unused -> new Lookup()).urgent = urgent;
@@ -81,6 +108,7 @@ final class KeyCoverage {
 
   void onLookedUp(int slot) {
     lookedUp.add(slot);
+    forParked.remove(slot);
     Lookup lookup = underWay.remove(slot);
     if (lookup != null) {
       lookup.waiters.forEach(Runnable::run);
@@ -89,7 +117,7 @@ final class KeyCoverage {
 
   void setLoading(boolean stillLoading) {
     loading = stillLoading;
-    if (!loading && !(lookedUp.isEmpty() && underWay.isEmpty())) {
+    if (!loading && !(lookedUp.isEmpty() && underWay.isEmpty() && forParked.isEmpty())) {
       forgetLookups();
     }
   }
@@ -107,6 +135,7 @@ final class KeyCoverage {
   void forgetLookups() {
     Collection<Lookup> ended = underWay.values();
     underWay = new LinkedHashMap<>();
+    forParked = new IntOpenHashSet();
     lookedUp = new IntOpenHashSet();
     lackingASite = new IntOpenHashSet();
     ended.forEach(lookup -> lookup.waiters.forEach(Runnable::run));

@@ -64,6 +64,7 @@ final class KeySpiller {
   /** Call it about once a second. */
   void tick() {
     if (excessOver(SHARE_FOR_OLD) > 0) {
+      parkReplayed();
       spillOld();
       parkBacklogs();
       spillAny();
@@ -101,6 +102,23 @@ final class KeySpiller {
           lane.spill(
               new KeyStateStore.Spill(Long.MAX_VALUE, PackedKeys.PARTS, bytes),
               environment.memory());
+    }
+  }
+
+  /**
+   * A replay names keys much faster than they are looked up. If they all stayed open, it would have
+   * to rest, and the chores of each beat would leave little time for the lookups.
+   */
+  private void parkReplayed() {
+    for (LaneState lane : lanes.values()) {
+      List<OpenKey> keys =
+          lane.openKeys().stream()
+              .filter(
+                  key ->
+                      key.awaitsLookup && !key.urgent && !key.isOnlyListed && key.loaded.isEmpty())
+              .filter(key -> lane.mayParkAsLastResort(key, environment.memory()))
+              .toList();
+      keys.stream().skip(LEAST_SPARED).forEach(lane::park);
     }
   }
 

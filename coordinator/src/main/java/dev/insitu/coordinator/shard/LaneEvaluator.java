@@ -79,6 +79,13 @@ final class LaneEvaluator {
   void collectWaits(Map<String, Wait> byRule) {
     Wait.collect(state, byRule);
     proposals.collectWaits(byRule);
+    for (LaneRule rule : state.lane().members()) {
+      if (state.context().keepsUp(rule) && isShownLagging(rule)) {
+        String name = rule.rule().name();
+        Wait logged = new Wait(Wait.Cause.OVERDUE_KEYS, environment.alertLog().lagMsOf(name));
+        byRule.merge(name, logged, Wait::longer);
+      }
+    }
   }
 
   boolean hasProposals() {
@@ -251,6 +258,10 @@ final class LaneEvaluator {
         && (nearMs == null || nearMs - window.endMs() >= quietMs);
   }
 
+  boolean isShownLagging(LaneRule rule) {
+    return environment.alertLog().lagMsOf(rule.rule().name()) > 0;
+  }
+
   /** What a replay reopens under a rule that the log shows lagging is the last owner's backlog. */
   private void joinBacklog(OpenKey key, LaneRule rule) {
     EvaluationContext context = state.context();
@@ -260,7 +271,7 @@ final class LaneEvaluator {
     if (context.lags(rule)) {
       key.rules.joinBacklog(
           rule, context.allowances().laggingBeat(rule, context.unheard()) * context.beatMs());
-    } else if (!key.urgent && environment.alertLog().lagMsOf(rule.rule().name()) > 0) {
+    } else if (!key.urgent && isShownLagging(rule)) {
       key.rules.joinBacklog(
           rule, Math.min(key.sinceBeat, context.nowMs() / context.beatMs()) * context.beatMs());
     }
@@ -533,6 +544,7 @@ final class LaneEvaluator {
       state.close(key);
     }
     if (key.waiting == null && key.fresh == null && key.background.isEmpty()) {
+      key.wasPutOff = false;
       lanes.forEach(other -> other.wakeHeld(key.state.key));
     }
   }
@@ -554,8 +566,12 @@ final class LaneEvaluator {
     } else if (blocked.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap(context.nowMs())
         && key.safeFromExpiryMs - Time.EVALUATED_MS < context.horizonMs()) {
+      // Ends that were opened from the beginning of time expire too, though no event lies there.
+      long eventMs = state.firstEventMs(key.state, blocked);
       for (KeyState.Party party : key.state.parties()) {
-        environment.output().accept(new ShardOutput.Owed(party.site, blocked.firstMs()));
+        environment
+            .output()
+            .accept(new ShardOutput.Pending(party.site, blocked.firstMs(), eventMs, key.sinceBeat));
       }
     }
     Span ends = key.takeUndecided();

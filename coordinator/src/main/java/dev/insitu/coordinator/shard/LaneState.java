@@ -37,6 +37,12 @@ final class LaneState {
   /** By the id of the rule, the least {@link OpenRules#behindSinceMs} of the parked keys. */
   private final Map<Integer, Long> parkedBehindMs = new HashMap<>();
 
+  /** It grows whenever the unheard sites change. */
+  private int pendingEpoch = KeyState.Parked.NO_EPOCH + 1;
+
+  /** How many parked keys wait for nothing but the sites that are unheard now. */
+  private int parkedOnlyPending;
+
   private final DueKeys due = new DueKeys();
   private final LeftoverEvictor leftovers;
   private final EventMarker marker;
@@ -75,6 +81,10 @@ final class LaneState {
 
   void update(EvaluationContext later) {
     Lane before = lane();
+    if (!context.unheard().equals(later.unheard())) {
+      pendingEpoch++;
+      parkedOnlyPending = 0;
+    }
     context = later;
     if (before != later.lane()) {
       leftovers.onChanged(before);
@@ -139,6 +149,10 @@ final class LaneState {
 
   /** Closes a key that {@link #mayPark}. Whatever opens it next has its ends evaluated again. */
   void park(OpenKey key) {
+    if (key.awaitsLookup) {
+      coverage.onParked(key.state.key);
+    }
+    boolean onlyPending = key.isOnlyPending() || key.isOnlyListed;
     int rule = key.soleAwaitedRule();
     long awaitedBeat = key.awaitedBeats.getOrDefault(rule, 0L);
     Span ends = Objects.requireNonNull(key.takeUndecided());
@@ -149,7 +163,9 @@ final class LaneState {
             owedFromMs(key.state, ends),
             rule,
             awaitedBeat,
-            List.copyOf(key.listedRules));
+            List.copyOf(key.listedRules),
+            onlyPending ? pendingEpoch : KeyState.Parked.NO_EPOCH);
+    parkedOnlyPending += onlyPending ? 1 : 0;
     parked.merge(key.sinceBeat, 1, Integer::sum);
     key.rules.ids().forEach(id -> parkedBehindMs.merge(id, key.rules.behindSinceMs(id), Math::min));
     close(key);
@@ -162,11 +178,12 @@ final class LaneState {
     }
   }
 
-  /** The same, unless it would only go on waiting for a rule's watermark. */
+  /** The same, unless it would only go on waiting for its lookup or a rule's watermark. */
   void resumeIfDue(String key) {
     KeyState.Parked was = store.peek(key).parked;
     LaneRule rule = was == null ? null : lane().member(was.rule());
     if (was != null
+        && (!coverage.isUnderWay(key) || was.owedFromMs() < context.horizonMs())
         && (rule == null
             || context.forRule(rule).asOfBeat() >= was.awaitedBeat()
             || context.keepsUp(rule)
@@ -178,6 +195,16 @@ final class LaneState {
 
   int parkedKeys() {
     return parked.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /** How many parked keys have a verdict to come that no unheard site holds up. */
+  int overdueParkedKeys() {
+    return parkedKeys() - parkedOnlyPending;
+  }
+
+  /** Whether a parked key is one of those. */
+  boolean isOverdue(KeyState.Parked key) {
+    return key.pendingEpoch() != pendingEpoch;
   }
 
   boolean hasParkedKeys() {
@@ -474,6 +501,8 @@ final class LaneState {
     if (parked.isEmpty()) {
       parkedBehindMs.clear();
     }
+    key.wasPutOff = isOverdue(was);
+    parkedOnlyPending -= isOverdue(was) ? 0 : 1;
     key.sinceBeat = was.sinceBeat();
     key.listedRules.addAll(was.listedRules());
     if (was.owedFromMs() < context.horizonMs()) {

@@ -110,6 +110,9 @@ final class OpenKey {
 
   boolean awaitsLookup;
 
+  /** Whether its verdict was put off by parking, and has been in progress ever since. */
+  boolean wasPutOff;
+
   /** Whether the unheard sites or the rules have changed since its pending ends were evaluated. */
   boolean hasStalePending;
 
@@ -252,6 +255,11 @@ final class OpenKey {
   /** Whether it waits for its turn, or for the answers to an urgent pull. */
   boolean isInProgress() {
     return fresh != null || waiting != null && hasUrgentPull();
+  }
+
+  /** Whether it has had ends in progress for longer than a verdict should take. */
+  boolean isOverdue(long nowMs) {
+    return wasPutOff || Math.abs(nowMs - unblockedMs) > Timeouts.ALERT_DEADLINE_MS / 2;
   }
 
   /** Whether it waits for nothing but unheard sites, unless it is due. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +104,19 @@ final class PendingLister {
       }
     }
     long doneMs = found.isEmpty() ? lastMs : lastOf(found).endMs();
-    replace(before.stream().filter(window -> window.endMs() <= doneMs).toList(), found);
+    replace(
+        before.stream().filter(window -> window.endMs() <= doneMs).toList(),
+        found,
+        window -> key != null && isInProgress(rule, key, window));
     return doneMs;
+  }
+
+  /** A window whose site has returned stays listed until it has its alert, or is ruled out. */
+  private boolean isInProgress(LaneRule rule, OpenKey key, PendingWindow window) {
+    Span ends = Span.hull(key.fresh, key.waiting);
+    return ends != null
+        && ends.contains(new Span(window.endMs(), window.endMs()))
+        && evaluator.isUndecided(rule, window);
   }
 
   private boolean isParked(String key) {
@@ -165,14 +177,15 @@ final class PendingLister {
         .reduce(Time.MIN_TIME, Math::max);
   }
 
-  private void replace(List<PendingWindow> before, List<PendingWindow> found) {
+  private void replace(
+      List<PendingWindow> before, List<PendingWindow> found, Predicate<PendingWindow> isKept) {
     Map<Long, PendingWindow> after = new TreeMap<>();
     found.forEach(window -> after.put(window.endMs(), window));
     for (PendingWindow old : before) {
       PendingWindow later = after.get(old.endMs());
       if (!old.waitingFor().isEmpty() && knewMore(old)) {
         after.put(old.endMs(), later == null ? old : both(old, later));
-      } else if (later == null) {
+      } else if (later == null && !isKept.test(old)) {
         after.put(old.endMs(), old.decided());
       }
     }

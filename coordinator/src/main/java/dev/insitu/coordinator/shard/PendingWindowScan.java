@@ -2,6 +2,9 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.PackedKeys;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.LaneRule;
@@ -15,8 +18,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +47,7 @@ final class PendingWindowScan {
   private final Collection<LaneEvaluator> lanes;
   private final ListedWindows listed;
   private final BooleanSupplier hasAllKeys;
+  private final long askedMs;
   private final NavigableMap<Cursor, PendingWindow> found = new TreeMap<>();
   private final Deque<PendingWindow> read = new ArrayDeque<>();
   private @Nullable List<OpenKey> fetching;
@@ -57,40 +65,56 @@ final class PendingWindowScan {
     this.lanes = lanes;
     this.listed = listed;
     this.hasAllKeys = hasAllKeys;
+    this.askedMs = nowMs();
+  }
+
+  /** Whether it has waited so long that keys which are still due are listed as evaluating. */
+  boolean isLate() {
+    return nowMs() - askedMs >= PATIENCE_MS;
   }
 
   /**
-   * Whether every key that waits for an unheard site is known as such. Just after a takeover, that
-   * takes a watermark, the replay, and the lookups and fetches that were under way then.
+   * Whether every key that must be listed is known as such. After a takeover or a site's return,
+   * that takes a watermark, the replay, and the lookups and fetches that were under way then.
    */
   boolean isReady() {
     if (unread != null) {
       return true;
-    } else if (!lanes.stream()
-            .allMatch(lane -> lane.state.context().hasWatermark() && lane.state.dueKeys() == 0)
+    } else if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())
         || !lanesWithUnheard().isEmpty() && !hasAllKeys.getAsBoolean()) {
+      return false;
+    } else if (isLate()) {
+      return true;
+    } else if (lanes.stream().anyMatch(lane -> lane.state.dueKeys() > 0)) {
       return false;
     }
     if (fetching == null) {
       fetching = new ArrayList<>();
-      for (LaneEvaluator lane : lanesWithUnheard()) {
-        keysIn(lane).stream().filter(PendingWindowScan::isFetching).forEach(fetching::add);
-        if (lane.state.openKey(page.key()) != null) {
+      for (LaneEvaluator lane : lanes) {
+        boolean anyUnheard = !lane.state.context().unheard().isEmpty();
+        keysIn(lane).stream()
+            .filter(key -> isRestated(key) && (anyUnheard || key.urgent))
+            .forEach(fetching::add);
+        if (anyUnheard && lane.state.openKey(page.key()) != null) {
           lane.state.coverage().require(page.key(), true);
         }
       }
     }
-    long nowMs = lanes.stream().mapToLong(lane -> lane.state.context().nowMs()).max().orElse(0);
-    fetching.removeIf(key -> !isFetching(key) || isOverdue(key, nowMs));
+    long nowMs = nowMs();
+    fetching.removeIf(key -> !isRestated(key) || key.isOverdue(nowMs));
     return fetching.isEmpty()
         && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
+  }
+
+  private long nowMs() {
+    return lanes.stream().mapToLong(lane -> lane.state.context().nowMs()).max().orElse(0);
   }
 
   /** Looks at one more window. Returns them all once there are enough, or no more. */
   Optional<List<PendingWindow>> advance() {
     if (unread == null) {
-      unread = new ArrayDeque<>(lanesWithUnheard().isEmpty() ? List.of() : ranges());
-      lanes.forEach(lane -> keysIn(lane).forEach(key -> listIfOverdue(lane, key)));
+      unread = new ArrayDeque<>(ranges());
+      lanes.forEach(this::listOverdue);
     }
     if (read.isEmpty() && !unread.isEmpty()) {
       Range range = unread.remove();
@@ -103,9 +127,7 @@ final class PendingWindowScan {
     if (next != null) {
       listIfUndecided(next);
     }
-    while (found.size() > page.limit()) {
-      found.pollLastEntry();
-    }
+    dropSurplus();
     boolean full =
         next != null && found.size() == page.limit() && found.higherKey(next.cursor()) == null;
     return full || read.isEmpty() && unread.isEmpty()
@@ -144,12 +166,12 @@ final class PendingWindowScan {
     return new Range(new Cursor(rule, key, Time.MIN_TIME), new Cursor(rule, key, Time.MAX_TIME));
   }
 
-  /** If its own sites have returned, it may wait for the others until it is evaluated again. */
+  /** If its own sites have returned, it may wait for the others, or else only for its verdict. */
   private void listIfUndecided(PendingWindow window) {
     for (LaneEvaluator lane : lanes) {
       LaneRule rule = lane.state.answeringFor(window.rule(), window.endMs());
       List<String> unheard = lane.state.context().unheardNames();
-      if (rule != null && !unheard.isEmpty() && lane.isUndecided(rule, window)) {
+      if (rule != null && lane.isUndecided(rule, window)) {
         List<String> own = window.waitingFor().stream().filter(unheard::contains).toList();
         found.put(
             window.cursor(),
@@ -159,35 +181,86 @@ final class PendingWindowScan {
                 window.endMs(),
                 window.atLeast(),
                 own.isEmpty() ? unheard : own,
-                window.evaluating() || found.containsKey(window.cursor())));
+                window.evaluating() || unheard.isEmpty() || found.containsKey(window.cursor())));
       }
     }
   }
 
-  /** One window stands for all those of the key, and nothing is known of its probability. */
-  private void listIfOverdue(LaneEvaluator lane, OpenKey key) {
-    if (key.background.isEmpty()
-        && !key.backlog.hasDelays()
-        && !key.hasUrgentPull()
-        && (lane.state.context().unheard().isEmpty() || !isFetching(key))) {
+  private void listOverdue(LaneEvaluator lane) {
+    LaneState state = lane.state;
+    Set<String> unlisted =
+        state.context().unheard().isEmpty()
+            ? Set.of()
+            : lane.lister.dueKeys().collect(Collectors.toSet());
+    for (OpenKey key : keysIn(lane)) {
+      boolean isUnlisted = unlisted.contains(key.state.key) && key.pending != null;
+      if (isUnlisted
+          || !key.isOnlyPending()
+          || key.backlog.hasDelays()
+          || state.due().contains(key)) {
+        listAsEvaluating(state, key.state.key, rule -> overdueEndMs(lane, rule, key, isUnlisted));
+      }
+    }
+    if (state.overdueParkedKeys() == 0) {
       return;
     }
-    for (LaneRule rule : lane.state.lane().members()) {
+    Consumer<String> list =
+        key -> listAsEvaluating(state, key, rule -> parkedEndMs(lane, rule, key));
+    if (page.key().isEmpty()) {
+      for (int part = 0; part < PackedKeys.PARTS; part++) {
+        state.keysOf(part, KeyStateStore.Selection.PARKED).forEach(list);
+      }
+    } else {
+      list.accept(page.key());
+    }
+  }
+
+  /** One window stands for all those of the key, and nothing is known of its probability. */
+  private void listAsEvaluating(LaneState lane, String key, ToLongFunction<LaneRule> endOf) {
+    for (LaneRule rule : lane.lane().members()) {
       String name = rule.rule().name();
+      Cursor first = new Cursor(name, key, Time.MIN_TIME);
       // Its end moves, so it must not come again on the page that follows it.
       if (!rule.isPreparing()
-          && new Cursor(name, key.state.key, Time.MIN_TIME).compareTo(page.after()) > 0) {
-        long endMs = overdueEndMs(lane.state, rule, key);
+          && first.compareTo(page.after()) > 0
+          && (found.size() < page.limit() || found.higherKey(first) != null)) {
+        long endMs = endOf.applyAsLong(rule);
         if (endMs < Time.MAX_TIME) {
-          PendingWindow window = new PendingWindow(name, key.state.key, endMs, 0, List.of(), true);
+          PendingWindow window = new PendingWindow(name, key, endMs, 0, List.of(), true);
           found.put(window.cursor(), window);
+          dropSurplus();
         }
       }
     }
   }
 
+  private void dropSurplus() {
+    while (found.size() > page.limit()) {
+      found.pollLastEntry();
+    }
+  }
+
+  /** The end to show for a key whose verdict waits for memory, or none. */
+  private long parkedEndMs(LaneEvaluator lane, LaneRule rule, String key) {
+    KeyState.Parked parked = lane.state.peek(key).parked;
+    return parked != null && lane.state.isOverdue(parked) && !hasListedWindow(lane, rule, key)
+        ? firstEndMs(lane.state, rule, key, parked.ends())
+        : Time.MAX_TIME;
+  }
+
+  /** None if the sites have a backlog for the rule, since its status tells of that. */
+  private static long firstEndMs(LaneState lane, LaneRule rule, String key, Span open) {
+    EvaluationContext context = lane.context();
+    Span ends = own(rule, open).within(context.horizonMs(), Time.MAX_TIME - 1);
+    return !ends.isEmpty() && (context.keepsUp(rule) || mayWaitForASite(lane, rule, key, ends))
+        ? ends.firstMs()
+        : Time.MAX_TIME;
+  }
+
   /** The end to show for a key whose evaluation under the rule is overdue, or none. */
-  private long overdueEndMs(LaneState lane, LaneRule rule, OpenKey key) {
+  private long overdueEndMs(
+      LaneEvaluator evaluator, LaneRule rule, OpenKey key, boolean isUnlisted) {
+    LaneState lane = evaluator.state;
     EvaluationContext context = lane.context();
     OpenKey.Background costly = key.background.get(rule.id());
     KeyBacklog.Delay delay = key.backlog.delayOf(rule.id());
@@ -197,21 +270,48 @@ final class PendingWindowScan {
       return ends.isEmpty() ? Time.MAX_TIME : ends.firstMs();
     } else if (costly != null) {
       boolean overdue = context.nowMs() - costly.sinceMs > Timeouts.ROUND_TRIP_MS;
-      return overdue || mayBeUnlisted(lane, rule, key, costly.ends)
+      return overdue
+              || mayWaitForASite(lane, rule, key.state.key, costly.ends)
+                  && !hasListedWindow(evaluator, rule, key.state.key)
           ? lastKnownEndMs(key, own(rule, costly.ends))
           : Time.MAX_TIME;
     }
-    Span open = Span.hull(key.fresh, key.waiting);
-    if (open == null) {
+    if (isUnlisted || lane.due().isDue(key) && !key.isOnlyListed) {
+      // The page can't wait for its turn.
+      Span open = Span.hull(Span.hull(key.fresh, key.waiting), key.pending);
+      return open == null || !key.hasNews() && !key.rules.ids().contains(rule.id())
+          ? Time.MAX_TIME
+          : firstEndMs(lane, rule, key.state.key, open);
+    } else if (key.waiting == null) {
       return Time.MAX_TIME;
     }
-    Span ends = own(rule, open).within(context.horizonMs(), Time.MAX_TIME - 1);
-    boolean overdue =
-        awaitsSlowPull(context, rule, key, ends)
-            || isFetching(key)
-                && isOverdue(key, context.nowMs())
-                && mayBeUnlisted(lane, rule, key, ends);
-    return overdue ? ends.firstMs() : Time.MAX_TIME;
+    Span ends = own(rule, key.waiting).within(context.horizonMs(), Time.MAX_TIME - 1);
+    if (awaitsSlowPull(context, rule, key, ends)) {
+      return ends.firstMs();
+    }
+    return isHeldUp(evaluator, rule, key, ends) && !hasListedWindow(evaluator, rule, key.state.key)
+        ? firstEndMs(lane, rule, key.state.key, ends)
+        : Time.MAX_TIME;
+  }
+
+  /**
+   * Whether the key has waited too long for anything else. The last owner has decided nearly all
+   * the keys of an ordinary replay, so those count only if they may have to wait for a site.
+   */
+  private boolean isHeldUp(LaneEvaluator lane, LaneRule rule, OpenKey key, Span ends) {
+    long nowMs = lane.state.context().nowMs();
+    if (ends.isEmpty() || key.isOnlyListed) {
+      return false;
+    } else if (key.awaitsLookup && !key.urgent && !key.wasPutOff && !lane.isShownLagging(rule)) {
+      return isAwaited(key, nowMs) && mayWaitForASite(lane.state, rule, key.state.key, ends);
+    }
+    return isAwaited(key, nowMs)
+        && (key.awaitsLookup || key.rules.ids().contains(rule.id()))
+        && (isFetching(key) || nowMs - ends.firstMs() > PATIENCE_MS);
+  }
+
+  private boolean isAwaited(OpenKey key, long nowMs) {
+    return key.isOverdue(nowMs) || isLate() && isRestated(key);
   }
 
   /**
@@ -228,15 +328,17 @@ final class PendingWindowScan {
         && context.nowMs() - ends.firstMs() > PATIENCE_MS;
   }
 
-  /** Whether some of these ends may have to wait for a site, and the key has no listed window. */
-  private boolean mayBeUnlisted(LaneState lane, LaneRule rule, OpenKey key, Span ends) {
-    Range all = rangeOf(rule.rule().name(), key.state.key);
+  private static boolean mayWaitForASite(LaneState lane, LaneRule rule, String key, Span ends) {
     return !ends.isEmpty()
         && !lane.context().unheard().isEmpty()
         && (rule.rule().waitsForAllSites()
-            || lane.isMarked(key.state.key, rule, ends.events(rule.withinMs())))
-        && listed.read(all.after(), all.last(), 1).stream()
-            .allMatch(window -> window.waitingFor().isEmpty());
+            || lane.isMarked(key, rule, ends.events(rule.withinMs())));
+  }
+
+  private boolean hasListedWindow(LaneEvaluator lane, LaneRule rule, String key) {
+    Range all = rangeOf(rule.rule().name(), key);
+    return listed.read(all.after(), all.last(), 1).stream()
+        .anyMatch(window -> lane.isUndecided(rule, window));
   }
 
   private static long lastKnownEndMs(OpenKey key, Span ends) {
@@ -256,7 +358,9 @@ final class PendingWindowScan {
         && key.openFromMs() < Time.MAX_TIME;
   }
 
-  private static boolean isOverdue(OpenKey key, long nowMs) {
-    return Math.abs(nowMs - key.unblockedMs) > PATIENCE_MS;
+  /** The same, or whether it has been restated and its verdict is still in progress. */
+  private static boolean isRestated(OpenKey key) {
+    return isFetching(key)
+        || !key.loaded.isEmpty() && !key.isOnlyListed && key.waiting != null && key.hasUrgentPull();
   }
 }

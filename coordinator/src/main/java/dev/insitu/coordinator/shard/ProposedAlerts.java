@@ -64,7 +64,7 @@ final class ProposedAlerts {
       boolean lost = environment.alertLog().isDue(alert);
       if (!lost) {
         long latencyMs = state.context().nowMs() - done.raised().savedAfterMs();
-        environment.output().accept(new ShardOutput.Alerted(latencyMs));
+        environment.output().accept(new ShardOutput.Alerted(alert.rule(), alert.key(), latencyMs));
       }
       if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
           && alert.unheard().equals(state.context().unheardNames())

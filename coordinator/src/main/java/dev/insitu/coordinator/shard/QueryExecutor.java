@@ -16,9 +16,13 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Answers clients' questions about one shard's keys, in small steps and only when no key is due.
+ * Answers clients' questions about one shard's keys, in small steps and when no key is due. Only a
+ * page that has waited too long for that goes first.
  */
 final class QueryExecutor {
+  /** Enough for the largest page. */
+  private static final int STEPS_WHEN_LATE = 1024;
+
   private static final class KeyQuestion {
 
     final WindowFetch window;
@@ -96,6 +100,23 @@ final class QueryExecutor {
 
   private Optional<PageQuestion> firstReadyPage() {
     return pages.stream().filter(question -> question.scan().isReady()).findFirst();
+  }
+
+  boolean hasLatePage() {
+    return !pages.isEmpty() && pages.stream().anyMatch(question -> question.scan().isLate());
+  }
+
+  void finishLatePage() {
+    pages.stream()
+        .filter(question -> question.scan().isLate() && question.scan().isReady())
+        .findFirst()
+        .ifPresent(
+            question -> {
+              for (int step = 0; step < STEPS_WHEN_LATE && !question.answer().isDone(); step++) {
+                question.scan().advance().ifPresent(question.answer()::complete);
+              }
+              pages.removeIf(other -> other.answer().isDone());
+            });
   }
 
   void advanceNext() {

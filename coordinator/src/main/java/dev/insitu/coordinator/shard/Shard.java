@@ -6,6 +6,7 @@ import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Time;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ public final class Shard {
   private volatile Interest interest = Interest.STATEMENTS;
   private volatile long dueSinceMs = Time.MAX_TIME;
   private volatile ShardStats stats = ShardStats.NONE;
+  private volatile Map<String, OverdueKeys> overdueKeys = Map.of();
 
   /** When the shard wants a batch even if there are no statements for it. */
   public enum Interest {
@@ -67,6 +69,11 @@ public final class Shard {
     return stats;
   }
 
+  /** By the name of the rule, as of the last {@link #tick}. */
+  public Map<String, OverdueKeys> overdueKeys() {
+    return overdueKeys;
+  }
+
   /** Since when a batch or an urgent key has been waiting, or {@link Time#MAX_TIME}. */
   public long waitingSinceMs() {
     return Math.min(dueSinceMs, Objects.requireNonNullElse(deliveredMs.peek(), Time.MAX_TIME));
@@ -84,6 +91,7 @@ public final class Shard {
           owned.close();
           processor = null;
           stats = ShardStats.NONE;
+          overdueKeys = Map.of();
         });
   }
 
@@ -123,6 +131,7 @@ public final class Shard {
         owned -> {
           owned.tick();
           stats = owned.stats();
+          overdueKeys = owned.overdueKeys();
         });
     post(postedTicks::decrementAndGet);
   }

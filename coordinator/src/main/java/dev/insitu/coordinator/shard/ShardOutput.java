@@ -33,7 +33,7 @@ public sealed interface ShardOutput {
   record Unanswered(SiteId site, long sinceMs) implements ShardOutput {}
 
   /** An alert has reached the log, at most so long after the last of its events was saved. */
-  record Alerted(long latencyMs) implements ShardOutput {}
+  record Alerted(String rule, String key, long latencyMs) implements ShardOutput {}
 
   /** The shard's part of the checkpoint with this number. */
   record Checkpointed(long number, Command.Checkpoint part) implements ShardOutput {}

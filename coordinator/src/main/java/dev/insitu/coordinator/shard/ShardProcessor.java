@@ -70,7 +70,7 @@ final class ShardProcessor {
   private long nowMs;
   private long earnedUnits;
 
-  /** Whether the heard sites have named the keys that the last owner may have left open. */
+  /** Whether the heard sites have named the keys that a takeover or their absence has left open. */
   private boolean replayed;
 
   private @Nullable KeyScan lostSiteScan;
@@ -135,7 +135,7 @@ final class ShardProcessor {
       coverage.forgetPartialLookups();
     }
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
-    replayed |= !Shards.contains(batch.sites().replaying(), id);
+    replayed = !Shards.contains(batch.sites().replaying(), id);
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       evaluators.values().forEach(LaneEvaluator::wakeWaiting);
@@ -150,6 +150,7 @@ final class ShardProcessor {
   private void apply(ShardBatch.Statements statements) {
     progress.onOpened(statements.sinceBeat());
     List<Statement.OfKey> list = statements.list();
+    long unneededBytes = 0;
     for (int first = 0, end; first < list.size(); first = end) {
       Statement.OfKey head = list.get(first);
       end = first + 1;
@@ -160,9 +161,13 @@ final class ShardProcessor {
       }
       LaneState lane = lanes.get(head.lane());
       if (lane != null && lane.lane().covers(statements.site().name())) {
+        boolean isCharged = first == 0 || !list.get(first - 1).key().equals(head.key());
+        unneededBytes +=
+            isCharged && lane.openKey(head.key()) != null ? HeapUse.bytesToOpen(head.key()) : 0;
         lane.apply(statements, list.subList(first, end));
       }
     }
+    environment.memory().use().noteUnneeded(statements.site(), unneededBytes);
   }
 
   /** The scan is not over until all keys are loaded. */
@@ -194,6 +199,7 @@ final class ShardProcessor {
         due |= lane.state.dueKeys() > 0;
       }
       if (due && units >= turnUnits()) {
+        answerLatePage();
         return true;
       }
     }
@@ -205,6 +211,7 @@ final class ShardProcessor {
       workWhileIdle();
     }
     boolean listing = list();
+    answerLatePage();
     for (int step = 0; step < items(STEPS_PER_TURN) && queries.hasDue(); step++) {
       queries.advanceNext();
     }
@@ -215,6 +222,14 @@ final class ShardProcessor {
         | listedScan.advance(environment.limits())
         | revisions.hasDue()
         | queries.hasDue();
+  }
+
+  /** Under lasting load some key is always due, and a page must not wait for that to end. */
+  private void answerLatePage() {
+    if (queries.hasLatePage()) {
+      knownScan.advance(environment.limits(), coverage, environment.memory());
+      queries.finishLatePage();
+    }
   }
 
   /** Brings some pending windows up to date, and returns whether there are more. */
@@ -341,6 +356,7 @@ final class ShardProcessor {
     return new ShardStats(
         keys,
         openKeys,
+        lanes.values().stream().mapToLong(LaneState::parkedKeys).sum(),
         heldBytes,
         pulls,
         Map.copyOf(workByRule),
@@ -348,6 +364,12 @@ final class ShardProcessor {
         delayMs,
         postponed,
         waits);
+  }
+
+  Map<String, OverdueKeys> overdueKeys() {
+    Map<String, OverdueKeys> byRule = new HashMap<>();
+    lanes.values().forEach(lane -> OverdueKeys.collect(lane, byRule));
+    return byRule;
   }
 
   /** Marks that wait for the log count as their events do, so that they can't fill the heap. */

@@ -9,6 +9,7 @@ import java.util.Map;
 /**
  * One shard's sizes and delays, for monitoring and backpressure.
  *
+ * @param parkedKeys those of the open keys that are put away for want of heap
  * @param heldBytes about how much heap each site's statements take, indexed by seat
  * @param pulls by lane and rule, how many pulls were made since the shard was taken over
  * @param workByRule the units of a {@link WorkBudget} that each rule has spent since then
@@ -19,6 +20,7 @@ import java.util.Map;
 public record ShardStats(
     long keys,
     long openKeys,
+    long parkedKeys,
     long[] heldBytes,
     Map<Integer, Map<Integer, Long>> pulls,
     Map<String, Long> workByRule,
@@ -27,7 +29,7 @@ public record ShardStats(
     Map<String, PostponedWork> postponedByRule,
     Map<String, Wait> waitByRule) {
   public static final ShardStats NONE =
-      new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), Map.of());
+      new ShardStats(0, 0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), Map.of());
 
   public long totalHeldBytes() {
     return Arrays.stream(heldBytes).sum();

@@ -21,6 +21,8 @@ public record Wait(Cause cause, long ms) {
     COSTLY_KEY,
     /** A pull, a fetch or a lookup is unanswered. */
     ANSWERS,
+    /** The sites have caught up, but many keys have yet to be worked off. */
+    OVERDUE_KEYS,
     /** An alert is proposed, and not yet in the log. */
     ALERT_LOG
   }

@@ -84,6 +84,7 @@ public final class KeyState {
    * @param rule the id of the one rule for whose watermark it waits, or {@link #ANY_RULE}
    * @param awaitedBeat until that has reached this beat, opening the key decides nothing
    * @param listedRules the ids of the rules under which its windows may be listed as pending
+   * @param pendingEpoch while its lane is in this epoch, it waits only for the unheard sites
    */
   public record Parked(
       Span ends,
@@ -91,8 +92,12 @@ public final class KeyState {
       long owedFromMs,
       int rule,
       long awaitedBeat,
-      List<Integer> listedRules) {
+      List<Integer> listedRules,
+      int pendingEpoch) {
     public static final int ANY_RULE = -1;
+
+    /** The epoch of a key that waits for more than the unheard sites. */
+    public static final int NO_EPOCH = 0;
   }
 
   public final String key;

@@ -187,6 +187,7 @@ final class KeyStateCodec {
     out.writeSignedLong(parked.awaitedBeat());
     out.writeVarLong(parked.listedRules().size());
     parked.listedRules().forEach(out::writeVarLong);
+    out.writeVarLong(parked.pendingEpoch());
   }
 
   private static KeyState.Parked readParked(ByteReader in) {
@@ -197,7 +198,8 @@ final class KeyStateCodec {
         in.readSignedLong(),
         (int) in.readSignedLong(),
         in.readSignedLong(),
-        Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
+        Stream.generate(in::readVarInt).limit(in.readVarInt()).toList(),
+        in.readVarInt());
   }
 
   private static ByteWriter begin(String key) {

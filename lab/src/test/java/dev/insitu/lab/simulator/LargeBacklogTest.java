@@ -19,6 +19,9 @@ class LargeBacklogTest {
   /** What a class histogram shows for an open key without events. */
   private static final long MEASURED_KEY_BYTES = 1_300;
 
+  /** A packed key, and the place of its lookup in the queues. */
+  private static final long PARKED_KEY_BYTES = 200;
+
   /** A site's quota goes by this budget if the true one is smaller. */
   private static final long LEAST_QUOTA_BYTES = 32 << 20;
 
@@ -50,7 +53,7 @@ class LargeBacklogTest {
     assertAlerted(matching);
   }
 
-  /** Each key that the site's replay names is open until it has been looked up. */
+  /** Each key that the site's replay names is open or parked until it has been looked up. */
   @Test
   void aSuccessorOpensNoMoreKeysOfABacklogThanFitItsHeap() {
     List<String> matching = saveBacklogInCut();
@@ -60,7 +63,10 @@ class LargeBacklogTest {
     stage.pass(2_000);
     for (int second = 0; second < 60; second++) {
       stage.pass(1_000);
-      assertThat(openKeys() * MEASURED_KEY_BYTES).isLessThan(2 * LEAST_QUOTA_BYTES);
+      long parked =
+          stage.active().coordinator().stats().stream().mapToLong(ShardStats::parkedKeys).sum();
+      assertThat((openKeys() - parked) * MEASURED_KEY_BYTES + parked * PARKED_KEY_BYTES)
+          .isLessThan(2 * LEAST_QUOTA_BYTES);
     }
 
     assertAlerted(matching);

@@ -104,7 +104,7 @@ class PendingInAStormTest {
 
   @Test
   @ExpectedToFail(
-      value = "A shard answers only when no key is due.",
+      value = "The shards have yet to read reports that are seconds old.",
       withExceptions = AssertionError.class)
   void coordinatorsThatAreShortOfProcessorTimeAnswerTheListDuringACut() {
     if (answersDuringACut(6) == 0) {

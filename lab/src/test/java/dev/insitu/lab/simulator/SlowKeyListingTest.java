@@ -9,7 +9,6 @@ import dev.insitu.site.FloodLimits;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key has many hits, whose alerts come a few at a time. It must be listed until the last. */
 class SlowKeyListingTest {
@@ -82,9 +81,6 @@ class SlowKeyListingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new owner does not know that the last one had long been waiting for the key.",
-      withExceptions = AssertionError.class)
   void inTheFirstSecondAfterATakeover() {
     Stage stage =
         new Stage(

@@ -137,6 +137,7 @@ final class LagMonitor {
       case TURN -> "keys wait for processor time (see 'insitu costs')";
       case COSTLY_KEY -> "a key is costly (see 'insitu costs')";
       case ANSWERS -> "a key waits for answers from sites";
+      case OVERDUE_KEYS -> "the coordinators are working off a backlog of keys";
       case ALERT_LOG -> "alerts wait for the alert log";
     };
   }

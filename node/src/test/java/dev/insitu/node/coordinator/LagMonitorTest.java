@@ -70,7 +70,8 @@ class LagMonitorTest {
             Set.of(),
             0),
         List.of(
-            new ShardStats(0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), waits)),
+            new ShardStats(
+                0, 0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), waits)),
         List.of("busy"),
         nowMs);
   }

@@ -1,0 +1,87 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.shard.OverdueKeys;
+import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Shards;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Finds the rules whose alerts are late because the shards are still working off what an outage has
+ * left them. A long replay alone does not show that, as the last owner has mostly decided its keys.
+ * So it also takes several keys whose alerts have come late, or that there was no room for.
+ */
+final class LateBacklogs {
+  /** The matches that an outage has held back are due so long after it. */
+  private static final long CATCH_UP_MS = 5_000;
+
+  /** Work is noticed only about so long after it has begun. */
+  private static final long NOTICE_MS = 1_000;
+
+  /** Fewer keys than this are only listed as evaluating, and do not make their rule lag. */
+  private static final int SEVERAL_KEYS = 8;
+
+  private static final class Backlog {
+    final long sinceMs;
+    final Set<String> lateKeys = new HashSet<>();
+    boolean isLate;
+
+    Backlog(long sinceMs) {
+      this.sinceMs = sinceMs;
+    }
+  }
+
+  private final ShardDispatcher shards;
+
+  /** By the name of the rule, for as long as there is such work without a break. */
+  private final Map<String, Backlog> backlogs = new HashMap<>();
+
+  LateBacklogs(ShardDispatcher shards) {
+    this.shards = shards;
+  }
+
+  void onAlert(ShardOutput.Alerted alert, long nowMs) {
+    Backlog backlog = backlogs.get(alert.rule());
+    if (backlog != null && alert.latencyMs() > CATCH_UP_MS && mayTurnLate(backlog, nowMs)) {
+      backlog.lateKeys.add(alert.key());
+      backlog.isLate = backlog.lateKeys.size() >= SEVERAL_KEYS;
+    }
+  }
+
+  /** Passes on each such rule, and since when it has been behind. Call it about once a second. */
+  void poll(List<EvaluationContext> lanes, long nowMs, ObjLongConsumer<String> late) {
+    Map<String, OverdueKeys> overdue = shards.overdueKeys();
+    Set<String> busy = new HashSet<>();
+    for (EvaluationContext lane : lanes) {
+      boolean naming = shards.isReplaying() || (lane.recovering() & shards.owned()) != Shards.NONE;
+      for (LaneRule rule : lane.lane().members()) {
+        String name = rule.rule().name();
+        OverdueKeys keys = overdue.getOrDefault(name, OverdueKeys.NONE);
+        if (!rule.isPreparing()
+            && (naming
+                || keys.all() >= SEVERAL_KEYS
+                || shards.isRescanning(lane.lane().id(), rule.id()))) {
+          busy.add(name);
+          Backlog backlog =
+              backlogs.computeIfAbsent(name, unused -> new Backlog(nowMs - NOTICE_MS));
+          backlog.isLate |= keys.parked() >= SEVERAL_KEYS && mayTurnLate(backlog, nowMs);
+          if (backlog.isLate) {
+            late.accept(name, backlog.sinceMs);
+          }
+        }
+      }
+    }
+    backlogs.keySet().retainAll(busy);
+  }
+
+  private boolean mayTurnLate(Backlog backlog, long nowMs) {
+    return !backlog.isLate
+        && nowMs - Math.max(backlog.sinceMs, shards.sitesChangedMs()) > CATCH_UP_MS;
+  }
+}

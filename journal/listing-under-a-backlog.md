@@ -1,0 +1,43 @@
+# Under a backlog, the pending list and the rules' status left out what was owed
+
+Found by independent testers of the coordinators.
+
+## How it showed
+A site came back from a cut with 130,000 heavy keys, while another site stayed away. The coordinators had about 100 MB of heap.
+
+1. `/v1/pending` answered 200 with thousands of windows missing that had neither an alert nor a verdict.
+2. The rules said `live`, and the lag metric stayed low, while thousands of alerts were still to come.
+3. The log got two `gap` records, although nothing had expired.
+4. Alerts paused for 15 to 20 s, and matches at a healthy site took up to 36 s.
+5. `/v1/pending` answered only 503 for minutes.
+
+## Causes
+1. A window left the list when its site returned, and not when it was decided. A shard remembered that its replay had once been complete, and so did not wait for that of a
+   site which returned later. Parked keys were not looked at.
+2. A rule lagged only if a site had a backlog for it. Work that waited in the coordinator did not count.
+3. A claim for late events can reach back beyond the last hour. A key that then waited a minute for its lookup had ends that expired, and got a `gap` whether or not an event lay there.
+4. The site's quota charged every statement for opening its key, for up to two seconds. The answers to thousands of pulls are on keys that are open already, but they
+   filled the quota. Reports were then dropped, even empty ones, and no shard had a watermark until the site had restated those keys.
+5. The keys that a replay named stayed open until their lookups. So the replay rested, and the chores of each beat on 30,000 open keys kept the lookups at their slowest pace.
+   A shard also answered only when no key was due.
+
+## Fix
+1. A listed window stays until it has its alert or is ruled out (`PendingLister`), and shows as `evaluating` once all sites are heard. While a site is unheard, a page waits for every replay.
+   Any key whose verdict has been in progress for a second is listed as `evaluating`, also if it is parked (`PendingWindowScan`).
+2. A rule lags once such work has lasted 5 s and several keys were alerted late or had no room, and until that work is done (`LateBacklogs`). The lag metric follows it.
+3. Such a key owes a `gap` only from the oldest event that it can have, as a pending one does.
+4. A shard gives that charge back when it finds the key open (`SiteQuota`), and a report without statements is not dropped for want of heap.
+5. When the heap is short, a replay's keys are parked until their lookups come (`KeySpiller`). A page that has waited for a second goes before the due keys, and lists them as `evaluating`.
+
+## Test
+`ListedBacklogTest` has a case for each of the first four, and its case of a takeover also needs the replay to go on. It checks that no owed key is called `clear`, which never happened.
+`BusyShardTest` has keys that are always due.
+
+## Cost
+- While one site is unheard, `/v1/pending` answers 503 until another that has returned has named its keys, if there was a takeover during its absence.
+- The list is longer under a backlog, and a page then reads the names of all parked keys.
+- Once the rule lags, the keys of a replay wait for an idle worker. The status stays `lagging` until the replay is done, which can be long after the last alert.
+
+## What is left
+- While all sites are heard, a page lacks the keys that a replay has yet to name. None of them waits for a site, and if several are late, the rule says `lagging`.
+- Coordinators that have yet to read reports which are seconds old can give no complete page, and answer 503. `PendingInAStormTest` has that case, with 40% more work than they can do.
