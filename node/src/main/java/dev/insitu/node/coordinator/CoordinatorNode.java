@@ -250,7 +250,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
           () -> {
             liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules());
             liveness.setCommitting(chassis.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
-            liveness.poll(chassis.hindrance().isEmpty(), monotonicMs(), chassis.nowMs());
+            workers.watch(monotonicMs());
+            boolean fit = chassis.hindrance().or(workers::hindrance).isEmpty();
+            liveness.poll(fit, monotonicMs(), chassis.nowMs());
           };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
       chassis.links().repeat(Chassis.POLL_MS, () -> livenessThread.execute(poll));
@@ -352,6 +354,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> hindrance() {
     return chassis
         .hindrance()
+        .or(workers::hindrance)
         .or(
             () ->
                 coordinator

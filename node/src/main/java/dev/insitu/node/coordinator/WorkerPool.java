@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,6 +39,7 @@ final class WorkerPool implements Workers, AutoCloseable {
   private final Queue<Runnable> idleTurns = new ConcurrentLinkedQueue<>();
   private final ExecutorService background =
       Executors.newCachedThreadPool(new DefaultThreadFactory("costly", true));
+  private final BlockedThreads blocked = new BlockedThreads();
   private final Map<Integer, Level> levels = new ConcurrentHashMap<>();
 
   /** The tasks of one level. Each rule has a queue, and the queues take turns. */
@@ -112,6 +114,19 @@ final class WorkerPool implements Workers, AutoCloseable {
     submit(turns, this::takeTurn);
   }
 
+  /** Call it often, and from one thread. */
+  void watch(long monotonicMs) {
+    blocked.poll(monotonicMs);
+  }
+
+  /** Any thread may ask. */
+  Optional<String> hindrance() {
+    return blocked.any()
+        ? Optional.of(
+            "the work on its keys has been blocked for over a second, most likely by a disk that hangs")
+        : Optional.empty();
+  }
+
   private void takeTurn() {
     Runnable next;
     synchronized (dueTurns) {
@@ -147,10 +162,13 @@ final class WorkerPool implements Workers, AutoCloseable {
     try {
       threads.execute(
           () -> {
+            blocked.beginTask();
             try {
               task.run();
             } catch (RuntimeException | Error bug) {
               onBug.accept(bug);
+            } finally {
+              blocked.endTask();
             }
           });
     } catch (RejectedExecutionException closed) {
