@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
+import dev.insitu.coordinator.alertlog.AlertPage;
+import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.SiteApi;
 import dev.insitu.node.config.KafkaSettings;
 import dev.insitu.node.connect.Connector;
+import dev.insitu.node.connect.KafkaSink;
 import dev.insitu.node.connect.KafkaSource;
 import dev.insitu.node.http.Problem;
+import dev.insitu.protocol.Command;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -20,6 +24,8 @@ import dev.insitu.site.EventPage;
 import dev.insitu.site.Receipt;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -87,6 +94,50 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
     assertThat(saved).isEqualTo(LongStream.range(0, 2000).boxed().toList());
     assertThat(broker.read("costly-dead")).hasSize(1);
+  }
+
+  @Test
+  void aLogThatWasMissingAtOneStartIsNotCopiedAgain() throws Exception {
+    broker.create("copy");
+    copyLogOf(5);
+    copyLogOf(0);
+    copyLogOf(6);
+
+    assertThat(broker.read("copy"))
+        .extracting(ConsumerRecord::key)
+        .doesNotHaveDuplicates()
+        .hasSize(6);
+  }
+
+  /** One turn of the connector that copies alerts, on a log of so many records. */
+  private void copyLogOf(long length) throws Exception {
+    InvocationHandler log =
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "records" ->
+                  completedFuture(pageOf((long) arguments[1], (int) arguments[2], length));
+              case "nextOffset" -> length;
+              default -> 0L;
+            };
+    var coordinator =
+        (CoordinatorApi)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {CoordinatorApi.class}, log);
+    var kafka =
+        new KafkaSettings(
+            Map.of("bootstrap.servers", broker.address), List.of(), Optional.of("copy"));
+    recordsLeft = 1;
+    new KafkaSink(kafka, "copy", coordinator, () -> completedFuture(true)).work(this);
+  }
+
+  private AlertPage pageOf(long from, int limit, long length) {
+    long next = Math.min(from + limit, length);
+    recordsLeft = from < length ? recordsLeft : 0;
+    return new AlertPage(
+        LongStream.range(from, next)
+            .mapToObj(at -> new AlertPage.Item(at, new Command.Gap("s0", 0, 0, 100 + at)))
+            .toList(),
+        next);
   }
 
   @Test

@@ -42,6 +42,12 @@ public final class KafkaSink implements Connector {
   /** When the newest copied record was raised. It is kept beside the offset, as its metadata. */
   private long newestCopiedMs;
 
+  /**
+   * The position that the broker keeps. A shorter log lowers it only once a record of that log is
+   * copied, since the longer one may come back, as when a start found the volumes unmounted.
+   */
+  private long keptOffset;
+
   /** The barrier completes once this coordinator has applied all that the log has committed. */
   public KafkaSink(
       KafkaSettings kafka,
@@ -93,6 +99,7 @@ public final class KafkaSink implements Connector {
       // An offset that an operator has set has no metadata.
       boolean dated = position.metadata().matches("\\d{1,18}");
       newestCopiedMs = dated ? Long.parseLong(position.metadata()) : 0;
+      keptOffset = dated ? position.offset() : 0;
       barrier.get().get();
       return AlertTail.resumeAt(
           coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
@@ -103,6 +110,7 @@ public final class KafkaSink implements Connector {
                   .formatted(id)
               + " name an empty topic");
     }
+    keptOffset = 0;
     return 0;
   }
 
@@ -113,11 +121,12 @@ public final class KafkaSink implements Connector {
       newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
       producer.send(recordOf(topic, item, json));
     }
+    keptOffset = page.items().isEmpty() ? Math.max(keptOffset, page.next()) : page.next();
     producer.sendOffsetsToTransaction(
         Map.of(
             positionKey,
             new OffsetAndMetadata(
-                page.next(), newestCopiedMs > 0 ? Long.toString(newestCopiedMs) : "")),
+                keptOffset, newestCopiedMs > 0 ? Long.toString(newestCopiedMs) : "")),
         clients.consumer().groupMetadata());
     producer.commitTransaction();
   }
