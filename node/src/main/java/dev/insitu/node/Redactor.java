@@ -23,6 +23,10 @@ public final class Redactor extends OutputStream {
   private static final Pattern NUMBER =
       Pattern.compile("\\+[0-9][0-9 ()-]{3,20}(?=[0-9]{2})|[0-9]{6,}(?=[0-9]{2})");
 
+  /** Our own messages name places in a log, which can be as long as a phone number. */
+  private static final Pattern PLACE_OR_NUMBER =
+      Pattern.compile("\\b((?:offset|entry|after event) [0-9]+(?: to [0-9]+)?)|" + NUMBER);
+
   private final PrintStream target;
   private final List<String> secrets;
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
@@ -53,6 +57,8 @@ public final class Redactor extends OutputStream {
     for (String secret : secrets) {
       rest = rest.replace(secret, HIDDEN);
     }
-    return NUMBER.matcher(TOKEN.matcher(rest).replaceAll(HIDDEN)).replaceAll(HIDDEN);
+    return PLACE_OR_NUMBER
+        .matcher(TOKEN.matcher(rest).replaceAll(HIDDEN))
+        .replaceAll(found -> found.group(1) == null ? HIDDEN : "$1");
   }
 }

@@ -28,6 +28,8 @@ class RedactorTest {
           0123456789abcdef0123456789abcdef       | ***
           2027-01-04T16:32:40.123+02:00 t:3, i:9 | 2027-01-04T16:32:40.123+02:00 t:3, i:9
           10.200.100.250:7401 in Zürich          | 10.200.100.250:7401 in Zürich
+          from offset 123456789 to 123456799     | from offset 123456789 to 123456799
+          offset 123456789 of 0911234567         | offset 123456789 of ***67
           """)
   void hidesSecretsEvenIfTheyAreWrittenInPieces(String said, String logged) {
     said.chars().forEach(letter -> log.append((char) letter).flush());
