@@ -286,6 +286,30 @@ class NodeTest {
   }
 
   @Test
+  void aRuleThatAnEmptiedLogHasLostIsNotSaidNeverToHaveBeen(@TempDir Path attic) throws Exception {
+    putAndAwait(
+        "x", "later", RULES.substring(RULES.indexOf("CREATE RULE")).replace("long_talk", "later"));
+    // This waits until the site has had time to hear of the rule.
+    call("x", "PUT", "/v1/streams/texts", "CREATE STREAM texts (sender TEXT)");
+    NAMES.forEach(name -> nodes.remove(name).close());
+    for (String name : NAMES.subList(3, 6)) {
+      Files.move(folder.data(name), attic.resolve(name));
+      start(name);
+    }
+    while (call("x", "GET", "/v1/streams", "").get("streams").isEmpty()) {
+      Thread.sleep(50);
+    }
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(attempt("x", "GET", "/v1/alerts?rule=later", "").statusCode()).isEqualTo(503);
+      Thread.sleep(50);
+    }
+    startAll(NAMES.subList(0, 3));
+    assertThat(call("x", "GET", "/v1/alerts?rule=later", "").has("records")).isTrue();
+    assertThat(call("x", "GET", "/v1/alerts?rule=never", "").get("status").asInt()).isEqualTo(404);
+  }
+
+  @Test
   void aReaderWhoReturnsLateAfterARestoreGetsAGapAndEveryAlertSince(@TempDir Path attic)
       throws Exception {
     List<String> coordinators = NAMES.subList(3, 6);

@@ -199,6 +199,11 @@ public final class AlertLogStateMachine {
     return ruleSet.history().of(name).lastVersion() > 0;
   }
 
+  /** Whether a site that has yet to be heard may bring back a rule that this log has lost. */
+  public boolean mayHaveLostRules(long nowMs) {
+    return heard.values().isEmpty() || leastVersionAt(nowMs) > 1;
+  }
+
   /**
    * The version that raised an alert, even if it has since been replaced or deleted. It is unknown
    * if the alert was raised under a history that the log has lost.

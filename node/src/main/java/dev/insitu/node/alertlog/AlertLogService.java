@@ -205,16 +205,27 @@ public final class AlertLogService implements Webhook.Progress {
     if (rule != null && state.isFounded() && !state.hasHadRule(rule)) {
       // Another coordinator may have created the rule a moment ago.
       return chassis
-          .askUpToDate(() -> state.hasHadRule(rule))
+          .askUpToDate(() -> refusalOfRule(rule))
           .thenCompose(
-              known -> {
-                if (!known) {
-                  throw Problem.notFound("there has never been a rule named " + rule);
+              refusal -> {
+                if (refusal.isPresent()) {
+                  throw refusal.get();
                 }
                 return reader.read(filter, offset, limit, waitMs);
               });
     }
     return reader.read(filter, offset, limit, waitMs);
+  }
+
+  private Optional<Problem> refusalOfRule(String rule) {
+    if (state.hasHadRule(rule)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        state.mayHaveLostRules(chassis.nowMs())
+            ? Problem.unavailable(
+                "the log knows no rule named " + rule + ", but a site that has yet to be heard may")
+            : Problem.notFound("there has never been a rule named " + rule));
   }
 
   @Override
