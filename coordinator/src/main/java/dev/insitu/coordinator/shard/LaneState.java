@@ -278,8 +278,10 @@ final class LaneState {
       return;
     }
     key = key != null ? key : open(statement.key());
-    key.onlyInBulk &=
-        kind != ShardBatch.Kind.RECENT && (from.inBulk() || kind != ShardBatch.Kind.NEWS);
+    // A short report that closes a beat also carries the answers to a flood's pulls.
+    boolean isShortNews =
+        kind == ShardBatch.Kind.NEWS && !from.inBulk() && !(statement instanceof Statement.Limit);
+    key.onlyInBulk &= kind != ShardBatch.Kind.RECENT && !isShortNews;
     key.urgent |= kind != ShardBatch.Kind.REPLAYED;
     key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
     if (statement instanceof Statement.Resend resend) {

@@ -124,13 +124,15 @@ public final class Shard {
     return postedRescans.stream().anyMatch(covers) || rescanning.stream().anyMatch(covers);
   }
 
-  /** Does the slow chores. Call it about once a second. */
+  /** Does the slow chores. Call it about once a second. Of the calls that wait, the last counts. */
   public void tick() {
     postedTicks.incrementAndGet();
     whileOwned(
         owned -> {
-          owned.tick();
-          stats = owned.stats();
+          if (postedTicks.get() == 1) {
+            owned.tick();
+            stats = owned.stats();
+          }
           overdueKeys = owned.overdueKeys();
         });
     post(postedTicks::decrementAndGet);

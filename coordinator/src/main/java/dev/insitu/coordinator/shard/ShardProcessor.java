@@ -44,7 +44,9 @@ final class ShardProcessor {
 
   /**
    * A batch or a tick looks at every open key, and earns the turn this much work for each.
-   * Otherwise those chores would grow with a backlog until no time was left to work it off.
+   * Otherwise those chores would grow with a backlog until no time was left to work it off. A turn
+   * does each chore only once, however long it has waited, or late turns would make each other
+   * longer.
    */
   private static final long UNITS_PER_OPEN_KEY = 500;
 
@@ -69,6 +71,9 @@ final class ShardProcessor {
   private Set<String> unheard = Set.of();
   private long nowMs;
   private long earnedUnits;
+
+  /** Whether the watermark or the beat has moved since the last turn. */
+  private boolean moved;
 
   /** Whether the heard sites have named the keys that a takeover or their absence has left open. */
   private boolean replayed;
@@ -138,8 +143,7 @@ final class ShardProcessor {
     replayed = !Shards.contains(batch.sites().replaying(), id);
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
-      evaluators.values().forEach(LaneEvaluator::wakeWaiting);
-      earnWork();
+      moved = true;
       revisions.wake();
       recovered.retry(unheard);
       listed.retry();
@@ -189,6 +193,11 @@ final class ShardProcessor {
 
   /** Takes one turn, and returns whether there is more to do at once. */
   boolean work() {
+    if (moved) {
+      moved = false;
+      evaluators.values().forEach(LaneEvaluator::wakeWaiting);
+      earnWork();
+    }
     long units = -earnedUnits;
     earnedUnits = 0;
     boolean marking = mark(turnUnits());
