@@ -14,9 +14,13 @@ A hit that is certain is still revised at once, since no event can change it.
 At first that held only under an owner that had seen A return, since nothing else knew when that was. An independent tester found that a restart of the coordinators undid it.
 An owner that has missed the return now takes it to be as late as it can have been, which is when it took the shard. It also waits until A's reports have got that far.
 
+A review then found that the time of a return was still trusted if the owner had seen one as a standby, although it may have been paused through a second cut of that site.
+If the log had the window as of the first return, and one of its sites was away, the last revision lacked the events of the second cut. Now no return counts as earlier than the taking of the shard.
+
 ## Test
-`RevisionTest.aRevisionWaitsForAllThatItsSiteCameBackWith`, with no takeover, a standby's and a restart, and `anOwnerThatMissedAReturnWaitsForTheSitesBacklog`.
+`RevisionTest.aRevisionWaitsForAllThatItsSiteCameBackWith`, with no takeover, a standby's and a restart, `anOwnerThatMissedAReturnWaitsForTheSitesBacklog`
+and `anOwnerThatMissedASecondCutWaitsForAllThatTheSiteCameBackWith`.
 
 ## Cost
 Such a revision comes only when the second site returns. If that takes over an hour, the window gets a `gap` record, where it used to get a partial revision.
-After a restart, a revision also waits for B if A saved an event of the window only after its return.
+After a restart or a takeover, a revision also waits for B if A saved an event of the window only after its return.

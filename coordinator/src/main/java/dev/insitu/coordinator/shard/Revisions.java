@@ -233,7 +233,7 @@ final class Revisions {
     // Only once they have reported up to their return is all known that they saved while away.
     long returnedMs =
         back.stream()
-            .mapToLong(site -> backByMs(context.positionOf(site), alert))
+            .mapToLong(site -> backByMs(context.positionOf(site)))
             .reduce(alert.asOfMs(), Math::max);
     if (!task.window.lookUp(false)
         || context.asOfMs() < returnedMs
@@ -255,12 +255,11 @@ final class Revisions {
   }
 
   /**
-   * A coordinator that was down or paused has missed the return, and knows only that it is past.
+   * Before it took the shard, a coordinator may have been down or paused. It may thus have missed a
+   * return, also after one that it saw, and knows only that it is past.
    */
-  private long backByMs(SitePosition site, Command.Alert alert) {
-    return site.changedMs() > alert.raisedAtMs()
-        ? site.changedMs()
-        : Math.max(site.changedMs(), watchingSinceMs);
+  private long backByMs(SitePosition site) {
+    return Math.max(site.changedMs(), watchingSinceMs);
   }
 
   /**

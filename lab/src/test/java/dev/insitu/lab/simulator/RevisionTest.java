@@ -64,6 +64,48 @@ class RevisionTest {
     assertThat(last.probability()).isCloseTo(0.9348, within(1e-9));
   }
 
+  /** The log has the window as of the first return of s2, the only one that the next owner sees. */
+  @Test
+  void anOwnerThatMissedASecondCutWaitsForAllThatTheSiteCameBackWith() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    stage.cut("s2");
+    long thenMs = stage.active().nowMs();
+    stage.call("s2", 1, 0.1, thenMs);
+    stage.pass(3_000);
+    stage.call("s0", 1, 0.8, thenMs + 2_000);
+    stage.call("s1", 1, 0.8, thenMs + 2_000);
+    stage.pass(5_000);
+    stage.cut("s1");
+    stage.pass(5_000);
+    stage.call("s2", 1, 0.9, thenMs + 1_000);
+    stage.pass(2_000);
+    stage.heal("s2");
+    stage.pass(10_000);
+    CoordinatorMachine next = stage.world.coordinators.get(1);
+    next.pause();
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.call("s2", 1, 0.5, thenMs + 1_500);
+    stage.pass(5_000);
+    stage.heal("s2");
+    stage.pass(10_000);
+    next.resume();
+    stage.pass(10_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.active().kill();
+    stage.pass(10_000);
+    assertThat(stage.active()).isSameAs(next);
+    stage.heal("s1");
+    stage.pass(10_000);
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    Command.Alert last = stage.alerts().get(stage.alerts().size() - 1);
+    assertThat(last.unheard()).isEmpty();
+    assertThat(last.probability()).isCloseTo(0.9656, within(1e-9));
+  }
+
   /** The rule's watermark at s0 has passed the alert, but not the event that s0 saved after it. */
   @Test
   void anOwnerThatMissedAReturnWaitsForTheSitesBacklog() {
