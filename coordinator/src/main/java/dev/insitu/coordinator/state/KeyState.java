@@ -131,6 +131,9 @@ public final class KeyState {
   private long countedUnits;
   private int countedEvents;
 
+  /** Null until it is asked for, and after each change. Every tick asks for that of each open key. */
+  private @Nullable SiteId chargedSite;
+
   KeyState(String key) {
     this.key = key;
   }
@@ -253,6 +256,13 @@ public final class KeyState {
     if (parties.size() == 1) {
       return parties.get(0).site;
     }
+    if (chargedSite == null) {
+      chargedSite = heaviestSite();
+    }
+    return chargedSite;
+  }
+
+  private SiteId heaviestSite() {
     Map<SiteId, Long> units = new LinkedHashMap<>();
     parties.forEach(party -> units.put(party.site, KeyStateStore.unitsOf(party.terms)));
     if (pages != null) {
@@ -294,6 +304,7 @@ public final class KeyState {
 
   /** Takes a site's statement. */
   public void apply(Lane lane, SiteId site, Statement.OfKey statement) {
+    chargedSite = null;
     Party party = partyOf(site);
     if (statement instanceof Statement.Push push) {
       PushedEvent pushed =
@@ -428,6 +439,7 @@ public final class KeyState {
 
   /** Returns the sites of the events that it has dropped. */
   private Set<SiteId> dropBefore(long timeMs) {
+    chargedSite = null;
     Span old = new Span(Time.MIN_TIME, timeMs - 1);
     Set<SiteId> sites = sitesIn(old);
     if (pages == null) {
@@ -459,6 +471,7 @@ public final class KeyState {
 
   /** The same, but the events after this instant stay. */
   public Set<SiteId> evictMostUntil(long lastMs) {
+    chargedSite = null;
     if (pages != null) {
       return evictMostOf(pages, new Span(Time.MIN_TIME, lastMs));
     }

@@ -52,6 +52,36 @@ class KeyStateTest {
     assertThat(counts()).containsExactly(2L, 2L, 2L);
   }
 
+  /** Weighing the events for each of these questions would take a minute. */
+  @Test
+  void theChargedSiteIsWorkedOutOnlyAfterAChange() {
+    SiteId one = new SiteId(0, "s0");
+    SiteId other = new SiteId(1, "s1");
+    pushAt(one, 5, 600);
+    pushAt(other, 6, 400);
+    long untilNanos = System.nanoTime() + 5_000_000_000L;
+    int asked = 0;
+    while (asked < 2_000_000 && state.chargedSite().equals(one) && System.nanoTime() < untilNanos) {
+      asked++;
+    }
+    assertThat(asked).isEqualTo(2_000_000);
+
+    state.evictBefore(6);
+    assertThat(state.chargedSite()).isEqualTo(other);
+    pushAt(one, 7, 600);
+    assertThat(state.chargedSite()).isEqualTo(one);
+    state.evictMost();
+    pushAt(other, 8, 100);
+    assertThat(state.chargedSite()).isEqualTo(other);
+  }
+
+  private void pushAt(SiteId site, long timeMs, int count) {
+    Statement.Push push =
+        new Statement.Push(
+            0, "k", timeMs, 1, Statement.Push.NO_SEQ, VALUES, LANE.allColumns(), null);
+    IntStream.range(0, count).forEach(i -> state.apply(LANE, site, push));
+  }
+
   @Test
   void eventsThatAreCostlyToWeighAreLeftToAnEvaluation() {
     Script script =
