@@ -525,9 +525,12 @@ public final class Coordinator {
       supervisor.onAlert(alerted, nowMs);
     } else if (output instanceof ShardOutput.LookUp lookup) {
       recovery.lookUp(lookup.slot(), lookup.urgent());
+    } else if (output instanceof ShardOutput.HeldHit held) {
+      recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replayAfterReturn(
+          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

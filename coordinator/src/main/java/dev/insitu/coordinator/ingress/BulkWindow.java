@@ -14,7 +14,9 @@ final class BulkWindow {
   /** The delay that bulk work may add to a live report. */
   private static final long TARGET_DELAY_MS = 40;
 
-  private static final long CLOSING_DELAY_MS = 60;
+  /** The same while held matches are due. A live alert passes several queues, so it is no more. */
+  private static final long HURRIED_DELAY_MS = 120;
+
   private static final long MOST_CLOSED_MS = 1_000;
 
   /** A queue is short if it delays by no more than this, and is gone within so many steps. */
@@ -35,6 +37,7 @@ final class BulkWindow {
   private long steppedMs;
   private boolean wasFull;
   private boolean overdue;
+  private boolean hurried;
   private int queuedSteps;
   private long openMs;
 
@@ -47,7 +50,7 @@ final class BulkWindow {
    * behind, so bulk work then moves only once a second.
    */
   boolean isOpen(long shardDelayMs, long nowMs) {
-    boolean open = shardDelayMs <= CLOSING_DELAY_MS || Math.abs(nowMs - openMs) >= MOST_CLOSED_MS;
+    boolean open = shardDelayMs <= targetMs() * 3 / 2 || Math.abs(nowMs - openMs) >= MOST_CLOSED_MS;
     openMs = open ? nowMs : openMs;
     return open;
   }
@@ -59,6 +62,15 @@ final class BulkWindow {
    */
   void setOverdue(boolean isOverdue) {
     overdue = isOverdue;
+  }
+
+  /** Says whether held matches are due. It then puts up with longer queues, and grows faster. */
+  void setHurried(boolean isHurried) {
+    hurried = isHurried;
+  }
+
+  private long targetMs() {
+    return hurried ? HURRIED_DELAY_MS : TARGET_DELAY_MS;
   }
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
@@ -85,12 +97,12 @@ final class BulkWindow {
     }
 
     long delayMs = shardDelayMs.getAsLong() + sharedLinkDelayMs();
-    queuedSteps = delayMs > TARGET_DELAY_MS ? queuedSteps + 1 : 0;
+    queuedSteps = delayMs > targetMs() ? queuedSteps + 1 : 0;
     if (queuedSteps > 0) {
       boolean isShort = delayMs <= SHORT_DELAY_MS && queuedSteps <= SHORT_STEPS;
       bytes = overdue && isShort && queuedSteps > 1 ? bytes : Math.max(LEAST_BYTES, bytes * 2 / 3);
     } else if (wasFull && !linkDelaysMs.isEmpty()) {
-      bytes = Math.min(MOST_BYTES, bytes * 4 / 3);
+      bytes = Math.min(MOST_BYTES, hurried ? bytes * 3 / 2 : bytes * 4 / 3);
     }
     steppedMs = nowMs;
     wasFull = false;

@@ -124,6 +124,9 @@ public final class RecoveryScheduler {
   /** The window grows only on a part that has come and was cut short by it. */
   private boolean scanWindowTried;
 
+  /** Whether the replay that a site's return has begun, or its lookups, are unfinished. */
+  private boolean afterReturn;
+
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
   private long replaying;
@@ -190,8 +193,14 @@ public final class RecoveryScheduler {
     return removed.values().stream().reduce(start.beat(), Math::min);
   }
 
+  /** Reopens the keys that may have waited for a site which has returned. */
+  public void replayAfterReturn(long shards, long sinceBeat) {
+    afterReturn = true;
+    replay(shards, sinceBeat);
+  }
+
   /** Reopens the keys that any site has mentioned since this beat. */
-  public void replay(long shards, long sinceBeat) {
+  private void replay(long shards, long sinceBeat) {
     replayBeat = loading == Shards.NONE ? sinceBeat : Math.min(replayBeat, sinceBeat);
     loading |= shards;
 
@@ -228,6 +237,16 @@ public final class RecoveryScheduler {
       suspects.add(slot);
     } else {
       slowLookups.add(slot);
+    }
+  }
+
+  /** Makes the heaviest of suspects of a slot that is known to hold a match. */
+  public void putFirst(int slot) {
+    if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
+      suspects.noteHit(slot);
+      if (slowLookups.remove(slot)) {
+        suspects.add(slot);
+      }
     }
   }
 
@@ -270,6 +289,8 @@ public final class RecoveryScheduler {
   public void poll(BiConsumer<SiteId, Message> send, long clusterMs) {
     nowMs = clusterMs;
     beginReplays(nowMs);
+    afterReturn &=
+        streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
     if (dispatcher.owned() == Shards.NONE) {
       return;
     }
@@ -292,14 +313,15 @@ public final class RecoveryScheduler {
         sites.stream()
             .anyMatch(
                 site -> site.replay.sinceBeat() < topology.beatOf(replayBegunMs - LONG_REPLAY_MS));
+    boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
     for (BulkWindow window : windows) {
       window.setOverdue(longReplay);
+      window.setHurried(afterReturn || longReplay && catchingUp);
       window.poll(() -> delayMs, nowMs);
     }
     boolean open = scanWindow.isOpen(delayMs, nowMs);
     // Without room for further names, the lookups must not wait for them.
     boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
-    boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
     if (open) {
       // Until all sites have named their suspects, a light one may yet turn out to be heavy.
       lookUpSuspects(naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT);

@@ -31,6 +31,12 @@ public final class RulePauser {
   /** A site that comes or goes has keys evaluated again, which may take so long. */
   private static final long RETURN_MS = 5_000;
 
+  /**
+   * The matches that waited for a site are due soon after its return, and those of a rule that it
+   * has missed wait for it to catch up. So for this long only a lack of room makes it pause that.
+   */
+  private static final long SPARED_MS = 2 * RETURN_MS;
+
   /** Sites stop feeding the rules that lag once their keys wait so long for an idle worker. */
   private static final long MOST_POSTPONED_MS = 500;
 
@@ -88,12 +94,19 @@ public final class RulePauser {
           pause(
               context,
               rule,
-              sites.stream().filter(site -> context.allowances().watermarkOf(rule, site).lags()),
+              sites.stream()
+                  .filter(site -> context.allowances().watermarkOf(rule, site).lags())
+                  .filter(site -> shortOfMemory || !hasJustReturned(context, rule, site)),
               true,
               send);
         }
       }
     }
+  }
+
+  private static boolean hasJustReturned(EvaluationContext context, LaneRule rule, SiteId site) {
+    return !rule.isPreparing()
+        && context.positionOf(site).changedMs() > context.nowMs() - SPARED_MS;
   }
 
   /** All but the hindmost. To pause that too would keep the keys that wait for it open for good. */

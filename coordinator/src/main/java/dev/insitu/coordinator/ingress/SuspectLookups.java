@@ -17,13 +17,24 @@ final class SuspectLookups {
   /** One site must not push all that the others name aside. */
   private static final double MOST_OF_ONE_SITE = 2;
 
+  /** A known hit weighs more than all sites' guesses together. */
+  private static final double HIT = 1e6;
+
   private final Int2DoubleMap weights = new Int2DoubleOpenHashMap();
   private final IntSortedSet heaviestFirst = new IntRBTreeSet((IntComparator) this::compare);
 
   /** Adds one site's part to the weight of a slot. */
   void weigh(int slot, int level) {
+    setWeight(slot, weights.get(slot) + Math.min(MOST_OF_ONE_SITE, Level.weight(level)));
+  }
+
+  void noteHit(int slot) {
+    setWeight(slot, HIT);
+  }
+
+  private void setWeight(int slot, double weight) {
     boolean waits = heaviestFirst.remove(slot);
-    weights.put(slot, weights.get(slot) + Math.min(MOST_OF_ONE_SITE, Level.weight(level)));
+    weights.put(slot, weight);
     if (waits) {
       heaviestFirst.add(slot);
     }
@@ -53,11 +64,19 @@ final class SuspectLookups {
     return slot;
   }
 
-  /** The sites will name these shards' keys again. Their slots that wait go last until then. */
+  /**
+   * The sites will name these shards' keys again. Their slots that wait go last until then, but for
+   * the known hits.
+   */
   void forgetWeights(long shards) {
     int[] waiting = heaviestFirst.toIntArray();
     heaviestFirst.clear();
-    weights.keySet().removeIf((int slot) -> Shards.contains(shards, Slots.shardOf(slot)));
+    weights
+        .int2DoubleEntrySet()
+        .removeIf(
+            slot ->
+                slot.getDoubleValue() < HIT
+                    && Shards.contains(shards, Slots.shardOf(slot.getIntKey())));
     for (int slot : waiting) {
       heaviestFirst.add(slot);
     }

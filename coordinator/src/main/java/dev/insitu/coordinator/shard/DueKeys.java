@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * classes: keys of which some site spoke in a short report, the same once they have an urgent pull,
  * keys that came only in bulk from several sites, and those that came in bulk from one. A flood
  * fills one of the last two, and so delays few keys but its own. A takeover fills the first, which
- * an alert then passes only once.
+ * an alert then passes only once. A fifth class has the keys that are known to hold a match for an
+ * unheard site. Its return makes all keys of a storm due, and those matches must not wait for them.
  *
  * <p>Work that {@link OpenRules#isPostponed} waits for an idle worker, again in one queue for each
  * rule.
@@ -25,7 +26,8 @@ final class DueKeys {
   private static final int URGENT_PULL = 1;
   private static final int BULK_OF_SEVERAL = 2;
   private static final int BULK_OF_ONE = 3;
-  private static final int CLASSES = 4;
+  private static final int HELD_HIT = 4;
+  private static final int CLASSES = 5;
 
   /** The first queues are for news. Then come those of each rule, by its id. */
   private final KeyQueues due = new KeyQueues();
@@ -65,7 +67,9 @@ final class DueKeys {
   }
 
   private static int classOf(OpenKey key) {
-    if (key.onlyInBulk) {
+    if (key.holdsHit) {
+      return HELD_HIT;
+    } else if (key.onlyInBulk) {
       return contributors(key.state) > 1 ? BULK_OF_SEVERAL : BULK_OF_ONE;
     }
     return key.hasUrgentPull() ? URGENT_PULL : SHORT_REPORT;

@@ -93,6 +93,13 @@ final class KeyCoverage {
     return false;
   }
 
+  /** Has the key looked up before all others that are not urgent, once it is required. */
+  void putFirst(String key) {
+    if (!isComplete(key)) {
+      output.accept(new ShardOutput.HeldHit(Slots.of(key)));
+    }
+  }
+
   /** Runs a step when the key's lookup, which must be under way, is done or has to start anew. */
   void await(String key, Runnable waiter) {
     Objects.requireNonNull(underWay.get(Slots.of(key))).waiters.add(waiter);

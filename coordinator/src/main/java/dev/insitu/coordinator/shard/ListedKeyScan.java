@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Reopens the keys of the {@link ListedWindows}, for a new owner and whenever the unheard sites
  * change, so that each window is brought up to date or removed. A storm leaves tens of thousands of
  * those. They are listed meanwhile, so they are opened a few at a time while the shard is otherwise
- * idle, and are looked up as bulk work.
+ * idle, and are looked up as bulk work. A first pass takes only the hits among them, whose alerts
+ * are due as soon as their sites are back.
  */
 final class ListedKeyScan {
   private static final int WINDOWS_PER_TURN = 16;
@@ -27,6 +28,11 @@ final class ListedKeyScan {
 
   private @Nullable Cursor after = Cursor.START;
 
+  /** Null once the pass for the hits is over. */
+  private @Nullable Cursor hitsAfter = Cursor.START;
+
+  private int hits;
+
   ListedKeyScan(Collection<LaneState> lanes, ListedWindows listed, KeyCoverage coverage) {
     this.lanes = lanes;
     this.listed = listed;
@@ -35,10 +41,16 @@ final class ListedKeyScan {
 
   void restart() {
     after = Cursor.START;
+    hitsAfter = Cursor.START;
+    hits = 0;
   }
 
   /** Returns whether it can go further at once. */
   boolean advance(PieceLimits limits) {
+    if (hitsAfter != null && !lanes.isEmpty()) {
+      reopenHits(hitsAfter, limits);
+      return true;
+    }
     if (after == null
         || lanes.isEmpty()
         || coverage.lookupsUnderWay() >= limits.items(MOST_LOOKUPS)) {
@@ -54,6 +66,30 @@ final class ListedKeyScan {
     }
     listed.change(ended);
     return after != null;
+  }
+
+  /** It waits for no lookups, so it leaves the hits beyond a fixed number to the other pass. */
+  private void reopenHits(Cursor from, PieceLimits limits) {
+    List<PendingWindow> windows = listed.read(from, null, limits.items(4 * WINDOWS_PER_TURN));
+    for (PendingWindow window : windows) {
+      for (LaneState lane : lanes) {
+        LaneRule rule = lane.answeringFor(window.rule(), window.endMs());
+        if (rule != null && !window.waitingFor().isEmpty() && ListedWindows.isHit(rule, window)) {
+          hits += lane.openKey(window.key()) == null ? 1 : 0;
+          reopen(window);
+          putFirst(lane.openKey(window.key()));
+        }
+      }
+    }
+    boolean isOver = windows.isEmpty() || hits >= limits.items(MOST_LOOKUPS);
+    hitsAfter = isOver ? null : windows.get(windows.size() - 1).cursor();
+  }
+
+  private void putFirst(@Nullable OpenKey key) {
+    if (key != null) {
+      key.holdsHit = true;
+      coverage.putFirst(key.state.key);
+    }
   }
 
   /** Returns false if no rule answers for the window any more. */

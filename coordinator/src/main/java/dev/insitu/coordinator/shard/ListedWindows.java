@@ -3,8 +3,10 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.alertlog.PendingRows;
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.PendingWindow.Cursor;
+import dev.insitu.rules.Rule;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -80,5 +82,10 @@ final class ListedWindows {
   @SuppressWarnings("ReferenceEquality") // An equal one may follow a different one in the log.
   private boolean isLatest(PendingWindow window) {
     return unlogged.get(window.cursor()) == window;
+  }
+
+  /** Whether the events that were known when the window was listed make it a hit. */
+  static boolean isHit(LaneRule rule, PendingWindow window) {
+    return window.atLeast() >= rule.rule().threshold() - Rule.TOLERANCE;
   }
 }

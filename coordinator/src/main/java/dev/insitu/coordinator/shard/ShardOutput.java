@@ -26,6 +26,9 @@ public sealed interface ShardOutput {
    */
   record LookUp(int slot, boolean urgent) implements ShardOutput {}
 
+  /** A key in this slot has a pending window that is a hit, so its lookup is to go first. */
+  record HeldHit(int slot) implements ShardOutput {}
+
   /** A site is back without which the keys that were mentioned since this beat were evaluated. */
   record Replay(int shard, long sinceBeat) implements ShardOutput {}
 

@@ -131,7 +131,9 @@ public final class KeyState {
   private long countedUnits;
   private int countedEvents;
 
-  /** Null until it is asked for, and after each change. Every tick asks for that of each open key. */
+  /**
+   * Null until it is asked for, and after each change. Every tick asks for that of each open key.
+   */
   private @Nullable SiteId chargedSite;
 
   KeyState(String key) {

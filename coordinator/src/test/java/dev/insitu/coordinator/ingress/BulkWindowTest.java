@@ -65,6 +65,17 @@ class BulkWindowTest {
   }
 
   @Test
+  void aBusyCoordinatorDoesNotKeepItAtItsFloorWhileHeldMatchesAreDue() {
+    window.setHurried(true);
+    step(10, 70, 30);
+
+    assertThat(window.bytes()).isGreaterThan(50 * first);
+    assertThat(window.isOpen(0, nowMs)).isTrue();
+    assertThat(window.isOpen(100, nowMs)).isTrue();
+    assertThat(window.isOpen(200, nowMs)).isFalse();
+  }
+
+  @Test
   void itClosesWhileTheShardsAreFarBehindButOpensOnceASecond() {
     assertThat(window.isOpen(0, 5_000)).isTrue();
     assertThat(window.isOpen(500, 5_900)).isFalse();

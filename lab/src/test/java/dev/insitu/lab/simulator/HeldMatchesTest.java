@@ -1,0 +1,90 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.wire.CommandCodec;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A few matches wait for s0 to return. See journal/held-matches-after-a-takeover.md. */
+class HeldMatchesTest {
+  private static final int MATCHES = 20;
+  private static final int PHONES = 3_000;
+  private static final int BATCH = 250;
+
+  private Stage stage;
+
+  /** So do more phones, just short of a match, than the coordinators can look at in 5 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thoseThatAreKnownToBeHitsComeFirst(boolean takeover) {
+    Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
+    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});
+    List<String> matches = phones("+1", MATCHES);
+    callInBatches("s0", 0.05);
+    call("s0", matches, 0.9);
+    stage.pass(5_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    callInBatches("s1", 0.75);
+    callInBatches("s1", 0.75);
+    call("s1", matches, 0.9);
+    stage.pass(10_000);
+    if (takeover) {
+      stage.active().kill();
+      stage.pass(10_000);
+    }
+    assertThat(stage.alerts()).isEmpty();
+
+    assertAllComeSoonAfterTheReturn();
+  }
+
+  /** The site's backlog of reports is late, which must not be laid on the rule that it missed. */
+  @Test
+  void aSiteThatHasJustReturnedIsNotKeptFromCatchingUpWithARule() {
+    stage = new Stage(Stage.RULES);
+    stage.cut("s0");
+    stage.pass(3_000);
+    String busy = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
+    String added = busy.replace("busy", "added").replace("WHERE premium", "WHERE NOT premium");
+    Command put = new Command.PutRule(added, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(5_000);
+    call("s0", phones("+2", 10), 1);
+    call("s0", phones("+3", 1_500), 0);
+    call("s0", phones("+1", MATCHES), 0);
+    call("s1", phones("+1", MATCHES), 0);
+    stage.pass(3_000);
+    stage.world.sites.get("s0").forEach(member -> member.site().admission().setMostRulePace(500));
+
+    assertAllComeSoonAfterTheReturn();
+  }
+
+  private void assertAllComeSoonAfterTheReturn() {
+    stage.heal("s0");
+    stage.pass(5_000);
+
+    assertThat(stage.alerts()).hasSize(MATCHES);
+  }
+
+  private void callInBatches(String site, double premium) {
+    List<String> storm = phones("+3", PHONES);
+    for (int first = 0; first < PHONES; first += BATCH) {
+      call(site, storm.subList(first, first + BATCH), premium);
+      stage.pass(1_000);
+    }
+  }
+
+  private void call(String site, List<String> callers, double premium) {
+    stage.save(site, callers, premium, stage.world.timeline.nowMs());
+  }
+
+  private static List<String> phones(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> prefix + (100_000 + i)).toList();
+  }
+}
