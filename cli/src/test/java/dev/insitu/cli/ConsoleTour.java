@@ -8,6 +8,7 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.Route;
+import com.microsoft.playwright.assertions.LocatorAssertions;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import dev.insitu.cli.client.Nodes;
 import java.io.File;
@@ -137,6 +138,28 @@ final class ConsoleTour implements AutoCloseable {
     assertThat(page.locator("#pending")).containsText("not known now");
     page.unroute(call);
     assertThat(page.locator("#pending")).not().containsText("not known now");
+  }
+
+  void seeThatThePageIsOutOfDateWhileItsCoordinatorIsSilent() {
+    String call = "**/v1/overview*";
+    page.route(call, unanswered -> {});
+    assertThat(page.locator("#health"))
+        .containsText(
+            "Out of date", new LocatorAssertions.ContainsTextOptions().setTimeout(25_000));
+    page.unroute(call);
+    assertThat(page.locator("#health")).containsText("sites reachable");
+  }
+
+  void seeThePendingListKeptBehindTheRules() {
+    String call = "**/v1/pending*";
+    String list =
+        "{\"windows\": [{\"rule\": \"r\", \"key\": \"held\", \"end\": 1, \"reason\": \"evaluating\"}]}";
+    page.click("nav a[href='#rules']");
+    page.route(call, route -> route.fulfill(new Route.FulfillOptions().setBody(list)));
+    assertThat(page.locator("#pending")).containsText("held");
+    page.unroute(call);
+    page.click("nav a[href='#watch']");
+    assertThat(page.locator("#pending")).not().containsText("held");
   }
 
   void readALongDecimalExactly() {

@@ -101,6 +101,8 @@ class RunningClusterTest {
       tour.seeNoZeroUnderAnAlertWithPartOfItsEvents();
       tour.seeMarkupAsText();
       tour.seeThatThePendingListIsUnknownWhileItsCallFails();
+      tour.seeThatThePageIsOutOfDateWhileItsCoordinatorIsSilent();
+      tour.seeThePendingListKeptBehindTheRules();
       tour.readALongDecimalExactly();
       tour.seeACutSite();
       tour.createARuleAfterAMistake();

@@ -2,6 +2,7 @@
 
 const RETRY_MS = 1000;
 const CALL_LIMIT_MS = 40_000;
+const STATUS_LIMIT_MS = 4000;
 
 export const token = {
   get: () => sessionStorage.getItem("token"),
@@ -9,18 +10,21 @@ export const token = {
 };
 
 /** Resolves to the answer, or rejects with the fields of a problem document. */
-export async function call(method, path, body) {
+export async function call(method, path, body, limitMs = CALL_LIMIT_MS) {
   const response = await fetch(path, {
     method,
     body,
     headers: { Authorization: `Bearer ${token.get()}` },
-    signal: AbortSignal.timeout(CALL_LIMIT_MS),
+    signal: AbortSignal.timeout(limitMs),
   }).catch(() => Promise.reject({ status: 0, detail: "this coordinator does not answer" }));
   const answer = JSON.parse(await response.text(), keepLongNumbers);
   return response.ok ? answer : Promise.reject(answer);
 }
 
 export const get = (path) => call("GET", path);
+
+/** For what the page shows as the present. It gives up early, since the old answer stays meanwhile. */
+export const getStatus = (path) => call("GET", path, undefined, STATUS_LIMIT_MS);
 
 /** A double would show an INT beyond 53 bits wrongly, and an event's DECIMAL of over 15 digits. */
 function keepLongNumbers(name, value, context) {

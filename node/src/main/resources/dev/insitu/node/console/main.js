@@ -1,7 +1,7 @@
 // Signs in, switches between the two views, and keeps them current.
 
 import { followAlerts } from "./alerts.js";
-import { get, token, whileSeen } from "./api.js";
+import { get, getStatus, token, whileSeen } from "./api.js";
 import { byId, show, span } from "./dom.js";
 import { openEditor, showPending, showPendingUnknown, showRules } from "./rules.js";
 import { showSites } from "./sites.js";
@@ -30,16 +30,16 @@ function start(streams) {
   openEditor(streams);
 
   whileSeen(RULES_EVERY_MS, async () => {
-    const { rules } = await get("v1/rules");
+    const { rules } = await getStatus("v1/rules");
     showRules(rules);
   }, () => showRules(null));
 
   whileSeen(REMOTE_EVERY_MS, async () => {
-    showPending(view() === "watch" ? await get("v1/pending?limit=50") : { windows: [] });
+    showPending(await getStatus("v1/pending?limit=50"));
   }, showPendingUnknown);
 
   whileSeen(REMOTE_EVERY_MS, async () => {
-    const { active, records, sites, traffic } = await get(`v1/overview?since=${lastSampleMs()}`);
+    const { active, records, sites, traffic } = await getStatus(`v1/overview?since=${lastSampleMs()}`);
     const heard = sites.filter((site) => site.reachable).length;
     showHealth(
       heard === sites.length ? "good" : "fair",
