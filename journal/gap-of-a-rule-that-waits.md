@@ -16,4 +16,4 @@ It does the same if the site is removed or its loss is accepted after windows ha
 The ordeal's checker takes such a gap only after an outage and for expired windows, and lets it excuse nothing (`CheckerTest.takesTheGapOfAWaitingRule…`).
 
 ## Cost
-One more record for each such rule and each gap of a site. The same entries of the log now give other records, so the formats of the data and of the links are raised.
+One more record for each such rule and each gap of a site, unless it would repeat the last. The same entries of the log now give other records, so the formats of the data and of the links are raised.

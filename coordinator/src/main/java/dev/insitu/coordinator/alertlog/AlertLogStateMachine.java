@@ -834,7 +834,7 @@ public final class AlertLogStateMachine {
   private void publishHeld(Batch batch, String site, long fromMs, long untilMs, long atMs) {
     rulebook
         .heldBack(new Command.Gap(site, fromMs, untilMs, atMs), Time.MAX_TIME)
-        .forEach(gap -> records.append(batch, gap));
+        .forEach(gap -> publishRuleGap(batch, gap));
   }
 
   /** The same for the versions that are about to be dropped, before the site's gap is written. */
@@ -842,8 +842,7 @@ public final class AlertLogStateMachine {
     owed.values().stream()
         .map(debt -> new Command.Gap(debt.site(), debt.fromMs(), Time.MAX_TIME, nowMs))
         .flatMap(ofSite -> rulebook.heldBack(ofSite, nowMs - Time.KEPT_MS - 1).stream())
-        .distinct()
-        .forEach(gap -> records.append(batch, gap));
+        .forEach(gap -> publishRuleGap(batch, gap));
   }
 
   /** A site's loss or removal ends the wait for it, and its gap tells only of its own events. */

@@ -489,6 +489,17 @@ class RulebookTest {
         .contains(new Command.Gap("*", 30_000, 1_400_000, 5_000_000, "patient"));
   }
 
+  @Test
+  void suchAGapIsNotRepeatedForEachSite() {
+    Log log =
+        waitingForS0()
+            .then(new Command.Gap("s0", 30_000, 90_000, 5_000_000))
+            .then(new Command.Gap("s1", 30_000, 90_000, 5_000_000));
+
+    assertThat(log.records())
+        .containsOnlyOnce(new Command.Gap("*", 30_000, 90_000, 5_000_000, "patient"));
+  }
+
   private static Log waitingForS0() {
     String waiting = rule("patient", "b = 'y'").replace(";", "") + " WAIT FOR ALL SITES";
     return founded()
