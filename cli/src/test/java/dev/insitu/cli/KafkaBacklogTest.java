@@ -99,24 +99,39 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   @Test
   void aLogThatWasMissingAtOneStartIsNotCopiedAgain() throws Exception {
     broker.create("copy");
-    copyLogOf(5);
-    copyLogOf(0);
-    copyLogOf(6);
+    copy("copy", 0, 1, 2);
+    copy("copy");
+    copy("copy", 0, 1, 2, 3);
 
     assertThat(broker.read("copy"))
         .extracting(ConsumerRecord::key)
         .doesNotHaveDuplicates()
-        .hasSize(6);
+        .hasSize(4);
   }
 
-  /** One turn of the connector that copies alerts, on a log of so many records. */
-  private void copyLogOf(long length) throws Exception {
+  @Test
+  void whatWasNotYetCopiedWhenAnotherLogStoodInIsCopiedAfterwards() throws Exception {
+    broker.create("detour");
+    copy("detour", 0);
+    copy("detour", 1_000, 1_001);
+    copy("detour", 0, 1, 2, 2_000);
+    copy("detour", 0, 1, 2, 2_000, 2_001);
+    copy("detour", 0, 1, 3_000);
+
+    assertThat(broker.read("detour"))
+        .extracting(ConsumerRecord::key)
+        .containsExactlyInAnyOrder(
+            "gap/0", "gap/1", "gap/2", "gap/1000", "gap/1001", "gap/2000", "gap/2001", "gap/3000");
+  }
+
+  /** One turn of the connector that copies alerts, on a log with records at these offsets. */
+  private void copy(String topic, long... offsets) throws Exception {
     InvocationHandler log =
         (proxy, method, arguments) ->
             switch (method.getName()) {
               case "records" ->
-                  completedFuture(pageOf((long) arguments[1], (int) arguments[2], length));
-              case "nextOffset" -> length;
+                  completedFuture(pageOf(offsets, (long) arguments[1], (int) arguments[2]));
+              case "nextOffset" -> LongStream.of(offsets).max().orElse(-1) + 1;
               default -> 0L;
             };
     var coordinator =
@@ -125,19 +140,24 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
                 getClass().getClassLoader(), new Class<?>[] {CoordinatorApi.class}, log);
     var kafka =
         new KafkaSettings(
-            Map.of("bootstrap.servers", broker.address), List.of(), Optional.of("copy"));
-    recordsLeft = 1;
-    new KafkaSink(kafka, "copy", coordinator, () -> completedFuture(true)).work(this);
+            Map.of("bootstrap.servers", broker.address), List.of(), Optional.of(topic));
+    recordsLeft = Integer.MAX_VALUE;
+    new KafkaSink(kafka, topic, coordinator, () -> completedFuture(true)).work(this);
   }
 
-  private AlertPage pageOf(long from, int limit, long length) {
-    long next = Math.min(from + limit, length);
-    recordsLeft = from < length ? recordsLeft : 0;
-    return new AlertPage(
-        LongStream.range(from, next)
-            .mapToObj(at -> new AlertPage.Item(at, new Command.Gap("s0", 0, 0, 100 + at)))
-            .toList(),
-        next);
+  /** Each record is raised at a later time than the one before. The turn ends with the log. */
+  private AlertPage pageOf(long[] offsets, long from, int limit) {
+    List<AlertPage.Item> items =
+        LongStream.of(offsets)
+            .filter(at -> at >= from)
+            .limit(limit)
+            .mapToObj(at -> new AlertPage.Item(at, new Command.Gap("*", 0, 0, 100 + at)))
+            .toList();
+    if (items.isEmpty()) {
+      recordsLeft = 0;
+      return new AlertPage(items, from);
+    }
+    return new AlertPage(items, items.get(items.size() - 1).offset() + 1);
   }
 
   @Test

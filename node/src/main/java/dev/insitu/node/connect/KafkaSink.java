@@ -2,6 +2,7 @@ package dev.insitu.node.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.CoordinatorApi;
 import dev.insitu.node.api.RecordJson;
@@ -11,10 +12,13 @@ import dev.insitu.protocol.Time;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,6 +34,11 @@ public final class KafkaSink implements Connector {
 
   /** With its headers, this stays under the 1 MiB that clients and brokers take by default. */
   private static final int MOST_RECORD_BYTES = 1_000_000;
+
+  /** With so many, the metadata stays under the 4 KiB that a broker takes by default. */
+  private static final int MOST_JUMPS = 50;
+
+  private static final Pattern METADATA = Pattern.compile("\\d{1,18}( \\d{1,18}-\\d{1,18})*");
 
   private final KafkaSettings kafka;
   private final String topic;
@@ -47,6 +56,12 @@ public final class KafkaSink implements Connector {
    * copied, since the longer one may come back, as when a start found the volumes unmounted.
    */
   private long keptOffset;
+
+  /**
+   * The offsets that the copy has jumped over at restores, from the first of each run to the gap
+   * after it. A log that has records there has come back. They are kept in the metadata too.
+   */
+  private final NavigableMap<Long, Long> jumps = new TreeMap<>();
 
   /** The barrier completes once this coordinator has applied all that the log has committed. */
   public KafkaSink(
@@ -95,14 +110,21 @@ public final class KafkaSink implements Connector {
       throws IOException, ExecutionException, InterruptedException {
     List<TopicPartition> partitions = clients.partitionsOf(topic);
     OffsetAndMetadata position = clients.consumer().committed(Set.of(positionKey)).get(positionKey);
+    jumps.clear();
     if (position != null) {
       // An offset that an operator has set has no metadata.
-      boolean dated = position.metadata().matches("\\d{1,18}");
-      newestCopiedMs = dated ? Long.parseLong(position.metadata()) : 0;
+      boolean dated = METADATA.matcher(position.metadata()).matches();
+      String[] numbers = dated ? position.metadata().split("[ -]", -1) : new String[] {"0"};
+      newestCopiedMs = Long.parseLong(numbers[0]);
+      for (int i = 1; i < numbers.length; i += 2) {
+        jumps.put(Long.parseLong(numbers[i]), Long.parseLong(numbers[i + 1]));
+      }
       keptOffset = dated ? position.offset() : 0;
       barrier.get().get();
-      return AlertTail.resumeAt(
-          coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
+      return Math.min(
+          firstJumpedOver(),
+          AlertTail.resumeAt(
+              coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME));
     }
     if (clients.consumer().endOffsets(partitions).values().stream().anyMatch(end -> end > 0)) {
       throw new IOException(
@@ -114,19 +136,49 @@ public final class KafkaSink implements Connector {
     return 0;
   }
 
+  private long firstJumpedOver() throws ExecutionException, InterruptedException {
+    for (Map.Entry<Long, Long> jump : jumps.entrySet()) {
+      long from = Math.max(jump.getKey(), coordinator.firstOffset());
+      if (from < Math.min(jump.getValue(), coordinator.nextOffset())
+          && coordinator.records(AlertFilter.ALL, from, 1, 0).get().items().stream()
+              .anyMatch(item -> item.offset() < jump.getValue())) {
+        return jump.getKey();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void noteCopied(AlertPage.Item item) {
+    jumps.values().removeIf(until -> until > item.offset());
+    if (item.offset() > keptOffset
+        && item.record() instanceof Command.Gap gap
+        && gap.site().equals(Command.Gap.ALL_SITES)
+        && gap.rule().isEmpty()) {
+      jumps.put(keptOffset, item.offset());
+    }
+    if (jumps.size() > MOST_JUMPS) {
+      jumps.pollFirstEntry();
+    }
+    keptOffset = item.offset() + 1;
+    newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
+  }
+
+  private String metadata() {
+    StringBuilder text = new StringBuilder(Long.toString(newestCopiedMs));
+    jumps.forEach((from, until) -> text.append(' ').append(from).append('-').append(until));
+    return newestCopiedMs > 0 ? text.toString() : "";
+  }
+
   private void commit(KafkaClients clients, AlertPage page) {
     Producer<byte[], byte[]> producer = clients.producer();
     producer.beginTransaction();
     for (AlertPage.Item item : page.items()) {
-      newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
+      noteCopied(item);
       producer.send(recordOf(topic, item, json));
     }
-    keptOffset = page.items().isEmpty() ? Math.max(keptOffset, page.next()) : page.next();
+    keptOffset = Math.max(keptOffset, page.next());
     producer.sendOffsetsToTransaction(
-        Map.of(
-            positionKey,
-            new OffsetAndMetadata(
-                keptOffset, newestCopiedMs > 0 ? Long.toString(newestCopiedMs) : "")),
+        Map.of(positionKey, new OffsetAndMetadata(keptOffset, metadata())),
         clients.consumer().groupMetadata());
     producer.commitTransaction();
   }
