@@ -33,5 +33,6 @@ What such a log does see is that no site was heard for a while, since a rollback
 A cut of some sites alone changes nothing. The sites of a new cluster get a minute to be heard at all.
 
 The tests are `RulebookTest.aLostVersionKeepsItsNumberThoughItsRuleIsPut…` and the two after it. `lostVersionsKeepTheirNumbers…` puts a version after just such a silence, and now expects it to be numbered by the time.
+The ordeal's checker had counted versions from 1, and so lost track of such a one (seeds 1066000107 and 1066000113). It now takes either the next number or that of the time (`CommittedRules`).
 
 The cost is a version of nine digits for a rule that is put while all sites are away, or after a stop of all coordinators and before the last site is heard. The log has one more row, and the formats of the data and of the links are raised.

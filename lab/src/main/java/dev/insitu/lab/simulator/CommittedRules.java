@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out which version of a rule held when, whoever made the change. It reads the committed
  * commands, and trusts nothing that the coordinators derive from them but the numbers by which a
- * change of filter names its rule.
+ * change of filter names its rule, and whether a version took the next number or that of its time.
  */
 final class CommittedRules {
+  private static final long MS_PER_VERSION = 10_000;
+
   private record Candidate(Rule rule, int version, long putMs) {}
 
   /** From this instant on a version is in force under the name, or none if the rule is null. */
@@ -48,11 +50,17 @@ final class CommittedRules {
     List<byte[]> entries = world.alertLog.entries();
     for (int i = 0, applied = 0; i < entries.size(); i++) {
       for (Command command : CommandCodec.decode(entries.get(i))) {
-        if (command instanceof Command.Refilter refilter) {
+        if (command instanceof Command.Refilter || command instanceof Command.PutRule) {
           for (; applied <= i; applied++) {
             replayed.apply(applied + 1, entries.get(applied));
           }
+        }
+        if (command instanceof Command.Refilter refilter) {
           noteFilterChange(refilter, replayed.catalog(), streams);
+        } else if (command instanceof Command.PutRule put) {
+          Rule rule = Script.parseRule(put.text(), streams);
+          int byTime = (int) (put.atMs() / MS_PER_VERSION);
+          put(rule, put.atMs(), replayed.ruleSet().lastVersion(rule.name()) == byTime ? byTime : 1);
         } else {
           apply(command, streams);
         }
@@ -88,9 +96,7 @@ final class CommittedRules {
   }
 
   private void apply(Command command, List<Schema> streams) {
-    if (command instanceof Command.PutRule put) {
-      put(Script.parseRule(put.text(), streams), put.atMs());
-    } else if (command instanceof Command.ActivateRule activate
+    if (command instanceof Command.ActivateRule activate
         && isPreparing(activate.name(), activate.version())) {
       Candidate next = Objects.requireNonNull(preparing.get(activate.name()));
       long fromMs = inTurn(activate.name(), Math.max(next.putMs(), activate.fromMs()));
@@ -121,14 +127,14 @@ final class CommittedRules {
         .forEach(filterChanges::add);
   }
 
-  private void put(Rule rule, long atMs) {
+  private void put(Rule rule, long atMs, int leastVersion) {
     Candidate earlier = preparing.get(rule.name());
     if (earlier == null || !earlier.rule().text().equals(rule.text())) {
       endPreparation(rule.name(), atMs, false);
       if (!rule.text().equals(inForce.get(rule.name()))) {
-        preparing.put(
-            rule.name(),
-            new Candidate(rule, lastVersions.merge(rule.name(), 1, Integer::sum), atMs));
+        int version = Math.max(leastVersion, lastVersions.getOrDefault(rule.name(), 0) + 1);
+        lastVersions.put(rule.name(), version);
+        preparing.put(rule.name(), new Candidate(rule, version, atMs));
       }
     }
   }
