@@ -24,6 +24,7 @@ A site came back from a cut with 130,000 heavy keys, while another site stayed a
 ## Fix
 1. A listed window stays until it has its alert or is ruled out (`PendingLister`), and shows as `evaluating` once all sites are heard. While a site is unheard, a page waits for every replay.
    Any key whose verdict has been in progress for a second is listed as `evaluating`, also if it is parked (`PendingWindowScan`).
+   A key that only waits for its lookup in a replay is listed if it may have to wait for a site, or if the client asks for that key.
 2. A rule lags once such work has lasted 5 s and several keys were alerted late or had no room, and until that work is done (`LateBacklogs`). The lag metric follows it.
 3. Such a key owes a `gap` only from the oldest event that it can have, as a pending one does.
 4. A shard gives that charge back when it finds the key open (`SiteQuota`), and a report without statements is not dropped for want of heap.
@@ -33,11 +34,15 @@ A site came back from a cut with 130,000 heavy keys, while another site stayed a
 `ListedBacklogTest` has a case for each of the first four, and its case of a takeover also needs the replay to go on. It checks that no owed key is called `clear`, which never happened.
 `BusyShardTest` has keys that are always due.
 
+On real processes, with 112 MB of heap and a takeover before the site's return, the 16,250 alerts took 82 s. Before, 5,000 had come after 70 s.
+No match at the healthy site took over 2 s. The list answered 503 for the first 15 s, where it had answered 200 with up to 2,900 of 3,250 held windows missing.
+
 ## Cost
 - While one site is unheard, `/v1/pending` answers 503 until another that has returned has named its keys, if there was a takeover during its absence.
-- The list is longer under a backlog, and a page then reads the names of all parked keys.
+- The list is longer under a backlog, and a page can take over a second.
 - Once the rule lags, the keys of a replay wait for an idle worker. The status stays `lagging` until the replay is done, which can be long after the last alert.
 
 ## What is left
-- While all sites are heard, a page lacks the keys that a replay has yet to name. None of them waits for a site, and if several are late, the rule says `lagging`.
+- A page lacks the keys of a replay that wait for no site and have yet to be named or looked up. If several of them are late, the rule has a `lag_ms`.
+  We tried listing all that were named. A client that paged through those 113,000 keys slowed the replay to a fifth of its pace, and had not reached the end after 90 s.
 - Coordinators that have yet to read reports which are seconds old can give no complete page, and answer 503. `PendingInAStormTest` has that case, with 40% more work than they can do.

@@ -258,7 +258,7 @@ final class LaneEvaluator {
         && (nearMs == null || nearMs - window.endMs() >= quietMs);
   }
 
-  boolean isShownLagging(LaneRule rule) {
+  private boolean isShownLagging(LaneRule rule) {
     return environment.alertLog().lagMsOf(rule.rule().name()) > 0;
   }
 

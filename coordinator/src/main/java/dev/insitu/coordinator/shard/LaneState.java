@@ -37,12 +37,7 @@ final class LaneState {
   /** By the id of the rule, the least {@link OpenRules#behindSinceMs} of the parked keys. */
   private final Map<Integer, Long> parkedBehindMs = new HashMap<>();
 
-  /** It grows whenever the unheard sites change. */
-  private int pendingEpoch = KeyState.Parked.NO_EPOCH + 1;
-
-  /** How many parked keys wait for nothing but the sites that are unheard now. */
-  private int parkedOnlyPending;
-
+  private final ParkedCounts parkedCounts = new ParkedCounts();
   private final DueKeys due = new DueKeys();
   private final LeftoverEvictor leftovers;
   private final EventMarker marker;
@@ -82,8 +77,7 @@ final class LaneState {
   void update(EvaluationContext later) {
     Lane before = lane();
     if (!context.unheard().equals(later.unheard())) {
-      pendingEpoch++;
-      parkedOnlyPending = 0;
+      parkedCounts.onUnheardChanged(!context.unheard().containsAll(later.unheard()));
     }
     context = later;
     if (before != later.lane()) {
@@ -152,7 +146,7 @@ final class LaneState {
     if (key.awaitsLookup) {
       coverage.onParked(key.state.key);
     }
-    boolean onlyPending = key.isOnlyPending() || key.isOnlyListed;
+    KeyState.Parked.Awaited awaited = awaitedBy(key);
     int rule = key.soleAwaitedRule();
     long awaitedBeat = key.awaitedBeats.getOrDefault(rule, 0L);
     Span ends = Objects.requireNonNull(key.takeUndecided());
@@ -164,11 +158,25 @@ final class LaneState {
             rule,
             awaitedBeat,
             List.copyOf(key.listedRules),
-            onlyPending ? pendingEpoch : KeyState.Parked.NO_EPOCH);
-    parkedOnlyPending += onlyPending ? 1 : 0;
+            awaited,
+            parkedCounts.epoch());
+    parkedCounts.add(key.state.parked, 1);
     parked.merge(key.sinceBeat, 1, Integer::sum);
     key.rules.ids().forEach(id -> parkedBehindMs.merge(id, key.rules.behindSinceMs(id), Math::min));
     close(key);
+  }
+
+  private KeyState.Parked.Awaited awaitedBy(OpenKey key) {
+    if (key.isOnlyPending() || key.isOnlyListed) {
+      return KeyState.Parked.Awaited.SITES;
+    }
+    Span ends = Objects.requireNonNull(Span.hull(key.waiting, key.pending));
+    return key.awaitsLookup
+            && !key.urgent
+            && lane().members().stream()
+                .noneMatch(rule -> mayWaitForASite(key.state.key, rule, ends))
+        ? KeyState.Parked.Awaited.REPLAY
+        : KeyState.Parked.Awaited.VERDICT;
   }
 
   /** Opens a key, if it is still parked. */
@@ -197,14 +205,8 @@ final class LaneState {
     return parked.values().stream().mapToInt(Integer::intValue).sum();
   }
 
-  /** How many parked keys have a verdict to come that no unheard site holds up. */
-  int overdueParkedKeys() {
-    return parkedKeys() - parkedOnlyPending;
-  }
-
-  /** Whether a parked key is one of those. */
-  boolean isOverdue(KeyState.Parked key) {
-    return key.pendingEpoch() != pendingEpoch;
+  ParkedCounts parkedCounts() {
+    return parkedCounts;
   }
 
   boolean hasParkedKeys() {
@@ -378,6 +380,13 @@ final class LaneState {
         .withMarks(recovered.marksOf(under, rule, state.key, span));
   }
 
+  /** Whether some of the key's windows with these ends may be held for an unheard site. */
+  boolean mayWaitForASite(String key, LaneRule rule, Span ends) {
+    return !ends.isEmpty()
+        && !context.unheard().isEmpty()
+        && (rule.rule().waitsForAllSites() || isMarked(key, rule, ends.events(rule.withinMs())));
+  }
+
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
   boolean isMarked(String key, LaneRule rule, Span span) {
     return !recovered.marksOf(context, rule, key, span).isEmpty();
@@ -503,8 +512,8 @@ final class LaneState {
     if (parked.isEmpty()) {
       parkedBehindMs.clear();
     }
-    key.wasPutOff = isOverdue(was);
-    parkedOnlyPending -= isOverdue(was) ? 0 : 1;
+    key.wasPutOff = parkedCounts.isOverdue(was);
+    parkedCounts.add(was, -1);
     key.sinceBeat = was.sinceBeat();
     key.listedRules.addAll(was.listedRules());
     if (was.owedFromMs() < context.horizonMs()) {

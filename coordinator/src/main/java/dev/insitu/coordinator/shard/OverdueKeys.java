@@ -33,7 +33,7 @@ public record OverdueKeys(long all, long parked) {
     }
     // A parked key does not tell its rules, so it is laid on one that the sites are behind with.
     boolean anyBehind = !lane.lane().members().stream().allMatch(lane.context()::keepsUp);
-    long parked = anyBehind ? 0 : lane.overdueParkedKeys();
+    long parked = anyBehind ? 0 : lane.parkedCounts().inProgress();
     long forWantOfRoom = Math.max(0, parked - lane.coverage().lookupsForParked());
     for (int i = 0; i < open.length; i++) {
       LaneRule rule = lane.lane().members().get(i);

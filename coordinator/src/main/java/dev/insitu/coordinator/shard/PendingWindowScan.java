@@ -3,7 +3,6 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyState;
-import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PackedKeys;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.Span;
@@ -15,14 +14,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -186,45 +184,28 @@ final class PendingWindowScan {
     }
   }
 
+  /** One window stands for all those of a key, and nothing is known of its probability. */
   private void listOverdue(LaneEvaluator lane) {
-    LaneState state = lane.state;
     Set<String> unlisted =
-        state.context().unheard().isEmpty()
+        lane.state.context().unheard().isEmpty()
             ? Set.of()
             : lane.lister.dueKeys().collect(Collectors.toSet());
-    for (OpenKey key : keysIn(lane)) {
-      boolean isUnlisted = unlisted.contains(key.state.key) && key.pending != null;
-      if (isUnlisted
-          || !key.isOnlyPending()
-          || key.backlog.hasDelays()
-          || state.due().contains(key)) {
-        listAsEvaluating(state, key.state.key, rule -> overdueEndMs(lane, rule, key, isUnlisted));
-      }
-    }
-    if (state.overdueParkedKeys() == 0) {
-      return;
-    }
-    Consumer<String> list =
-        key -> listAsEvaluating(state, key, rule -> parkedEndMs(lane, rule, key));
-    if (page.key().isEmpty()) {
-      for (int part = 0; part < PackedKeys.PARTS; part++) {
-        state.keysOf(part, KeyStateStore.Selection.PARKED).forEach(list);
-      }
-    } else {
-      list.accept(page.key());
-    }
-  }
-
-  /** One window stands for all those of the key, and nothing is known of its probability. */
-  private void listAsEvaluating(LaneState lane, String key, ToLongFunction<LaneRule> endOf) {
-    for (LaneRule rule : lane.lane().members()) {
+    List<String> keys = keysInProgress(lane.state, keysIn(lane), unlisted);
+    for (LaneRule rule : lane.state.lane().members()) {
       String name = rule.rule().name();
-      Cursor first = new Cursor(name, key, Time.MIN_TIME);
-      // Its end moves, so it must not come again on the page that follows it.
-      if (!rule.isPreparing()
-          && first.compareTo(page.after()) > 0
-          && (found.size() < page.limit() || found.higherKey(first) != null)) {
-        long endMs = endOf.applyAsLong(rule);
+      for (String key : rule.isPreparing() ? List.<String>of() : keys) {
+        Cursor first = new Cursor(name, key, Time.MIN_TIME);
+        // Its end moves, so it must not come again on the page that follows it.
+        if (first.compareTo(page.after()) <= 0) {
+          continue;
+        } else if (found.size() == page.limit() && found.higherKey(first) == null) {
+          break;
+        }
+        OpenKey open = lane.state.openKey(key);
+        long endMs =
+            open == null
+                ? parkedEndMs(lane, rule, key, unlisted.contains(key))
+                : overdueEndMs(lane, rule, open, open.pending != null && unlisted.contains(key));
         if (endMs < Time.MAX_TIME) {
           PendingWindow window = new PendingWindow(name, key, endMs, 0, List.of(), true);
           found.put(window.cursor(), window);
@@ -234,6 +215,26 @@ final class PendingWindowScan {
     }
   }
 
+  /** Those that may be overdue, in the order of the list. */
+  private List<String> keysInProgress(
+      LaneState lane, Collection<OpenKey> open, Set<String> unlisted) {
+    Set<String> keys = new HashSet<>(unlisted);
+    keys.removeIf(key -> !page.key().isEmpty() && !key.equals(page.key()));
+    for (OpenKey key : open) {
+      if (!key.isOnlyPending() || key.backlog.hasDelays() || lane.due().isDue(key)) {
+        keys.add(key.state.key);
+      }
+    }
+    if (page.key().isEmpty() && lane.parkedCounts().overdue() > 0) {
+      for (int part = 0; part < PackedKeys.PARTS; part++) {
+        lane.keysOf(part, lane.parkedCounts().overdueSelection()).forEach(keys::add);
+      }
+    } else if (!page.key().isEmpty() && open.isEmpty() && lane.hasParkedKeys()) {
+      keys.add(page.key());
+    }
+    return keys.stream().sorted().toList();
+  }
+
   private void dropSurplus() {
     while (found.size() > page.limit()) {
       found.pollLastEntry();
@@ -241,9 +242,13 @@ final class PendingWindowScan {
   }
 
   /** The end to show for a key whose verdict waits for memory, or none. */
-  private long parkedEndMs(LaneEvaluator lane, LaneRule rule, String key) {
+  private long parkedEndMs(LaneEvaluator lane, LaneRule rule, String key, boolean isUnlisted) {
     KeyState.Parked parked = lane.state.peek(key).parked;
-    return parked != null && lane.state.isOverdue(parked) && !hasListedWindow(lane, rule, key)
+    return parked != null
+            && (isUnlisted
+                || lane.state.parkedCounts().isOverdue(parked)
+                || !page.key().isEmpty() && parked.awaited() == KeyState.Parked.Awaited.REPLAY)
+            && !hasListedWindow(lane, rule, key)
         ? firstEndMs(lane.state, rule, key, parked.ends())
         : Time.MAX_TIME;
   }
@@ -252,7 +257,7 @@ final class PendingWindowScan {
   private static long firstEndMs(LaneState lane, LaneRule rule, String key, Span open) {
     EvaluationContext context = lane.context();
     Span ends = own(rule, open).within(context.horizonMs(), Time.MAX_TIME - 1);
-    return !ends.isEmpty() && (context.keepsUp(rule) || mayWaitForASite(lane, rule, key, ends))
+    return !ends.isEmpty() && (context.keepsUp(rule) || lane.mayWaitForASite(key, rule, ends))
         ? ends.firstMs()
         : Time.MAX_TIME;
   }
@@ -271,7 +276,7 @@ final class PendingWindowScan {
     } else if (costly != null) {
       boolean overdue = context.nowMs() - costly.sinceMs > Timeouts.ROUND_TRIP_MS;
       return overdue
-              || mayWaitForASite(lane, rule, key.state.key, costly.ends)
+              || lane.mayWaitForASite(key.state.key, rule, costly.ends)
                   && !hasListedWindow(evaluator, rule, key.state.key)
           ? lastKnownEndMs(key, own(rule, costly.ends))
           : Time.MAX_TIME;
@@ -295,23 +300,28 @@ final class PendingWindowScan {
   }
 
   /**
-   * Whether the key has waited too long for anything else. The last owner has decided nearly all
-   * the keys of an ordinary replay, so those count only if they may have to wait for a site.
+   * Whether the key has waited too long for anything else. Few of the keys that a replay names have
+   * a hit, and they would drown all others. So they count only if they may have to wait for a site,
+   * or are asked for.
    */
   private boolean isHeldUp(LaneEvaluator lane, LaneRule rule, OpenKey key, Span ends) {
     long nowMs = lane.state.context().nowMs();
     if (ends.isEmpty() || key.isOnlyListed) {
       return false;
-    } else if (key.awaitsLookup && !key.urgent && !key.wasPutOff && !lane.isShownLagging(rule)) {
-      return isAwaited(key, nowMs) && mayWaitForASite(lane.state, rule, key.state.key, ends);
     }
-    return isAwaited(key, nowMs)
-        && (key.awaitsLookup || key.rules.ids().contains(rule.id()))
-        && (isFetching(key) || nowMs - ends.firstMs() > PATIENCE_MS);
-  }
-
-  private boolean isAwaited(OpenKey key, long nowMs) {
-    return key.isOverdue(nowMs) || isLate() && isRestated(key);
+    boolean overdue = key.isOverdue(nowMs) || isLate() && isRestated(key);
+    BooleanSupplier mayBeHeld = () -> lane.state.mayWaitForASite(key.state.key, rule, ends);
+    if (key.awaitsLookup) {
+      return overdue && (key.urgent || !page.key().isEmpty() || mayBeHeld.getAsBoolean());
+    } else if (!key.rules.ids().contains(rule.id())) {
+      return false;
+    } else if (key.fetch != null) {
+      return overdue;
+    }
+    // The events of a key that was restated or postponed are older than its wait.
+    boolean inherited = !key.loaded.isEmpty() || lane.state.due().isPostponed(key);
+    return nowMs - ends.firstMs() > PATIENCE_MS
+        && (overdue || inherited && mayBeHeld.getAsBoolean());
   }
 
   /**
@@ -326,13 +336,6 @@ final class PendingWindowScan {
         && context.keepsUp(rule)
         && !ends.isEmpty()
         && context.nowMs() - ends.firstMs() > PATIENCE_MS;
-  }
-
-  private static boolean mayWaitForASite(LaneState lane, LaneRule rule, String key, Span ends) {
-    return !ends.isEmpty()
-        && !lane.context().unheard().isEmpty()
-        && (rule.rule().waitsForAllSites()
-            || lane.isMarked(key, rule, ends.events(rule.withinMs())));
   }
 
   private boolean hasListedWindow(LaneEvaluator lane, LaneRule rule, String key) {

@@ -84,7 +84,7 @@ public final class KeyState {
    * @param rule the id of the one rule for whose watermark it waits, or {@link #ANY_RULE}
    * @param awaitedBeat until that has reached this beat, opening the key decides nothing
    * @param listedRules the ids of the rules under which its windows may be listed as pending
-   * @param pendingEpoch while its lane is in this epoch, it waits only for the unheard sites
+   * @param epoch tells which sites were unheard in its lane when it was parked
    */
   public record Parked(
       Span ends,
@@ -93,11 +93,19 @@ public final class KeyState {
       int rule,
       long awaitedBeat,
       List<Integer> listedRules,
-      int pendingEpoch) {
+      Awaited awaited,
+      int epoch) {
     public static final int ANY_RULE = -1;
 
-    /** The epoch of a key that waits for more than the unheard sites. */
-    public static final int NO_EPOCH = 0;
+    /** What the key was waiting for. */
+    public enum Awaited {
+      /** Nothing but unheard sites. */
+      SITES,
+      /** Its lookup in a replay, and no unheard site is known to have a part in it. */
+      REPLAY,
+      /** Anything else. */
+      VERDICT
+    }
   }
 
   public final String key;

@@ -27,6 +27,7 @@ final class KeyStateCodec {
   static final int PERMANENT = 4;
 
   static final int PARKED = 8;
+  static final int AWAITS_VERDICT = 16;
 
   // The forms of a party.
   private static final int PLAIN_CLAIM = 0;
@@ -85,7 +86,10 @@ final class KeyStateCodec {
     return (state.notable ? NOTABLE : 0)
         | (state.events().isEmpty() ? 0 : HAS_EVENTS)
         | (permanent ? PERMANENT : 0)
-        | (state.parked == null ? 0 : PARKED);
+        | (state.parked == null ? 0 : PARKED)
+        | (state.parked != null && state.parked.awaited() == KeyState.Parked.Awaited.VERDICT
+            ? AWAITS_VERDICT
+            : 0);
   }
 
   static byte[] pack(KeyState state) {
@@ -187,7 +191,8 @@ final class KeyStateCodec {
     out.writeSignedLong(parked.awaitedBeat());
     out.writeVarLong(parked.listedRules().size());
     parked.listedRules().forEach(out::writeVarLong);
-    out.writeVarLong(parked.pendingEpoch());
+    out.writeByte(parked.awaited().ordinal());
+    out.writeVarLong(parked.epoch());
   }
 
   private static KeyState.Parked readParked(ByteReader in) {
@@ -199,6 +204,7 @@ final class KeyStateCodec {
         (int) in.readSignedLong(),
         in.readSignedLong(),
         Stream.generate(in::readVarInt).limit(in.readVarInt()).toList(),
+        KeyState.Parked.Awaited.values()[in.readByte()],
         in.readVarInt());
   }
 

@@ -49,6 +49,7 @@ public final class KeyStateStore {
     NOTABLE,
     WITH_EVENTS,
     PARKED,
+    AWAITS_VERDICT,
     EXPIRABLE;
 
     boolean admits(int flags) {
@@ -57,6 +58,7 @@ public final class KeyStateStore {
         case NOTABLE -> (flags & KeyStateCodec.NOTABLE) != 0;
         case WITH_EVENTS -> (flags & KeyStateCodec.HAS_EVENTS) != 0;
         case PARKED -> (flags & KeyStateCodec.PARKED) != 0;
+        case AWAITS_VERDICT -> (flags & KeyStateCodec.AWAITS_VERDICT) != 0;
         case EXPIRABLE -> (flags & KeyStateCodec.PERMANENT) == 0;
       };
     }
@@ -257,11 +259,11 @@ public final class KeyStateStore {
         }
       }
       for (KeyState state : objects.values()) {
-        byte[] prefix = KeyStateCodec.prefix(state.key);
-        if (PackedKeys.partOf(prefix) == part
-            && selection.admits(KeyStateCodec.flagsOf(state))
-            && isOnPage(prefix, after)) {
-          page.add(state.key);
+        if (selection.admits(KeyStateCodec.flagsOf(state))) {
+          byte[] prefix = KeyStateCodec.prefix(state.key);
+          if (PackedKeys.partOf(prefix) == part && isOnPage(prefix, after)) {
+            page.add(state.key);
+          }
         }
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Wait;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
@@ -59,7 +60,17 @@ class ListedBacklogTest {
     returnAfterATakeover(stage, phones);
     stage.pass(2_000);
 
-    assertThat(missingFromPages(stage, held, 12_000)).isNotEmpty().containsOnly(0);
+    assertThat(missingFromPages(stage, held, 10_000)).isNotEmpty().containsOnly(0);
+    stage.pass(3_000);
+
+    Coordinator owner = stage.active().coordinator();
+    CompletableFuture<List<PendingWindow>> page =
+        owner.pending("", PendingWindow.Cursor.START, 20_000, now(stage));
+    stage.pass(2_500);
+    assertThat(owner.stats().stream().mapToLong(ShardStats::openKeys).sum()).isGreaterThan(10_000);
+    assertThat(page)
+        .as("the other keys do not drown them")
+        .isCompletedWithValueMatching(windows -> windows.size() < 5_000);
   }
 
   @Test
