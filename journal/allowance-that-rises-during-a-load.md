@@ -21,3 +21,4 @@ A rescan that falls into a load is made twice.
 A key that came near a hit before a takeover, and of which no site has spoken since, is unknown to the new owner until a snapshot brings it. If a site raises its allowance
 in that time, and a light event there completes the match, the alert waits for the end of the load. `RisingAllowanceTest.soIsAKeyThatOnlyTheLastOwnerKnew` is expected to fail.
 A fix would keep sites from raising their allowances while any owner loads, which needs a new message.
+Or the owner could have the sites name the heavy keys of the last window, as they name suspects. In a storm that is nearly as much work as the snapshots, and the keys that it opens must not hold the checkpoints back. Neither was built.

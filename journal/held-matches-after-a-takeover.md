@@ -36,7 +36,7 @@ for each lookup and evaluation and with Flight Recorder. That was on four cores,
 
 | what we saw | the fix | its test |
 | --- | --- | --- |
-| The last matches to come were *known* hits. The pending list showed them with their probabilities, but they waited in turn among thousands of the storm's pending keys, first for a lookup and then for a worker. | Keys with a listed hit are looked up before all suspects (`ListedKeyScan`), and have a queue of their own (`DueKeys`). | `HeldMatchesTest.thoseThatAreKnownToBeHitsComeFirst`: the last match came after 6.7 s, or 18.6 s with a takeover. Both are now 0.7 s. |
+| The last matches to come were *known* hits. The pending list showed them with their probabilities, but they waited in turn among thousands of the storm's pending keys, first for a lookup and then for a worker. | Keys with a listed hit are looked up before all suspects (`ListedKeyScan`), and have a queue of their own (`DueKeys`). Under a rule that has lagged they wait for no idle worker. | `HeldMatchesTest.thoseThatAreKnownToBeHitsComeFirst`: the last match came after 6.7 s, or 18.6 s with a takeover. Both are now 0.7 s. Also `SharedWorkersTest.aHeldMatchWaitsForNoIdleWorker…`. |
 | A returning site's backlog counts as late reports, and makes keys wait. Either made the owner pause the rules that the site had missed, and halve their pace. A restore makes a site miss all rules. | For 10 s after its return, only a lack of room pauses a site's catching up with a live rule (`RulePauser`). | `HeldMatchesTest.aSiteThatHasJustReturned…`: 6.1 s, and now 3.6 s. |
 | A quarter of the shards' time went into the count of their heap, which each second found the heaviest site of each open key three times over. A cut in a storm leaves thousands of keys open. | A key keeps that site until it changes. The count took 3% in the next profile. | `KeyStateTest.theChargedSiteIsWorkedOutOnlyAfterAChange` |
 | On a busy machine some queue passes 40 ms several times a second, so the `BulkWindow` stayed at its floor: one kilobyte for all sites in each round trip. | After a return, and in the first 5 s of a long replay, it puts up with 120 ms and grows faster. | `BulkWindowTest.aBusyCoordinator…` |
@@ -47,4 +47,8 @@ These fixes cost live alerts up to 120 ms more in each queue while a return is w
 
 ## What is still open
 A match that weighs little at every site which has mentioned it since the checkpoint waits for the whole replay, as before.
-`MatchesInAStormTest` shows that, and is expected to fail.
+`MatchesInAStormTest` shows that, and is expected to fail. Even at the pace that made live alerts late, its last match took 9.7 s.
+
+Weights do not tell the other matches from a storm that hovers at the threshold. In one traced run, about one suspect in nine of those that weighed over 1 was a match.
+So a match that is not known as a hit before its site returns still needs most of the storm's keys evaluated first, and is late if the owner's cores can't do that in 5 s.
+During a cut in a storm, the shards took six to nine times the processor time that they took before it, about a quarter of it for the pending list. A rule's backlog then gets next to no idle worker.

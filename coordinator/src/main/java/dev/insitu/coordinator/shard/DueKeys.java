@@ -67,7 +67,7 @@ final class DueKeys {
   }
 
   private static int classOf(OpenKey key) {
-    if (key.holdsHit) {
+    if (key.rules.holdsHit) {
       return HELD_HIT;
     } else if (key.onlyInBulk) {
       return contributors(key.state) > 1 ? BULK_OF_SEVERAL : BULK_OF_ONE;

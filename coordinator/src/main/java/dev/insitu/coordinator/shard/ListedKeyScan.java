@@ -87,7 +87,7 @@ final class ListedKeyScan {
 
   private void putFirst(@Nullable OpenKey key) {
     if (key != null) {
-      key.holdsHit = true;
+      key.rules.holdsHit = true;
       coverage.putFirst(key.state.key);
     }
   }

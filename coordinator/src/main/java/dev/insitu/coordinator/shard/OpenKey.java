@@ -108,9 +108,6 @@ final class OpenKey {
   /** Whether it is open only for windows that are listed as pending already. */
   boolean isOnlyListed;
 
-  /** Whether one of its pending windows has been listed with a probability that makes it a hit. */
-  boolean holdsHit;
-
   boolean awaitsLookup;
 
   /** Whether its verdict was put off by parking, and has been in progress ever since. */

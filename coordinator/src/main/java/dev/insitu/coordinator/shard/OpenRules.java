@@ -27,6 +27,12 @@ final class OpenRules {
   /** The rules under which the key goes on without the sites that are left out. */
   private final IntSet goingOn = new IntArraySet(0);
 
+  /**
+   * Whether one of the key's pending windows has been listed with a probability that makes it a
+   * hit. Its alert is due when the sites have caught up, so it does not wait among the backlog.
+   */
+  boolean holdsHit;
+
   OpenRules() {
     behindSinceMs.defaultReturnValue(ON_TIME);
   }
@@ -52,7 +58,9 @@ final class OpenRules {
   /** Whether the key is evaluated under this rule only by a worker that is otherwise idle. */
   boolean isPostponed(LaneRule rule, EvaluationContext context) {
     return !goingOn.contains(rule.id())
-        && (rule.isPreparing() || behindSinceMs(rule.id()) != ON_TIME || context.lags(rule));
+        && (rule.isPreparing()
+            || behindSinceMs(rule.id()) != ON_TIME && !holdsHit
+            || context.lags(rule));
   }
 
   void setGoingOn(LaneRule rule, boolean goesOn) {

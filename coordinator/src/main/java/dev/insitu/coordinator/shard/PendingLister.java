@@ -98,7 +98,7 @@ final class PendingLister {
     } else if (key != null && !lane.context().unheard().isEmpty()) {
       try {
         found = find(rule, key, new Span(ends.firstMs(), lastMs));
-        key.holdsHit |= found.stream().anyMatch(window -> ListedWindows.isHit(rule, window));
+        key.rules.holdsHit |= found.stream().anyMatch(window -> ListedWindows.isHit(rule, window));
       } catch (WorkBudget.Exceeded overrun) {
         listAsEvaluating(rule, key, ends);
         return ends.lastMs();

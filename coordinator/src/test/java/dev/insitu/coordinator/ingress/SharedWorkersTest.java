@@ -121,6 +121,28 @@ class SharedWorkersTest implements Workers {
   }
 
   @Test
+  void aHeldMatchWaitsForNoIdleWorkerOnceItsSiteHasCaughtUp() {
+    call(1, 1, beat + 1);
+    streams.setHeard(streams.of(S0), false, nowMs());
+    dispatcher.onChanged();
+    closeBeat();
+    run(false);
+    streams.setHeard(streams.of(S0), true, nowMs());
+    dispatcher.onChanged();
+    announce(S0, BROAD, new RuleWatermark(beat - 10, 50, 0));
+    dispatcher.leaveOut(0, dispatcher.contexts(nowMs()).get(0).lane().members().get(BROAD), S0);
+    closeBeat();
+    run(true);
+    assertThat(alerted).isEmpty();
+
+    announce(S0, BROAD, RuleWatermark.CURRENT);
+    closeBeat();
+    run(false);
+
+    assertThat(alerted).containsExactly("broad");
+  }
+
+  @Test
   void theKeysOfRulesThatKeepUpTakeTurns() {
     call(KEYS, 1, beat + 2);
     call(1, 10, beat + 2);
