@@ -22,7 +22,7 @@ It says why in `/ready`, in its log and in `insitu status`. What nobody reaches 
 | what it can't reach | how it knows | when it returns |
 | --- | --- | --- |
 | the log's leader | It has not heard the leader for 0.75 s, and for 0.45 s more the heartbeats of another voter say that this one has (`CutDetector`). | When it hears a leader. |
-| a site whose gateway it is | For 0.8 s it has had no report by any path and no answer to its probes, while the site's leader answers another coordinator (`CutDetector`). | When the leader answers it, or when no team has served for 2 s. |
+| a site whose gateway it is | For [0.2 to 0.8 s](first-moment-of-a-cut.md) it has had no report by any path and no answer to its probes, while the site's leader answers another coordinator (`CutDetector`). | When the leader answers it, or when no team has served for 2 s. |
 | a teammate | The teammate's heartbeats come by way of other coordinators, which they do only while one of the two misses the other. The later of the two in the team's list gives way (`TeamSplitDetector`). | When those heartbeats end. |
 
 Reports pass between teammates on another connection than heartbeats. So teammates probe each other on that, and 4 s without a probe also count as a broken link.

@@ -14,9 +14,19 @@ It now waits twice as long as its last answered probes took, but at least 0.4 s 
 `BrokenLinkTest.aMatchInTheFirstMomentOfACutIsAlertedInTime`.
 
 ## Cost
-A stall of 0.4 s on all of a leader's paths, and on none of a follower's, now moves the leadership.
+A stall of 0.4 s on all of a leader's paths, and on none of a follower's, now moves the leadership. [A leader that is only busy keeps it](busy-leader-hands-over.md).
+
+## A gateway that has just lost the wide area
+Its matches missed the 2 s too. It found its site silent after a quarter of a second, and then waited 0.8 s more before it gave way, in case the answers were only queued.
+
+It now waits 0.2 s if no member of the site has answered it for 2 s, while the leader answers another coordinator (`CutDetector`). A queue on the site's line would delay both alike.
+A gateway that has had its sites for under 2 s may still be linking to them, and waits as long as before.
+The tests are `BrokenLinkTest.noAlertIsLateWhenAnActiveTeammateHasJustLostTheWideArea` and `norIsOneOnOtherNetworks`.
+
+It has a cost. If a gateway's direct path to a site is cut, and the site takes over 0.45 s to answer by way of another location, the gateway now gives way where it used to be fed by that detour.
 
 ## What is still open
 A broken link is still noticed later than a death. Where round trips are long, or a second fault follows, an alert can miss the 2 s.
+A connection between teammates that breaks while their heartbeats pass is noticed only after 4 s (`BrokenLinkTest.noAlertIsLateWhenATeammateHasJustStoppedGettingReports`, which is expected to fail).
 
 A tester later saw a busy site hand its leadership over twice with no fault, under costly verdicts on a loaded machine. Whether this change is the cause has not been examined.

@@ -10,7 +10,7 @@ They were found by the review of commit 6c9dd5b, by the promise check and by the
 | Hundreds of one key's held windows take over 5 s. | One thread works them off. | `aBusyKeysHeldWindows…` |
 | A live match waits behind hundreds of late events of its key (`ordeal --apart --seed 1051500426`). | Windows are alerted in order, and each few need a round trip for their evidence. | None. |
 | One fault in a storm at 50 sites took up to 2.9 s, and the loss of three sites 6.2 s. | It is not known. | None: it shows only on real machines. |
-| Very many slow readers, or costly verdicts, delayed other alerts to 2.5 s on a busy machine. | It is not known. | None: it shows only on real processes. |
+| Very many slow readers, or costly verdicts, delayed other alerts to 2.5 s on a busy machine. | Two causes [are fixed](#beside-other-clients). What is left looks like a lack of processor time. | None: it shows only on real processes. |
 
 ## What was tried for the busy key
 
@@ -29,4 +29,25 @@ An independent tester ran three harmful loads at 174e28c6, once each, with all n
 | costly verdicts | 10 of 108 | 3,551 ms |
 | a flood of alerts | 4 of 160 | 2,668 ms |
 
-At 6c9dd5b the first two had taken 2.5 and 2.3 s, and the third had been on time. Whether the code or the machine's load makes the difference is not known, and no fix has been tried.
+At 6c9dd5b the first two had taken 2.5 and 2.3 s, and the third had been on time.
+
+We traced all three on four cores, and fixed three causes: [the pulls of large keys](pulls-of-large-keys.md), [the shards' late turns](late-turns-grow.md), and [a busy leader's handover](busy-leader-hands-over.md).
+Each figure is the slowest other alert of one run, on a busy machine.
+
+| load, on four cores | before | after | the cluster was |
+| --- | --- | --- | --- |
+| a flood of alerts | over 30 s | 6.1 s | just started |
+| costly verdicts | 5.2 s | 3.2 s | warm |
+| slow readers | 6.9 s | 5.1 s | warm |
+
+In what is left, all four cores were busy, and a site's tasks took three to six times as long as the processor time that they used. The slow readers' load includes a flood of 21,000 matches, and the delay begins with that.
+The coordinators' warm-up took about 13 s of a core each, and competes with any load in a cluster's first seconds. We have not run these loads on eight cores since.
+In two runs the active coordinator's whole process stood still for about 0.4 s, most likely in a starved garbage collection, and was replaced. Nothing tells that from a death in time.
+
+## What was tried for faults that strike together
+
+We ran ten of the simulator's test classes with a beat of 250 ms. `noAlertIsLateWhenFaultsStrikeTogether` then passed, and no test that had passed failed.
+With round trips of 80 ms, the worst of 85 timings of a frozen site leader and a frozen coordinator fell from 1,942 to 1,702 ms.
+
+We did not keep it. It doubles the reports of an idle site. The limits that tell overload are counted in beats, so all would halve, and we had not tested that on real processes.
+Both logs hold numbers of beats, so it is also a new data format. A longer chain of faults would still pass 2 s.

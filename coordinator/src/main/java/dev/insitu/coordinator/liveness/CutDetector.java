@@ -26,6 +26,12 @@ final class CutDetector {
   /** A gateway gets this long to subscribe by way of another location. */
   private static final long SITE_GRACE_MS = 4 * Timeouts.ROUND_TRIP_MS;
 
+  /**
+   * If no member of the site answers at all, no queue is to blame. The gateway then waits only
+   * until a subscription that it sent with the first probes can be back by way of another location.
+   */
+  private static final long CUT_GRACE_MS = Timeouts.ROUND_TRIP_MS;
+
   private static final long PROBE_EVERY_MS = 1_000;
 
   /** If a site's leader alone has twice in a row driven it out, it stays out for so long. */
@@ -89,12 +95,14 @@ final class CutDetector {
    *
    * @param heard the live members of each location
    * @param reachesFollower whether a site's other members answer this coordinator
+   * @param seemsCut whether none of them has lately, although there was time to link to them
    */
   void compareSites(
       MemberStatus own,
       List<List<MemberStatus>> heard,
       int location,
       Predicate<String> reachesFollower,
+      Predicate<String> seemsCut,
       long slackMs,
       long nowMs) {
     List<String> missed =
@@ -106,7 +114,8 @@ final class CutDetector {
             .toList();
     missedSinceMs.keySet().retainAll(missed);
     for (String site : missed) {
-      if (nowMs - missedSinceMs.computeIfAbsent(site, unused -> nowMs) > SITE_GRACE_MS + slackMs
+      long graceMs = seemsCut.test(site) ? CUT_GRACE_MS : SITE_GRACE_MS;
+      if (nowMs - missedSinceMs.computeIfAbsent(site, unused -> nowMs) > graceMs + slackMs
           && lostSites.add(site)
           && reachesFollower.test(site)) {
         heldUntilMs = nowMs - shunnedMs < HOLD_MS * 2 ? nowMs + HOLD_MS : heldUntilMs;

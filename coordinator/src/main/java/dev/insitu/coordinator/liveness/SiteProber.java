@@ -42,6 +42,7 @@ final class SiteProber {
   private final Network network;
   private final Map<String, Probing> sites = new TreeMap<>();
   private final Map<String, Long> leaderAnsweredMs = new TreeMap<>();
+  private final Map<String, Long> anyAnsweredMs = new TreeMap<>();
 
   SiteProber(Topology topology, Network network) {
     this.topology = topology;
@@ -74,6 +75,7 @@ final class SiteProber {
   }
 
   void receive(String site, Message.ProbeAck ack, long nowMs) {
+    anyAnsweredMs.put(site, nowMs);
     Probing probing = sites.get(site);
     if (probing != null && ack.state() != Message.ProbeAck.State.FOLLOWING) {
       leaderAnsweredMs.put(site, nowMs);
@@ -97,6 +99,11 @@ final class SiteProber {
   boolean reaches(String site, long nowMs) {
     Probing probing = sites.get(site);
     return probing != null && probing.state != null && !isStale(probing, nowMs);
+  }
+
+  /** When any member of the site last answered. */
+  long answeredMs(String site) {
+    return anyAnsweredMs.getOrDefault(site, Time.MIN_TIME);
   }
 
   /** All the sites that it {@link #reaches}. */

@@ -182,9 +182,6 @@ class BrokenLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A broken link is noticed later than a death.",
-      withExceptions = AssertionError.class)
   void noAlertIsLateWhenAnActiveTeammateHasJustLostTheWideArea() {
     start("2 2 2");
     Machine victim = active().get(1);
@@ -193,6 +190,37 @@ class BrokenLinkTest {
     pass(2_000);
     int inTime = alerts.size();
     pass(SETTLED_MS);
+
+    requireAllAlerts();
+    assertThat(inTime).isEqualTo(KEYS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, OUT", "3, 1, BOTH", "4, 1, IN", "5, 0, OUT", "6, 0, BOTH", "7, 0, IN"})
+  void norIsOneOnOtherNetworks(long network, int seat, Ways ways) {
+    seed = network;
+    start("2 2 2");
+    Machine victim = active().get(seat);
+    cut(victim, it -> !it.location.equals(victim.location), ways);
+
+    assertMatchesAreAlerted(2_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A connection that breaks while heartbeats pass is noticed only after 4 s.",
+      withExceptions = AssertionError.class)
+  void noAlertIsLateWhenATeammateHasJustStoppedGettingReports() {
+    start("2 2 2");
+    List<CoordinatorMachine> team = active();
+    world.fabric.loseBetween(
+        team.get(0).name,
+        team.get(1).name,
+        message -> TrafficClass.of(message) == TrafficClass.DATA);
+    saveMatches();
+    pass(2_000);
+    int inTime = alerts.size();
+    pass(2 * SETTLED_MS);
 
     requireAllAlerts();
     assertThat(inTime).isEqualTo(KEYS);
