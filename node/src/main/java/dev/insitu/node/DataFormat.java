@@ -72,6 +72,22 @@ final class DataFormat {
     }
   }
 
+  /** The logs count time in beats, so under another length they would be misread. */
+  static void claimBeat(Path folder, int beatMs) throws IOException {
+    Path marker = folder.resolve("beat");
+    if (!Files.exists(marker)) {
+      mark(folder, "beat", Integer.toString(beatMs));
+      return;
+    }
+    String found = Files.readString(marker, StandardCharsets.ISO_8859_1).strip();
+    if (!found.equals(Integer.toString(beatMs))) {
+      throw new IOException(
+          ("%s was written with a beatMs of %s, and the deployment file now has %d. Put the earlier"
+                  + " beatMs back. If the cluster never had that one, delete %s.")
+              .formatted(folder, found, beatMs, marker));
+    }
+  }
+
   private static void mark(Path folder, String name, String content) throws IOException {
     Path draft = Files.createDirectories(folder).resolve(name + ".new");
     Files.writeString(draft, content + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);

@@ -53,6 +53,7 @@ public final class Node implements AutoCloseable {
 
   private synchronized void run() throws IOException {
     DataFormat.claim(config.data());
+    DataFormat.claimBeat(config.data(), config.topology().beatMs());
     if (config.isCoordinator()) {
       DataFormat.claimSharding(config.data(), config.shardSecret());
     }

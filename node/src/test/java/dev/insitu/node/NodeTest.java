@@ -3,6 +3,7 @@ package dev.insitu.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -283,6 +284,20 @@ class NodeTest {
       assertThat(call("y", "GET", "/v1/streams", "").get("streams")).hasSize(2);
       awaitMetric("y", "insitu_alert_log_loss_timestamp_seconds 1");
     }
+  }
+
+  @Test
+  void aNodeDoesNotStartOnItsDiskWithAnotherBeat() throws Exception {
+    save("a", "+1,600,0.5");
+    nodes.remove("a").close();
+    String settings = Files.readString(folder.deploymentFile());
+    Files.writeString(
+        folder.deploymentFile(), settings.replaceAll("(\"beatMs\" *: *)500", "$1250"));
+    assertThatThrownBy(() -> start("a")).hasMessageContaining("beatMs of 500");
+
+    Files.writeString(folder.deploymentFile(), settings);
+    start("a");
+    assertThat(call("a", "GET", EVENTS, "").get("events")).hasSize(1);
   }
 
   @Test

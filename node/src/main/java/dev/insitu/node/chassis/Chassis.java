@@ -176,7 +176,8 @@ public final class Chassis implements AutoCloseable {
         config.tls(),
         wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL,
         config.peers()::certifiedFrom,
-        config.shardSecret());
+        config.shardSecret(),
+        config.topology().beatMs());
   }
 
   private void receive(String from, Message message) {

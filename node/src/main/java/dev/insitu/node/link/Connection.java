@@ -4,6 +4,7 @@ import dev.insitu.node.Timers;
 import dev.insitu.node.link.LinkCounters.Count;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.ShardSecret;
+import dev.insitu.protocol.Topology;
 import dev.insitu.protocol.wire.WireException;
 import dev.insitu.protocol.wire.link.LinkContext;
 import dev.insitu.protocol.wire.link.LinkDecoder;
@@ -90,7 +91,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Executor codecThreads,
       int beatMs,
       ShardSecret secret) {
-    this.ownSharding = secret.fingerprint();
+    // Peers must also agree on the beat, in which their messages count time.
+    this.ownSharding = secret.fingerprint() + beatMs - Topology.DEFAULT_BEAT_MS;
     this.codec = new CodecQueue(channel.eventLoop(), this::runAside, this::fail);
     this.incoming = codec;
     this.codecThreads = codecThreads;
@@ -135,7 +137,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void read(String from, byte[] payload) {
     if (theirSharding != ownSharding) {
-      refuse("its deployment file has another shardSecret, so it would look for keys elsewhere");
+      refuse("its deployment file has another shardSecret or beatMs, so it would be misunderstood");
       return;
     }
     inbox.adjust(payload.length);

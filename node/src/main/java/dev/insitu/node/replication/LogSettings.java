@@ -4,6 +4,7 @@ import dev.insitu.node.config.Address;
 import dev.insitu.node.config.AddressBook;
 import dev.insitu.node.config.TlsFiles;
 import dev.insitu.protocol.ShardSecret;
+import dev.insitu.protocol.Topology;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
  *     are asked for again and again, since a member may move.
  * @param certifiedFrom as {@link AddressBook#certifiedFrom}
  * @param shardSecret a member with another one is refused, as it would misread what is replicated
+ * @param beatMs the same holds for this
  */
 public record LogSettings(
     String self,
@@ -31,7 +33,8 @@ public record LogSettings(
     TlsFiles tls,
     Profile profile,
     Function<String, Instant> certifiedFrom,
-    ShardSecret shardSecret) {
+    ShardSecret shardSecret,
+    int beatMs) {
 
   /** For a group in which no machine has been replaced. */
   public LogSettings(
@@ -41,7 +44,16 @@ public record LogSettings(
       Map<String, Supplier<Address>> members,
       TlsFiles tls,
       Profile profile) {
-    this(self, directory, listen, members, tls, profile, member -> Instant.MIN, ShardSecret.NONE);
+    this(
+        self,
+        directory,
+        listen,
+        members,
+        tls,
+        profile,
+        member -> Instant.MIN,
+        ShardSecret.NONE,
+        Topology.DEFAULT_BEAT_MS);
   }
 
   public LogSettings {

@@ -14,6 +14,7 @@ import dev.insitu.node.replication.jraft.CompactFrameCodec;
 import dev.insitu.node.replication.peers.Call;
 import dev.insitu.node.replication.peers.Peers;
 import dev.insitu.protocol.ShardSecret;
+import dev.insitu.protocol.Topology;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -94,7 +95,8 @@ class MutualTlsTest {
               own.tls(),
               own.profile(),
               member -> certifiedFrom.get(),
-              ShardSecret.NONE);
+              ShardSecret.NONE,
+              own.beatMs());
       try (Peers m0 = open(settings);
           Peers m1 = open(group.settings("m1"))) {
         Group.await("connections", () -> m0.isConnected("m1") && m1.isConnected("m0"));
@@ -109,6 +111,15 @@ class MutualTlsTest {
   /** It could otherwise copy the alert log to an empty disk, and look for its keys elsewhere. */
   @Test
   void aMemberWithAnotherSecretForItsShardsGetsNoAnswer() throws Exception {
+    assertNoAnswerUnder(new ShardSecret(1, 2), Topology.DEFAULT_BEAT_MS);
+  }
+
+  @Test
+  void norDoesOneWithAnotherBeat() throws Exception {
+    assertNoAnswerUnder(ShardSecret.NONE, 250);
+  }
+
+  private void assertNoAnswerUnder(ShardSecret secret, int beatMs) throws Exception {
     try (Group group = new Group(root, 2)) {
       LogSettings own = group.settings("m1");
       var settings =
@@ -120,7 +131,8 @@ class MutualTlsTest {
               own.tls(),
               own.profile(),
               own.certifiedFrom(),
-              new ShardSecret(1, 2));
+              secret,
+              beatMs);
       try (Peers m0 = open(group.settings("m0"));
           Peers m1 = open(settings)) {
         for (int turn = 0; turn < 1_000; turn++) {

@@ -102,7 +102,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     if (common.isEmpty()) {
       refuse(Peers.FORMATS.explainMismatch("log", theirs));
     } else if (ByteBuffer.wrap(body).getLong(FORMATS_BYTES + Long.BYTES) != sharding) {
-      refuse("its deployment file has another shardSecret");
+      refuse("its deployment file has another shardSecret or beatMs");
     } else {
       commonFormat = common.getAsInt();
       send(new Frame(Frame.ANSWER, number, new byte[0]), false);

@@ -8,6 +8,7 @@ import dev.insitu.node.link.LinkSecurity;
 import dev.insitu.node.link.Sockets;
 import dev.insitu.node.link.VersionRange;
 import dev.insitu.node.replication.LogSettings;
+import dev.insitu.protocol.Topology;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -209,7 +210,9 @@ public final class Peers implements AutoCloseable {
                 admits,
                 Peers.this::complain,
                 () -> logId,
-                settings.shardSecret().fingerprint());
+                settings.shardSecret().fingerprint()
+                    + settings.beatMs()
+                    - Topology.DEFAULT_BEAT_MS);
         channel.pipeline().addLast(connection);
         made.accept(connection);
       }
