@@ -30,14 +30,15 @@ Three changes keep this from delaying live alerts. No new bulk work begins while
 ## Cost
 A new kind of scan in the link format. Each replay names the heavy keys twice and begins a round trip later, and a site reads those keys' pushed events to weigh them.
 
-## Four more causes
+## Further causes
 Later promise checks still had held matches that were up to 41 s late, in a storm with changes of rules and after a restore. We traced those scenarios on real processes, with throwaway lines
-for each lookup and evaluation and with Flight Recorder. That was on four cores, where the check has eight, so the figures below are simulated, one run each.
+for each lookup and evaluation and with Flight Recorder. That was on four cores, where the check has eight, so the tests' figures below are simulated, one run each.
 
 | what we saw | the fix | its test |
 | --- | --- | --- |
 | The last matches to come were *known* hits. The pending list showed them with their probabilities, but they waited in turn among thousands of the storm's pending keys, first for a lookup and then for a worker. | Keys with a listed hit are looked up before all suspects (`ListedKeyScan`), and have a queue of their own (`DueKeys`). Under a rule that has lagged they wait for no idle worker. | `HeldMatchesTest.thoseThatAreKnownToBeHitsComeFirst`: the last match came after 6.7 s, or 18.6 s with a takeover. Both are now 0.7 s. Also `SharedWorkersTest.aHeldMatchWaitsForNoIdleWorker…`. |
 | A returning site's backlog counts as late reports, and makes keys wait. Either made the owner pause the rules that the site had missed, and halve their pace. A restore makes a site miss all rules. | For 10 s after its return, only a lack of room pauses a site's catching up with a live rule (`RulePauser`). | `HeldMatchesTest.aSiteThatHasJustReturned…`: 6.1 s, and now 3.6 s. |
+| After a restore all sites open all rules anew. Some 200 keys waited for an idle worker, so a site was paused again and again, and one rule stood at 97% for 18 s. | A live rule is paused for its queue only if that has over 16 keys for each shard, or if the owner has been behind for three rounds. | `SharedWorkersTest.aLiveRuleThatLagsIsPausedOnly…` |
 | A quarter of the shards' time went into the count of their heap, which each second found the heaviest site of each open key three times over. A cut in a storm leaves thousands of keys open. | A key keeps that site until it changes. The count took 3% in the next profile. | `KeyStateTest.theChargedSiteIsWorkedOutOnlyAfterAChange` |
 | On a busy machine some queue passes 40 ms several times a second, so the `BulkWindow` stayed at its floor: one kilobyte for all sites in each round trip. | After a return, and in the first 5 s of a long replay, it puts up with 120 ms and grows faster. | `BulkWindowTest.aBusyCoordinator…` |
 

@@ -40,6 +40,12 @@ public final class RulePauser {
   /** Sites stop feeding the rules that lag once their keys wait so long for an idle worker. */
   private static final long MOST_POSTPONED_MS = 500;
 
+  /**
+   * While a live rule lags, its ordinary traffic alone keeps a few keys waiting. A pause would not
+   * shorten that queue, and only keep the rule from catching up.
+   */
+  private static final long FEW_KEYS_PER_SHARD = 16;
+
   /** With this share of the keys open, memory may be freed only by a move of the watermark. */
   private static final double MANY_OPEN = 1.0 / 16;
 
@@ -81,9 +87,10 @@ public final class RulePauser {
         boolean isCause = proposer.isFull(name) || cause.filter(name::equals).isPresent();
         PostponedWork own = postponed.getOrDefault(name, PostponedWork.NONE);
         boolean behind =
-            own.queuedMs() > MOST_POSTPONED_MS
-                || overload.behind()
-                    && (own.queuedKeys() >= meanQueued / 2 || roundsBehind >= LASTING_ROUNDS);
+            roundsBehind >= LASTING_ROUNDS
+                || (rule.isPreparing() || own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size())
+                    && (own.queuedMs() > MOST_POSTPONED_MS
+                        || overload.behind() && own.queuedKeys() >= meanQueued / 2);
         if (lags && manyOpen && !behind && !proposer.isFull(name)) {
           pause(context, rule, sitesAhead(context, rule), false, send);
         } else if (isCause && (lags || rule.mayLag(nowMs) && rule.untilMs() > nowMs)) {

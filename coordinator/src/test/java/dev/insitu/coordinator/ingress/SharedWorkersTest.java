@@ -199,6 +199,29 @@ class SharedWorkersTest implements Workers {
     assertThat(pauses.isEmpty()).isEqualTo(cutOff);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, KEYS})
+  void aLiveRuleThatLagsIsPausedOnlyIfManyOfItsKeysWait(int waiting) {
+    announce(S1, BROAD, new RuleWatermark(beat - 10, 50, 0));
+    call(waiting, 1, beat);
+    for (int beats = 0; beats < 4; beats++) {
+      closeBeat();
+      run(false);
+    }
+    assertThat(postponed().get("broad").queuedMs()).isGreaterThan(1_000);
+    List<Request> pauses = new ArrayList<>();
+
+    new RulePauser(proposer)
+        .endRound(
+            new OverloadDetector.Overload(true, 0, Set.of()),
+            false,
+            dispatcher,
+            (site, pause) -> pauses.add(pause),
+            nowMs());
+
+    assertThat(pauses).hasSize(waiting == KEYS ? 1 : 0);
+  }
+
   /** Returns the id of the rule, which all sites have opened. */
   private int put(String name, String where) {
     apply(new Command.PutRule(RULE.formatted(name, where), nowMs() - 10_000));
