@@ -13,6 +13,10 @@ If the remaining sites give no revision, `Revisions` tries again with the events
 ## Test
 `SiteListTest.anAlertThatNeedsARemovedSitesEventIsRevised` and `suchARevisionHasTheFullProbabilityAndNamesNoSite`.
 
+## A bug in the first fix
+An independent tester got a revision with a wrong probability and no site `unheard`. When the returning site's events were too late for it, the window was logged again, and the removed site's old events then passed for all that it had saved by then.
+A window that is logged now names the removed sites as lacking. `SiteListTest.suchARevisionIsNeverAsOfALaterTimeThanTheRemovedSitesEvents` shows it.
+
 ## Cost
 Such a window is evaluated twice.
 

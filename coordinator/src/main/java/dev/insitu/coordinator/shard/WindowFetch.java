@@ -161,6 +161,7 @@ final class WindowFetch {
     EvaluationContext context = context();
     Set<SiteId> lacking = new LinkedHashSet<>(context.unheard());
     lacking.addAll(ceilings().keySet());
+    lacking.addAll(environment.sites().former());
     Command.Alert window =
         new Command.Alert(
             false,

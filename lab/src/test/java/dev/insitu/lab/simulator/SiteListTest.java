@@ -246,6 +246,34 @@ class SiteListTest {
         .containsExactly("s0", "s1", "s2");
   }
 
+  @Test
+  void suchARevisionIsNeverAsOfALaterTimeThanTheRemovedSitesEvents() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.cut("s1");
+    stage.pass(3_000);
+    long endMs = stage.active().nowMs();
+    stage.call("s0", 1, 0.9, endMs - 3);
+    stage.call("s2", 1, 0.9, endMs);
+    stage.pass(3_000);
+    long lateMs = stage.active().nowMs();
+    stage.call("s2", 1, 0.7, endMs - 2);
+    stage.call("s1", 1, 0.5, endMs - 1);
+    stage.pass(3_000);
+
+    restart(stage, stage.active(), AFTER);
+    stage.heal("s1");
+    stage.pass(10_000);
+    stage.cut("s0");
+    stage.pass(4_000);
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .isNotEmpty()
+        .filteredOn(record -> record.asOfMs() > lateMs + 1_000 && record.unheard().isEmpty())
+        .allSatisfy(record -> assertThat(record.probability()).isCloseTo(0.9665, within(1e-9)));
+  }
+
   private static List<Object> status(Stage stage) {
     stage.pass(1_000);
     CompletableFuture<KeyStatus> answer =
