@@ -154,6 +154,7 @@ public final class RuleSupervisor {
    * While no site has confirmed the time, a version waits for that as long as it may. If it was
    * overdue at first sight, that may only show that the time is fast. It is then live from an
    * instant that has surely come: the last that the log knows of, plus the time it was watched for.
+   * Such an instant would take windows from a version in force, so a replacement waits for a site.
    */
   private void activateOverdue(long nowMs) {
     Set<VersionId> waiting = new HashSet<>();
@@ -170,7 +171,10 @@ public final class RuleSupervisor {
       watch.overdueAtFirstSight |= isNew && overdue;
       watch.watchedMs += isNew ? 0 : Math.max(0, Math.min(ROUND_MS, nowMs - watch.seenMs));
       watch.seenMs = nowMs;
-      boolean due = watch.overdueAtFirstSight ? watch.watchedMs >= CONFIRMATION_MS : overdue;
+      boolean due =
+          watch.overdueAtFirstSight
+              ? watch.watchedMs >= CONFIRMATION_MS && rule.current() == null
+              : overdue;
       if (due && (watch.ticket == null || watch.ticket.isDone())) {
         long comeMs =
             watch.overdueAtFirstSight

@@ -359,4 +359,43 @@ class WrongWallClocksTest {
 
     assertThat(lateRule().refusal()).startsWith(Command.RefuseRule.LACKS_EVENTS);
   }
+
+  @Test
+  void theVersionThatAnOverdueOneReplacesAnswersForAsLongAsItIsInForce() {
+    bootWithAnOverdueReplacement();
+    stage.pass(10_000);
+    fraud("+1");
+    stage.pass(30_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(15_000);
+
+    assertThat(alertedKeys()).containsExactly("+1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without the true time, its start would lie in the past or in the future.",
+      withExceptions = AssertionError.class)
+  void anOverdueVersionThatReplacesAnotherBecomesLiveWithoutASite() {
+    String name = bootWithAnOverdueReplacement();
+    stage.pass(2 * MINUTE_MS);
+
+    assertThat(stage.active().coordinator().alertLog().ruleSet().named().get(name).preparing())
+        .isNull();
+  }
+
+  /** Returns the rule's name. Its new version alerts on nothing that these tests save. */
+  private String bootWithAnOverdueReplacement() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    String name = stage.active().coordinator().alertLog().rules().get(0).rule().name();
+    String rule =
+        "CREATE RULE %s ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 9;"
+            .formatted(name);
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(400);
+    cutPower(stage.world.coordinators, 2 * MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    return name;
+  }
 }
