@@ -239,7 +239,7 @@ public sealed interface Command {
 
   /**
    * Makes a preparing version answer for the windows that end from {@code fromMs} on. The version
-   * before it ends there.
+   * before it ends there. The log puts this off past the alerts that it already has of the rule.
    */
   record ActivateRule(String name, int version, long fromMs) implements Command {}
 
@@ -261,7 +261,7 @@ public sealed interface Command {
     public static final double UNMEASURED = -1;
   }
 
-  /** See {@link PutRule} for the last two times. */
+  /** It is put off as an {@link ActivateRule} is. See {@link PutRule} for the last two times. */
   record DeleteRule(String name, long fromMs, long askedMs, long seenMs) implements Command {
     public DeleteRule(String name, long fromMs, long askedMs) {
       this(name, fromMs, askedMs, askedMs);

@@ -31,10 +31,18 @@ final class RuleHistory {
   private static final String NAMES = "rule name/";
   private static final String ASKED = "rule asked/";
   private static final String ALERTED = "rule alerted/";
+  private static final String ANSWERED = "rule answered/";
+  private static final String DELETED = "rule deleted/";
   private static final byte[] FORGOTTEN = {};
 
   /** Two coordinators' readings of cluster time are closer than this. */
   private static final long CLOCKS_DIFFER_MS = 2 * Time.CLOCK_TOLERANCE_MS;
+
+  /**
+   * No link holds a change up for so long. An alert that is further ahead of one is from before
+   * cluster time was set back, and must not put the change off until then.
+   */
+  private static final long LONGEST_HOLDUP_MS = 60_000;
 
   record VersionId(String name, int version) {}
 
@@ -54,6 +62,9 @@ final class RuleHistory {
   /** Some of the versions that are noted to have alerted, to spare noting it for each alert. */
   private final Set<VersionId> alerted = new HashSet<>();
 
+  /** Some of the rows that {@link #noteAnswered} writes, to spare reading one for each alert. */
+  private final Map<String, Long> answeredMs = new HashMap<>();
+
   RuleHistory(KeyValueStore store) {
     this(store, new HashMap<>());
   }
@@ -67,6 +78,7 @@ final class RuleHistory {
   RuleHistory view(Set<VersionId> ids) {
     held.keySet().retainAll(ids);
     alerted.retainAll(ids);
+    answeredMs.clear();
     ids.forEach(id -> rule(id.name(), id.version()).ifPresent(rule -> held.put(id, rule)));
     return new RuleHistory(store, Map.copyOf(held));
   }
@@ -107,6 +119,28 @@ final class RuleHistory {
     }
   }
 
+  /** Notes that an alert shows the rule to have been in force at this instant. */
+  void noteAnswered(Batch batch, String name, long timeMs) {
+    if (timeMs > answeredMs.computeIfAbsent(name, this::answeredMs)) {
+      answeredMs.put(name, timeMs);
+      batch.put(STATE, Rows.of(ANSWERED + name), Rows.of(timeMs));
+    }
+  }
+
+  private long answeredMs(String name) {
+    byte[] row = get(ANSWERED + name);
+    return row == null ? Time.MIN_TIME : Rows.number(row, 1);
+  }
+
+  void noteDeleted(String name, RuleSet.Deleted deleted) {
+    unwritten.put(DELETED + name, Rows.of(deleted.version(), deleted.fromMs()));
+  }
+
+  Optional<RuleSet.Deleted> lastDeleted(String name) {
+    return Optional.ofNullable(get(DELETED + name))
+        .map(row -> new RuleSet.Deleted((int) Rows.number(row, 2), Rows.number(row, 1)));
+  }
+
   OfName of(String name) {
     byte[] row = get(NAMES + name);
     return row == null
@@ -118,10 +152,16 @@ final class RuleHistory {
             Rows.number(row, 1));
   }
 
-  /** Changes may cross on their way to the log. None takes effect before the one ahead of it. */
+  /**
+   * Changes may cross on their way to the log, or be held up. None takes effect before the change
+   * or the alert that is ahead of it there.
+   */
   long changeInTurn(String name, long requestedMs, long fromMs) {
     OfName old = of(name);
     long changedMs = Math.max(old.changedMs(), fromMs);
+    if (answeredMs(name) < fromMs + LONGEST_HOLDUP_MS) {
+      changedMs = Math.max(changedMs, answeredMs(name) + 1);
+    }
     unwritten.put(
         NAMES + name,
         Rows.of(

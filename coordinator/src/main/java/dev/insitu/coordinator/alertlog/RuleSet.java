@@ -14,6 +14,7 @@ import java.util.OptionalLong;
  *
  * @param named by name, every rule that is in force, preparing or refused
  * @param current the version of each that was activated last
+ * @param untilMs for each version that lanes hold, the first end that it no longer answers for
  * @param history may already show later changes
  * @param lossFoundMs when a site last showed that the log had gone back in time
  */
@@ -22,15 +23,27 @@ public record RuleSet(
     Map<String, NamedRule> named,
     List<RuleVersion> current,
     HeldRules held,
+    Map<RuleHistory.VersionId, Long> untilMs,
     RuleHistory history,
     FoundingVotes votes,
     OptionalLong lossFoundMs) {
 
+  /** A deletion, with the version that it ended and the instant that the log chose for it. */
+  public record Deleted(int version, long fromMs) {}
+
+  public Optional<Deleted> lastDeleted(String name) {
+    return history.lastDeleted(name);
+  }
+
   /**
-   * Whether another version has been activated for the alert's window. The alert's proposer may not
-   * have heard so in time.
+   * Whether the alert's version was replaced or deleted before its window ended. The alert's
+   * proposer may not have heard so in time.
    */
   boolean isSuperseded(Command.Alert alert) {
+    Long ownUntilMs = untilMs.get(new RuleHistory.VersionId(alert.rule(), alert.version()));
+    if (ownUntilMs != null && ownUntilMs <= alert.endMs()) {
+      return true;
+    }
     NamedRule rule = named.get(alert.rule());
     RuleVersion last = rule == null ? null : rule.current();
     return last != null && last.version() != alert.version() && last.fromMs() <= alert.endMs();

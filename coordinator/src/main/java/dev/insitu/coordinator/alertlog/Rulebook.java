@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -89,6 +88,9 @@ final class Rulebook {
 
   void noteAlerted(KeyValueStore.Batch batch, Command.Alert alert) {
     history.noteAlerted(batch, alert.rule(), alert.version());
+    // An event that is dated ahead puts off no change, since that would then lie in the future.
+    history.noteAnswered(
+        batch, alert.rule(), Math.min(alert.endMs(), alert.asOfMs() + Time.CLOCK_TOLERANCE_MS));
   }
 
   OptionalLong lossFoundMs() {
@@ -109,18 +111,23 @@ final class Rulebook {
   }
 
   RuleSet ruleSet() {
-    Set<RuleHistory.VersionId> ids =
+    Map<RuleHistory.VersionId, Long> untilMs =
         lanes
             .members()
-            .map(member -> new RuleHistory.VersionId(rules.ruleOf(member).name(), member.version()))
-            .collect(Collectors.toSet());
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    member ->
+                        new RuleHistory.VersionId(rules.ruleOf(member).name(), member.version()),
+                    LaneSpec.Member::untilMs,
+                    Math::max));
     Map<String, NamedRule> named = rules.all();
     return new RuleSet(
         catalog,
         named,
         named.values().stream().map(NamedRule::current).filter(Objects::nonNull).toList(),
         rules.held(),
-        history.view(ids),
+        untilMs,
+        history.view(untilMs.keySet()),
         votes,
         lossFoundMs);
   }
@@ -189,10 +196,13 @@ final class Rulebook {
     if (rules.all().containsKey(delete.name())
         && !history.isOvertaken(delete.name(), delete.askedMs())) {
       history.noteAsked(delete.name(), delete.seenMs());
+      NamedRule rule = rules.named(delete.name());
       long fromMs =
-          rules.named(delete.name()).current() == null
-              ? delete.fromMs()
+          rule.current() == null
+              ? Math.max(delete.fromMs(), history.of(delete.name()).changedMs())
               : history.changeInTurn(delete.name(), delete.fromMs(), delete.fromMs());
+      int version = Objects.requireNonNullElse(rule.current(), rule.candidate()).version();
+      history.noteDeleted(delete.name(), new RuleSet.Deleted(version, fromMs));
       rules.remove(delete.name(), fromMs);
       publish(fromMs);
     }

@@ -110,7 +110,11 @@ class AlertLogStateMachineTest {
   @Test
   void anAlertThatAnActivationHasOvertakenIsRefused() {
     apply(new Command.PutRule(SCRIPT.rules().get(1).text().replace(">= 3", ">= 4"), 5_000));
-    assertThat(accepts(false, "loud", 7_001)).isTrue();
+    // Its event is dated ahead, or else it would put the activation off.
+    apply(
+        new Command.Alert(
+            false, "loud", 1, "calls", "+1", 7_001, 0.9, 5_500, 5_500, List.of(), List.of()));
+    assertThat(state.records().count()).isOne();
     apply(new Command.ActivateRule("loud", 2, 7_000));
 
     assertThat(accepts(false, "loud", 7_000)).isFalse();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out which version of a rule held when, whoever made the change. It reads the committed
  * commands, and trusts nothing that the coordinators derive from them but the numbers by which a
- * change of filter names its rule, and whether a version took the next number or that of its time.
+ * change of filter names its rule, whether a version took the next number or that of its time, and
+ * which of the proposed alerts were published.
  */
 final class CommittedRules {
   private static final long MS_PER_VERSION = 10_000;
@@ -36,6 +37,10 @@ final class CommittedRules {
   private final Map<String, Candidate> preparing = new LinkedHashMap<>();
   private final Map<String, Integer> lastVersions = new HashMap<>();
   private final Map<String, Long> changedMs = new HashMap<>();
+
+  /** By name, the last instant at which a published alert shows the rule in force. */
+  private final Map<String, Long> answeredMs = new HashMap<>();
+
   private final List<Change> changes = new ArrayList<>();
   private final List<History.Preparation> preparations = new ArrayList<>();
   private final List<History.FilterChange> filterChanges = new ArrayList<>();
@@ -47,13 +52,16 @@ final class CommittedRules {
       changes.add(new Change(rule.name(), rule, 1, Time.MIN_TIME));
     }
     AlertLogStateMachine replayed = new AlertLogStateMachine(world.topology, new InMemoryStore());
-    List<byte[]> entries = world.alertLog.entries();
-    for (int i = 0, applied = 0; i < entries.size(); i++) {
-      for (Command command : CommandCodec.decode(entries.get(i))) {
-        if (command instanceof Command.Refilter || command instanceof Command.PutRule) {
-          for (; applied <= i; applied++) {
-            replayed.apply(applied + 1, entries.get(applied));
-          }
+    List<Command> unreplayed = new ArrayList<>();
+    for (byte[] entry : world.alertLog.entries()) {
+      for (Command command : CommandCodec.decode(entry)) {
+        unreplayed.add(command);
+        if (command instanceof Command.Refilter
+            || command instanceof Command.PutRule
+            || command instanceof Command.ActivateRule
+            || command instanceof Command.DeleteRule) {
+          unreplayed.forEach(earlier -> replay(earlier, replayed));
+          unreplayed.clear();
         }
         if (command instanceof Command.Refilter refilter) {
           noteFilterChange(refilter, replayed.catalog(), streams);
@@ -93,6 +101,15 @@ final class CommittedRules {
     recordVersions(history, rule -> true);
     preparations.forEach(history::prepared);
     filterChanges.forEach(history::filterChanged);
+  }
+
+  private void replay(Command command, AlertLogStateMachine replayed) {
+    long before = replayed.records().nextOffset();
+    replayed.apply(replayed.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+    if (command instanceof Command.Alert alert && replayed.records().nextOffset() > before) {
+      long shownMs = Math.min(alert.endMs(), alert.asOfMs() + Time.CLOCK_TOLERANCE_MS);
+      answeredMs.merge(alert.rule(), shownMs, Math::max);
+    }
   }
 
   private void apply(Command command, List<Schema> streams) {
@@ -153,6 +170,7 @@ final class CommittedRules {
   }
 
   private long inTurn(String name, long fromMs) {
-    return changedMs.merge(name, fromMs, Math::max);
+    long freeMs = answeredMs.getOrDefault(name, Time.MIN_TIME) + 1;
+    return changedMs.merge(name, Math.max(fromMs, freeMs), Math::max);
   }
 }

@@ -275,7 +275,12 @@ final class RuleChanges {
         && after.isOvertaken(delete.name(), delete.askedMs())) {
       throw Problem.conflict(CROSSED);
     }
-    return new Deletion(version, delete.fromMs());
+    // The log may have put the deletion off, or have taken another one first.
+    return after
+        .lastDeleted(delete.name())
+        .filter(deleted -> deleted.version() >= version)
+        .map(deleted -> new Deletion(deleted.version(), deleted.fromMs()))
+        .orElseGet(() -> new Deletion(version, delete.fromMs()));
   }
 
   /** A request that is read after a pause may also have come only just then. */

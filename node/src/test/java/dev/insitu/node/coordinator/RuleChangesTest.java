@@ -166,6 +166,20 @@ class RuleChangesTest {
   }
 
   @Test
+  void aDeletionIsAnsweredWithTheInstantThatTheLogChose() {
+    apply(new Command.PutRule(rule(1).text(), 1_000));
+    apply(new Command.ActivateRule("r", 1, 2_000));
+    apply(new Command.Alert(false, "r", 1, "s", "k", 9_000, 1, 9_000, 9_100, List.of(), List.of()));
+    Command.DeleteRule heldUp = new Command.DeleteRule("r", 7_000, 5_000);
+    Command.DeleteRule crossing = new Command.DeleteRule("r", 7_100, 5_100);
+    apply(heldUp);
+    apply(crossing);
+
+    assertThat(RuleChanges.outcome(1, heldUp, log.ruleSet()).fromMs()).isEqualTo(9_001);
+    assertThat(RuleChanges.outcome(1, crossing, log.ruleSet()).fromMs()).isEqualTo(9_001);
+  }
+
+  @Test
   void aChangeThatWasDatedAheadBlocksNoOther() {
     apply(new Command.PutRule(rule(1).text(), 9_000_000, 9_000_000));
     apply(new Command.DeleteRule("r", 3_000, RuleChanges.askedMs(log.ruleSet(), "r", 1_000, 0)));
