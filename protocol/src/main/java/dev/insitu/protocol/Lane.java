@@ -26,6 +26,7 @@ public final class Lane {
 
   private final List<LaneRule> members;
   private final Map<Integer, LaneRule> byId = new HashMap<>();
+  private final Map<Long, LaneRule> firstReaders = new HashMap<>();
   private final long withinMs;
   private final long untilMs;
 
@@ -50,6 +51,10 @@ public final class Lane {
       }
       all.add(rule);
       byId.put(member.id(), rule);
+      firstReaders.merge(
+          rule.relevance().digest(),
+          rule,
+          (one, other) -> other.fromMs() < one.fromMs() ? other : one);
     }
     this.members = List.copyOf(all);
     this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
@@ -123,6 +128,11 @@ public final class Lane {
   /** The member with this id, unless it has expired. */
   public @Nullable LaneRule member(int id) {
     return byId.get(id);
+  }
+
+  /** The member that began first, among those whose {@link Relevance} has this digest. */
+  public @Nullable LaneRule firstReaderOf(long digest) {
+    return firstReaders.get(digest);
   }
 
   public Schema stream() {

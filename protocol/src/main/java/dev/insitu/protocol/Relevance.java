@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * have the same one, and so share their {@link Command.Mark}s. So do the versions of a rule whose
  * numbers have changed.
  *
- * @param digest of the stream's name, the key and the predicates. It is stored.
+ * @param digest of the stream's name and the key in its high bits, and of the predicates too in the
+ *     others. It is stored.
  * @param gapMs no window of those rules is shorter, so none fits between two events this far apart
  */
 public record Relevance(long digest, int gapMs) {
@@ -23,13 +24,16 @@ public record Relevance(long digest, int gapMs) {
   /** It keeps a key's marks to one a second, however many events are dated ahead. */
   public static final int GAP_AHEAD_MS = 1_000;
 
+  private static final long KEY_BITS = -1L << 40;
+
   public static Relevance of(Rule rule) {
     Stream<String> key =
         rule.key().parts().stream()
             .map(part -> term(part.type().name(), part.scale(), spell(part.value())));
     Stream<String> tests = predicatesOf(rule.body()).map(Relevance::spell).sorted().distinct();
+    String keyed = term(rule.stream().name(), list(key));
     return new Relevance(
-        KeyedHash.shared(term(rule.stream().name(), list(key), list(tests))),
+        (KeyedHash.shared(keyed) & KEY_BITS) | (KeyedHash.shared(keyed + list(tests)) & ~KEY_BITS),
         (int) Math.min(LONGEST_GAP_MS, rule.withinMs()));
   }
 
@@ -41,8 +45,13 @@ public record Relevance(long digest, int gapMs) {
     return new Relevance(digest, Math.min(gapMs, GAP_AHEAD_MS));
   }
 
+  /** Whether a digest names other events of the same stream, under the same key. */
+  public boolean differsOnlyInTests(long other) {
+    return other != digest && ((other ^ digest) & KEY_BITS) == 0;
+  }
+
   /** An event is relevant if it may satisfy one of these. */
-  private static Stream<Predicate> predicatesOf(Rule.Body body) {
+  static Stream<Predicate> predicatesOf(Rule.Body body) {
     if (body instanceof Rule.Having having) {
       return Stream.of(having.where());
     } else if (body instanceof Rule.Compound compound) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -163,6 +164,35 @@ public final class SentMarks {
     }
     found.removeIf(mark -> !mark.meets(firstMs, lastMs));
     return found;
+  }
+
+  /** The digests under which the site may have marks on the key in a span of time. */
+  public Set<Long> digestsOf(String key, String site, long firstMs, long lastMs) {
+    Set<Long> found = new TreeSet<>();
+    if (firstMs <= lastMs) {
+      for (long period : periods.subSet(periodOf(firstMs), true, periodOf(lastMs), true)) {
+        ByteWriter start = prefixOf(period, site, Shards.of(key));
+        start.writeKey(key);
+        byte[] prefix = start.toByteArray();
+        // No row goes on with so many of the highest byte.
+        start.writeLong(-1);
+        start.writeLong(-1);
+        store.scan(
+            MARKS,
+            prefix,
+            start.toByteArray(),
+            (row, value) -> {
+              found.add(new ByteReader(row, prefix.length).readLong());
+              return true;
+            });
+      }
+    }
+    return found;
+  }
+
+  /** Whether a mark may have been cut at this instant, where it then has no event. */
+  public static boolean isEdgeOfPeriod(long timeMs) {
+    return periodOf(timeMs - 1) != periodOf(timeMs + 1);
   }
 
   /** For each of some sites, the marks that were noted since its beat. */

@@ -377,7 +377,7 @@ final class LaneState {
   KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends, EvaluationContext under) {
     Span span = ends.events(rule.withinMs());
     return KeySnapshot.of(state, rule, span, recovered.of(context, state, span), under)
-        .withMarks(recovered.marksOf(under, rule, state.key, span));
+        .withMarks(recovered.marksOf(under, rule, state.key, span, () -> state));
   }
 
   /** Whether some of the key's windows with these ends may be held for an unheard site. */
@@ -389,7 +389,7 @@ final class LaneState {
 
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
   boolean isMarked(String key, LaneRule rule, Span span) {
-    return !recovered.marksOf(context, rule, key, span).isEmpty();
+    return !recovered.marksOf(context, rule, key, span, () -> peek(key)).isEmpty();
   }
 
   /**

@@ -13,7 +13,9 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Overlap;
 import dev.insitu.protocol.Relevance;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
@@ -27,8 +29,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +48,8 @@ import org.jspecify.annotations.Nullable;
 final class RecoveredEvents {
   /** Beyond so many events of a key, one in every few seconds will do to hold its windows back. */
   private static final int MOST_RECORDED = 1024;
+
+  private static final int MOST_CACHED_OVERLAPS = 4096;
 
   private record Subject(String rule, int version, String key) {
     @Override
@@ -60,10 +67,13 @@ final class RecoveredEvents {
     long untilOffset;
   }
 
+  private record Digests(long sentFor, long readBy) {}
+
   private final ShardEnvironment environment;
   private final AlertLogStateMachine alertLog;
   private final Map<Command.Known, Unlogged> unlogged = new LinkedHashMap<>();
   private final Map<Subject, Shown> shown = new HashMap<>();
+  private final Map<Digests, Overlap> overlaps = new HashMap<>();
   private long unloggedUnits;
 
   RecoveredEvents(ShardEnvironment environment) {
@@ -76,15 +86,112 @@ final class RecoveredEvents {
   }
 
   /** The marks of unheard sites on the key that meet a span, whether or not they are logged yet. */
-  List<Command.Mark> marksOf(EvaluationContext context, LaneRule rule, String key, Span span) {
+  List<Command.Mark> marksOf(
+      EvaluationContext context, LaneRule rule, String key, Span span, Supplier<KeyState> state) {
     if (context.unheard().isEmpty()) {
       return List.of();
     }
-    List<Command.Mark> marks = marksOf(context, rule.relevance(), key, span);
+    List<Command.Mark> marks = marksUnder(rule.relevance().digest(), context, rule, key, span);
+    List<Command.Mark> inherited = inheritedMarks(context, rule, key, span);
+    if (!inherited.isEmpty()) {
+      Map<String, NavigableSet<Long>> testable = testableTimes(context, rule, state.get(), span);
+      inherited.stream()
+          .filter(mark -> !isMadeOf(mark, testable.get(mark.site()), span))
+          .forEach(marks::add);
+    }
+    return marks;
+  }
+
+  /**
+   * Events that were sent before a rule came have marks only for the tests of other rules. Those
+   * count if the rule reads all such events. If it may read some, they count until the site has
+   * been heard with the rule in force.
+   */
+  private List<Command.Mark> inheritedMarks(
+      EvaluationContext context, LaneRule rule, String key, Span span) {
+    Relevance own = rule.relevance();
+    long sinceMs =
+        Objects.requireNonNullElse(context.lane().firstReaderOf(own.digest()), rule).fromMs();
+    if (span.firstMs() > sinceMs + Time.EARLIEST_MS || sinceMs == Time.MIN_TIME) {
+      return List.of();
+    }
+    Set<Long> digests = new TreeSet<>();
+    environment.proposer().marks().of(key).forEach(mark -> digests.add(mark.relevance().digest()));
+    Set<String> leftBefore = new HashSet<>();
+    Map<String, Long> laggards = alertLog.checkpointOf(Shards.of(key)).laggards();
+    for (String site : context.unheardNames()) {
+      digests.addAll(alertLog.marks().digestsOf(key, site, span.firstMs(), span.lastMs()));
+      // A site that is back stays a laggard until it has caught up.
+      long beat = Math.min(alertLog.heardBeat(site), laggards.getOrDefault(site, Long.MAX_VALUE));
+      if (beat < sinceMs / context.beatMs()) {
+        leftBefore.add(site);
+      }
+    }
+    List<Command.Mark> marks = new ArrayList<>(0);
+    for (long digest : digests) {
+      Overlap overlap =
+          own.differsOnlyInTests(digest) ? overlapOf(digest, rule, context.lane()) : Overlap.NONE;
+      if (overlap == Overlap.ALL || (overlap == Overlap.UNKNOWN && !leftBefore.isEmpty())) {
+        marksUnder(digest, context, rule, key, span).stream()
+            .filter(mark -> overlap == Overlap.ALL || leftBefore.contains(mark.site()))
+            .forEach(marks::add);
+      }
+    }
+    return marks;
+  }
+
+  private Overlap overlapOf(long digest, LaneRule rule, Lane lane) {
+    LaneRule sentFor = lane.firstReaderOf(digest);
+    if (overlaps.size() > MOST_CACHED_OVERLAPS) {
+      overlaps.clear();
+    }
+    return sentFor == null
+        ? Overlap.UNKNOWN
+        : overlaps.computeIfAbsent(
+            new Digests(digest, rule.relevance().digest()),
+            unused -> Overlap.of(sentFor.rule(), rule.rule()));
+  }
+
+  /** By unheard site, the times of its events around a span that have all the rule's columns. */
+  private Map<String, NavigableSet<Long>> testableTimes(
+      EvaluationContext context, LaneRule rule, KeyState state, Span span) {
+    long gapMs = rule.relevance().gapMs();
+    Span around = new Span(span.firstMs() - gapMs, span.lastMs() + gapMs);
+    List<PushedEvent> known = new ArrayList<>(of(context, state, around));
+    state.eventsOf(context.unheard(), around).forEach(known::add);
+    Map<String, NavigableSet<Long>> times = new HashMap<>();
+    for (PushedEvent pushed : known) {
+      if (pushed.columns().covers(rule.columns())) {
+        times.computeIfAbsent(pushed.site().name(), unused -> new TreeSet<>()).add(pushed.timeMs());
+      }
+    }
+    return times;
+  }
+
+  /** Whether these are the events of a mark in a span. They then tell more than the mark does. */
+  private static boolean isMadeOf(
+      Command.Mark mark, @Nullable NavigableSet<Long> times, Span span) {
+    Command.Mark part = mark.within(span.firstMs(), span.lastMs());
+    for (long endMs : new long[] {part.firstMs(), part.lastMs()}) {
+      boolean isEvent =
+          (endMs == mark.firstMs() || endMs == mark.lastMs()) && !SentMarks.isEdgeOfPeriod(endMs);
+      long reachMs = isEvent ? 0 : mark.relevance().gapMs();
+      if (times == null || times.subSet(endMs - reachMs, true, endMs + reachMs, true).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** What the marks with one digest prove to a rule with a window of this length. */
+  private List<Command.Mark> marksUnder(
+      long digest, EvaluationContext context, LaneRule rule, String key, Span span) {
+    List<Command.Mark> marks =
+        marksOf(context, new Relevance(digest, rule.relevance().gapMs()), key, span);
     // The marks from before this version can't show that so short a window falls between events.
     Span early = span.within(Time.MIN_TIME, rule.fromMs() + Time.EARLIEST_MS);
     if (rule.withinMs() < Relevance.GAP_AHEAD_MS && !early.isEmpty()) {
-      Relevance ahead = new Relevance(rule.relevance().digest(), Relevance.GAP_AHEAD_MS);
+      Relevance ahead = new Relevance(digest, Relevance.GAP_AHEAD_MS);
       marksOf(context, ahead, key, early)
           .forEach(mark -> marks.add(mark.within(Time.MIN_TIME, rule.fromMs() + Time.EARLIEST_MS)));
     }

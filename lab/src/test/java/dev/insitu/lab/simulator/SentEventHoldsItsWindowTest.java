@@ -210,6 +210,84 @@ class SentEventHoldsItsWindowTest {
     assertHeld(stage);
   }
 
+  /** The first two read every event that the old version did. Of the last, no text tells. */
+  @ParameterizedTest
+  @ValueSource(strings = {"WHERE premium OR caller = 'x'", "", "WHERE premium AND caller <> 'x'"})
+  void soDoesOneWhoseWhereIsEditedDuringTheCut(String where) {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, RULE.replace("WHERE premium", where).replace(";", ""));
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "AT SITES (s0, s1)"})
+  void soDoesANewRuleWithAnotherWhere(String sites) {
+    Stage stage =
+        new Stage(
+            Stage.RULES
+                .replace("busy", "first")
+                .replace("premium HAVING", "premium AND caller <> 'x' HAVING"));
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    add(stage, RULE.replace("ON calls", "ON calls " + sites).replace(";", ""));
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  /** The owner that tests the old events for the new version has never had this one. */
+  @Test
+  void soDoesOneThatWasWidenedBetweenATakeoverAndTheCut() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 1, 0.9);
+    stage.pass(30_000);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    put(stage, RULE.replace("WHERE premium", "WHERE premium OR caller = 'x'").replace(";", ""));
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  /** The event was sent for a rule that reads all calls of its site, or all likely ones. */
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "site = 's0', site = 's1', after a takeover",
+        "premium, NOT premium, under the same owner",
+        "premium, NOT premium, before the cut"
+      })
+  void anEditedWhereIsNotHeldByAnEventThatItIsKnownToReject(String was, String is, String when) {
+    Stage stage = new Stage(Stage.RULES.replace("WHERE premium", "WHERE " + was));
+    String edited = RULE.replace("WHERE premium", "WHERE " + is).replace(";", "");
+    stage.call("s0", 1, 1);
+    stage.pass(1_500);
+    if (when.equals("before the cut")) {
+      put(stage, edited);
+    }
+    if (when.equals("under the same owner")) {
+      stage.cut("s0");
+      stage.pass(3_000);
+    } else {
+      loseWithAllCoordinators(stage, "s0");
+    }
+    if (!when.equals("before the cut")) {
+      put(stage, edited);
+    }
+    stage.call("s1", 2, 0);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::unheard).containsExactly(List.of("s0"));
+  }
+
   /** The question has the event pulled. All are lost in the very instant of the answer. */
   @Test
   void anEventThatAClientHasSeenIsNotForgotten() {
@@ -286,10 +364,14 @@ class SentEventHoldsItsWindowTest {
   }
 
   private static void put(Stage stage, String rule) {
+    add(stage, rule);
+    assertThat(stage.active().coordinator().alertLog().rules().get(0).version()).isEqualTo(2);
+  }
+
+  private static void add(Stage stage, String rule) {
     Command put = new Command.PutRule(rule.strip(), stage.active().nowMs());
     stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
     stage.pass(10_000);
-    assertThat(stage.active().coordinator().alertLog().rules().get(0).version()).isEqualTo(2);
   }
 
   private static void assertHeld(Stage stage) {

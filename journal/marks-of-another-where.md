@@ -1,0 +1,28 @@
+# A rule whose WHERE was changed during a cut alerted a held window
+
+## How it showed
+A site had sent an event, and was cut off as the shard changed its owner. The rule was then put with `duration >= 500` for `duration >= 600`.
+It alerted a window that held that event, with the site `unheard`, where it should have been pending. It was found by an independent tester, on real processes.
+
+## Cause
+[Marks](window-is-not-held.md) are kept by the tests that made an event relevant. An owner tests the events that it has for each new version, but after a takeover it has only the marks.
+So a version with other tests, or a new rule, found none.
+
+## Fix
+A rule now also reads the marks that other tests have left on the same stream and key, for the time before it came (`RecoveredEvents.inheritedMarks`). It weighs them in this order:
+
+1. If the owner or the log has the events of a mark, with the columns that the rule reads, the events decide.
+2. If the two texts prove that the rule reads all such events, or none, that decides (`Overlap`).
+3. Otherwise nobody can know. The mark then counts if its site has not been heard since the rule became live, because a late answer is better than a wrong one.
+
+The log's own check of an alert still uses only the rule's marks, since it does not have the events that an owner may have.
+
+## Test
+`SentEventHoldsItsWindowTest.soDoesOneWhoseWhereIsEditedDuringTheCut` and the two tests after it. The next one checks that no window is held without cause. `OverlapTest` has the proofs.
+
+## Cost
+In the third case a match can wait for a cut-off site whose sent event the new rule would reject. The digest in a mark is made differently, which is part of data format 7.
+While a site is unheard, a rule whose windows reach back before its put scans a key's marks once for each evaluation.
+
+## What is left
+A new rule with another `PARTITION BY` can't use the marks, which name only the old key. And a mark of the third kind stops counting once its site has been heard with the rule in force, even if the event was not sent again.
