@@ -1,7 +1,7 @@
 # 200 rules at one site, on real processes
 
 **With the rules in the starting file, a site takes 5,000 events a second and no alert is late. When 197 rules were put into a running
-cluster, one a second, most of them lagged for minutes.** Puts now [wait for the sites](#the-fix).
+cluster, one a second, most of them lagged for minutes.** Puts now [wait for the sites](#the-fix), and only a few of the last rules lag, for seconds.
 
 `benchmarks/many-rules start|put` runs three sites under the three example rules and 197 random ones. The busiest site takes 5,000 events a second from
 about 75,000 phones. Each run below had 16 cores of a quiet machine, and each member had `-Xmx2g`. There is one run for each row, so none shows a spread.
@@ -80,8 +80,9 @@ With those, and with the oldest rule always leading, at most 49 rules lagged at 
 So the alert log now bounds the versions that prepare at once (`PreparationLimit`): 48, or 20 once one of them has taken 20 s. The log itself decides, so clients of several coordinators can't exceed it together.
 A put that finds no room waits up to 4 s at its coordinator, and then gets 429 before anything is acknowledged. No rule becomes `refused` for this.
 
-**Tests.** `ManyRulesTest` passes, since the log turns away the puts that come too fast, and its client does not send them again. In a variant whose client does, 180 rules were taken in 390 s, and none ever lagged.
-Nor did any when 48 other rules were put in one instant. `RuleChangesTest` has the limits and the 429.
+**Tests.** The client of `ManyRulesTest` sends a put again when it was turned away. All 197 rules are taken in 427 s, and none lags until over 190 are. Then six of the last lag for 6 to 12 s each, two of them at once.
+So the test is still expected to fail, and fails for real if rules lag together earlier, or if one is not live in the end. A limit of 16 in place of 20 did not mend that.
+No rule lagged when 48 others were put in one instant. `RuleChangesTest` has the limits and the 429.
 
 **Cost.** Under that load a cluster takes about one rule every two seconds, and `insitu rules` gives up after 10 s of 429. Twenty versions that are slow to prepare keep any other put waiting, for up to 40 s.
 A site that needs over a minute for twenty versions still makes them lag, though no longer ever more of them. We have not run `benchmarks/many-rules put` again.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long random keys fill a healthy site's line for seconds, and probes wait behind them. */
 class BusyLineTest {
@@ -62,6 +63,38 @@ class BusyLineTest {
     stage.pass(2_000);
 
     assertThat(stage.active().coordinator().unreachable()).containsExactly("s0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its gateway waits until the slowest line would have carried the message.",
+      withExceptions = AssertionError.class)
+  void soIsOneThatHasJustAnnouncedALargeMessage() {
+    assertNamedAfterALargeMessage(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The next gateway waits as long.", withExceptions = AssertionError.class)
+  void soIsSuchASiteAtATakeover() {
+    assertNamedAfterALargeMessage(true);
+  }
+
+  private void assertNamedAfterALargeMessage(boolean takeover) {
+    Stage stage = new Stage(Stage.RULES);
+    stage.save("s0", keys(450, 750), 0.9, stage.active().nowMs());
+    stage.pass(600);
+    stage.cut("s0");
+    if (takeover) {
+      stage.active().kill();
+    }
+    stage.pass(2_000);
+    List<String> inTime = stage.active().coordinator().unreachable();
+    stage.pass(8_000);
+    if (!stage.active().coordinator().unreachable().equals(List.of("s0"))) {
+      throw new IllegalStateException("the site is not even named after 10 s");
+    }
+
+    assertThat(inTime).containsExactly("s0");
   }
 
   @Test
