@@ -37,6 +37,11 @@ A site came back from a cut with 130,000 heavy keys, while another site stayed a
 On real processes, with 112 MB of heap and a takeover before the site's return, the 16,250 alerts took 82 s. Before, 5,000 had come after 70 s.
 No match at the healthy site took over 2 s. The list answered 503 for the first 15 s, where it had answered 200 with up to 2,900 of 3,250 held windows missing.
 
+## A bug in the first fix
+In one real run after a restore, three windows stayed listed as `evaluating` for good. Their keys had been decided and closed, and were opened again by new events before the list's turn came.
+The list kept the windows for the evaluation that was in progress, but the reopened key did not know that it had any. `PendingLister` now remembers such windows itself, and looks at them after the key's next evaluation.
+`HeldMatchesTest.windowsThatTurnOutToBeNoHitsLeaveTheList` shows it. It was found while the fixes for held matches were checked.
+
 ## Cost
 - While one site is unheard, `/v1/pending` answers 503 until another that has returned has named its keys, if there was a takeover during its absence.
 - The list is longer under a backlog, and a page can take over a second.

@@ -12,6 +12,7 @@ import dev.insitu.protocol.Time;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,12 @@ final class PendingLister {
   /** The ends that have been evaluated since they were last listed, in the order of their turns. */
   private final Map<Subject, Span> changed = new LinkedHashMap<>();
 
+  /**
+   * By key and rule, the listed ends that wait for the key's next evaluation. The key may have been
+   * closed and opened again since they were listed, and then knows nothing of them.
+   */
+  private final Map<String, Map<Integer, Span>> awaited = new HashMap<>();
+
   PendingLister(LaneEvaluator evaluator, ListedWindows listed) {
     this.evaluator = evaluator;
     this.lane = evaluator.state;
@@ -54,11 +61,24 @@ final class PendingLister {
 
   /** Notes that the key's windows with these ends may have become pending, or ceased to be. */
   void onEvaluated(OpenKey key, @Nullable Span ends) {
+    String name = key.state.key;
     if (ends != null) {
-      key.listedRules.forEach(
-          rule ->
-              changed.merge(new Subject(rule, key.state.key), ends, (one, more) -> one.hull(more)));
+      key.listedRules.forEach(rule -> noteChange(rule, name, ends));
     }
+    Map<Integer, Span> earlier = awaited.remove(name);
+    if (earlier != null) {
+      earlier.forEach((rule, listedEnds) -> noteChange(rule, name, listedEnds));
+    }
+  }
+
+  private void noteChange(int rule, String key, Span ends) {
+    changed.merge(new Subject(rule, key), ends, (one, more) -> one.hull(more));
+  }
+
+  private void awaitEvaluation(LaneRule rule, String key, Span ends) {
+    awaited
+        .computeIfAbsent(key, unused -> new TreeMap<>())
+        .merge(rule.id(), ends, (one, more) -> one.hull(more));
   }
 
   boolean hasDue() {
@@ -74,13 +94,20 @@ final class PendingLister {
     Subject subject = changed.keySet().iterator().next();
     Span ends = Objects.requireNonNull(changed.remove(subject));
     LaneRule rule = lane.lane().member(subject.rule());
-    // A site that has just returned makes the key incomplete, and has it evaluated again.
-    if (rule != null && lane.coverage().isComplete(subject.key())) {
-      Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
-      long lastMs = own.isEmpty() ? own.lastMs() : list(rule, subject.key(), own);
-      if (lastMs < own.lastMs()) {
-        changed.put(subject, new Span(lastMs + 1, own.lastMs()));
+    Span own = rule == null ? null : ends.within(rule.fromMs(), rule.untilMs() - 1);
+    if (rule == null || own == null || own.isEmpty()) {
+      return;
+    }
+    if (!lane.coverage().isComplete(subject.key())) {
+      // A site that has just returned makes the key incomplete, and has it evaluated again.
+      if (lane.openKey(subject.key()) != null && !read(rule, subject.key(), own, 1).isEmpty()) {
+        awaitEvaluation(rule, subject.key(), own);
       }
+      return;
+    }
+    long lastMs = list(rule, subject.key(), own);
+    if (lastMs < own.lastMs()) {
+      changed.put(subject, new Span(lastMs + 1, own.lastMs()));
     }
   }
 
@@ -94,6 +121,9 @@ final class PendingLister {
       // It will be evaluated again. One that was parked before its turn here must not wait for
       // room.
       lane.resume(name);
+      if (!before.isEmpty()) {
+        awaitEvaluation(rule, name, ends);
+      }
       return ends.lastMs();
     } else if (key != null && !lane.context().unheard().isEmpty()) {
       try {
@@ -105,10 +135,12 @@ final class PendingLister {
       }
     }
     long doneMs = found.isEmpty() ? lastMs : lastOf(found).endMs();
-    replace(
-        before.stream().filter(window -> window.endMs() <= doneMs).toList(),
-        found,
-        window -> key != null && isInProgress(rule, key, window));
+    Predicate<PendingWindow> isKept = window -> key != null && isInProgress(rule, key, window);
+    List<PendingWindow> done = before.stream().filter(window -> window.endMs() <= doneMs).toList();
+    replace(done, found, isKept);
+    done.stream()
+        .filter(isKept)
+        .forEach(window -> awaitEvaluation(rule, name, new Span(window.endMs(), window.endMs())));
     return doneMs;
   }
 

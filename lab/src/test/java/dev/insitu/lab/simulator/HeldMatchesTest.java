@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.wire.CommandCodec;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,38 @@ class HeldMatchesTest {
     stage.world.sites.get("s0").forEach(member -> member.site().admission().setMostRulePace(500));
 
     assertAllComeSoonAfterTheReturn();
+  }
+
+  /** Their keys are decided, and are opened again by late calls before the list's turn comes. */
+  @Test
+  void windowsThatTurnOutToBeNoHitsLeaveTheList() {
+    Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
+    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});
+    List<String> phones =
+        phones("+3", 40_000).stream().filter(phone -> Shards.of(phone) == 0).toList();
+    long earlierMs = stage.world.timeline.nowMs() - 1_000;
+    call("s0", phones, 0.05);
+    stage.pass(5_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    call("s1", phones, 0.75);
+    call("s1", phones, 0.75);
+    stage.pass(10_000);
+    stage.active().kill();
+    stage.pass(10_000);
+    assertThat(stage.pending(stage.active(), 500)).isNotEmpty();
+
+    stage.heal("s0");
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 40; round++) {
+      List<String> some = phones.stream().filter(phone -> random.nextInt(10) == 0).toList();
+      stage.save("s" + round % 3, some, 0.001, earlierMs + round);
+      stage.pass(250);
+    }
+    stage.pass(60_000);
+
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(stage.pending(stage.active(), 500)).isEmpty();
   }
 
   private void assertAllComeSoonAfterTheReturn() {
