@@ -17,4 +17,4 @@ While the line is free, further reports follow at once, and each of those also a
 `CostlyPullsTest`.
 
 ## Cost
-Many large keys get their verdicts one after another, in a few more reports. While a site's line is never free, a key of over 2,048 events gets no answer from it.
+Many large keys get their verdicts one after another, in a few more reports. [While a site's line is never free](turns-on-a-full-line.md), the oldest pull is answered every 2 s.

@@ -24,6 +24,9 @@ final class CostlyPulls {
   /** The pulls of one report read so many events between them, unless one alone has more. */
   private static final int EVENTS_PER_REPORT = 2_048;
 
+  /** However busy the line is, the oldest pull is answered once in so many beats. */
+  private static final int MOST_BEATS_PER_OLDEST = 4;
+
   private record Subject(int lane, String key, int rule) {
     @Override
     public int hashCode() {
@@ -39,6 +42,9 @@ final class CostlyPulls {
 
   /** The oldest first. */
   private final Map<Subject, Waiting> waiting = new LinkedHashMap<>();
+
+  /** When the oldest was last answered, or the first of those that wait came. */
+  private long servedBeat;
 
   CostlyPulls(SiteState state) {
     this.state = state;
@@ -71,12 +77,18 @@ final class CostlyPulls {
       return false;
     }
     Subject subject = new Subject(pull.lane(), pull.key(), pull.rule());
+    servedBeat = waiting.isEmpty() ? state.closedBeat() : servedBeat;
     waiting.put(subject, new Waiting(subject, pull, events, null));
     return true;
   }
 
   boolean hasWaiting() {
     return !waiting.isEmpty();
+  }
+
+  /** Whether the oldest must be answered even if the line is not free. */
+  boolean isOverdue() {
+    return hasWaiting() && state.closedBeat() - servedBeat >= MOST_BEATS_PER_OLDEST;
   }
 
   /**
@@ -89,6 +101,7 @@ final class CostlyPulls {
     List<Waiting> others = new ArrayList<>(waiting.values());
     if (withOldest && !others.isEmpty()) {
       release(others.remove(0), due);
+      servedBeat = state.closedBeat();
     }
     others.sort(Comparator.comparingInt(Waiting::events));
     int room = state.limits().items(EVENTS_PER_REPORT);

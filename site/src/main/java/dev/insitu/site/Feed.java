@@ -7,6 +7,7 @@ import dev.insitu.protocol.Statement;
 import dev.insitu.protocol.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -24,6 +25,9 @@ final class Feed {
   /** Merged reports share one time, so that time is only so rough. */
   private static final int MOST_MERGED = 64;
 
+  /** About as many messages as may be on their way. */
+  private static final int REMEMBERED_ENDS = 32;
+
   final long epoch;
   final Restater restater;
 
@@ -31,8 +35,17 @@ final class Feed {
   private final Consumer<Message> send;
   private final BooleanSupplier congested;
 
+  /**
+   * Where the latest messages of reports ended. Reports that are asked for again are not merged
+   * across these. The first copies may yet arrive, and a gateway can't use half of a message.
+   */
+  private final TreeSet<Long> ends = new TreeSet<>();
+
   private long next;
   private boolean greeted;
+
+  /** Whether large reports have been sent since the last restatement. */
+  private boolean restatersTurn;
 
   Feed(SiteState state, long epoch, Consumer<Message> send, BooleanSupplier congested) {
     this.state = state;
@@ -53,20 +66,28 @@ final class Feed {
       // A restatement shows the state after the latest report, so it must not pass any.
       if (isBehind()) {
         Message.Reports reports = nextStretch();
-        send(reports, reports.statements());
+        restatersTurn |= send(reports, reports.statements()) >= LineBytes.LARGE;
       } else {
         Message.Restatements restated = restater.next(beat);
         send(restated, restated.statements());
+        restatersTurn = false;
       }
     }
   }
 
-  private void send(Message message, List<Statement> statements) {
+  /** Whether an urgent restatement waits behind large reports, and would wait behind more. */
+  boolean holdsUpRestatement() {
+    return restatersTurn && restater.hasUrgent();
+  }
+
+  /** Returns about how many bytes the message takes. */
+  private int send(Message message, List<Statement> statements) {
     int bytes = Notes.guessBytes(statements);
     if (bytes >= LineBytes.LARGE) {
       send.accept(new Message.Announcement(bytes));
     }
     send.accept(message);
+    return bytes;
   }
 
   /** The small steps of a catch-up are gathered, as each message has its headers. */
@@ -104,7 +125,8 @@ final class Feed {
     for (;
         next < state.backlog().next()
             && next - first < state.limits().items(MOST_MERGED)
-            && bytes < MERGED_BYTES;
+            && bytes < MERGED_BYTES
+            && (next == first || !ends.contains(next));
         next++) {
       Backlog.Filed report = state.backlog().get(next);
       if (next > first
@@ -118,6 +140,9 @@ final class Feed {
       closedBeat = report.closedBeat();
       oldestMs = Math.min(oldestMs, report.oldestMs());
       answers |= report.answers();
+    }
+    if (ends.add(next) && ends.size() > REMEMBERED_ENDS) {
+      ends.pollFirst();
     }
     return new Message.Reports(
         Shards.ALL,

@@ -152,6 +152,11 @@ final class Feeds {
     return feeds.values().stream().anyMatch(feed -> !feed.hasDueReports());
   }
 
+  /** Whether further large reports would keep an urgent restatement from its turn on the line. */
+  boolean holdUpRestatement() {
+    return feeds.values().stream().anyMatch(Feed::holdsUpRestatement);
+  }
+
   void clear() {
     announced = false;
     feeds.clear();

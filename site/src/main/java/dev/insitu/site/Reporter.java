@@ -37,6 +37,9 @@ final class Reporter {
 
   private static final int MOST_REQUESTS = 1 << 17;
 
+  /** Slices leave the line to restatements for no more than so many beats on end. */
+  private static final int MOST_BEATS_WITHOUT_SLICES = 4;
+
   private final SiteState state;
   private final AdmissionControl admission;
   private final PacedAnswers paced;
@@ -53,6 +56,9 @@ final class Reporter {
   private long lastBeat = Long.MIN_VALUE;
   private boolean urgent;
   private boolean reportDue;
+  private boolean restatementWaits;
+  private boolean slicesPutOff;
+  private long slicedBeat;
 
   /** Of the report that is being planned. */
   private int carriedBytes;
@@ -80,6 +86,11 @@ final class Reporter {
 
   void receive(Message.CatalogConfirmation latest) {
     confirmation = latest;
+  }
+
+  /** Says whether an urgent restatement waits for the line. It can't pass any report. */
+  void setRestatementWaits(boolean waits) {
+    restatementWaits = waits;
   }
 
   /** Whether moves are numbered already, so that no other may come between. */
@@ -139,7 +150,7 @@ final class Reporter {
     }
     if (state.lanes().stream().anyMatch(LaneCache::canOpen)) {
       planReport(lineIsFree);
-    } else if (lineIsFree && costlyPulls.hasWaiting()) {
+    } else if (lineIsFree && costlyPulls.hasWaiting() || slicesPutOff && !restatementWaits) {
       urgent = true;
       planReport(lineIsFree);
     } else if (lineIsFree && filters.values().stream().anyMatch(LaneFilter::lags)) {
@@ -198,7 +209,7 @@ final class Reporter {
     requests.removeIf(costlyPulls::take);
     // Slices follow the report of a beat, so that no watermark waits for them.
     boolean closesBeat = state.reportedBeat() < state.closedBeat();
-    if (closesBeat || lineIsFree) {
+    if (closesBeat || lineIsFree || costlyPulls.isOverdue()) {
       List<Request> pulls = costlyPulls.next(!closesBeat);
       // A key may have begun to flood while its pull waited.
       pulls.removeIf(paced::take);
@@ -207,7 +218,7 @@ final class Reporter {
     if (closesBeat && admission.takeStrain()) {
       CostlyRuleDetector.find(state, admission.hasOneSource()).ifPresent(this::makeFallBehind);
     }
-    List<PacedAnswers.Slice> slices = closesBeat ? List.of() : paced.next(admission.pushLimit());
+    List<PacedAnswers.Slice> slices = closesBeat ? List.of() : nextSlices();
     slices.forEach(slice -> admission.noteSlice(slice.events().size()));
 
     for (LaneCache cache : state.lanes()) {
@@ -232,7 +243,19 @@ final class Reporter {
 
     split(notes, carried);
     requests.removeIf(request -> !isUnbuilt(state.lane(request.lane())));
-    urgent = closesBeat && paced.hasWaiting();
+    urgent = closesBeat && (paced.hasWaiting() || costlyPulls.isOverdue());
+  }
+
+  private List<PacedAnswers.Slice> nextSlices() {
+    slicesPutOff =
+        restatementWaits
+            && paced.hasWaiting()
+            && state.closedBeat() - slicedBeat < MOST_BEATS_WITHOUT_SLICES;
+    if (slicesPutOff) {
+      return List.of();
+    }
+    slicedBeat = state.closedBeat();
+    return paced.next(admission.pushLimit());
   }
 
   private void makeFallBehind(RuleState costly) {

@@ -16,8 +16,9 @@ import java.util.Objects;
  * have missed reports. This is why a coordinator can start empty. It only reads the site's state,
  * so nothing of it goes into the log.
  *
- * <p>Urgent fetches come first, then urgent scans. The other scans are paced by whoever asks for
- * them, and the other fetches get a few notes in each beat.
+ * <p>Urgent fetches come first, then urgent scans, which also get a turn after each wide answer to
+ * a fetch. The other scans are paced by whoever asks for them, and the other fetches get a few
+ * notes in each beat.
  */
 final class Restater {
   /** Reports and urgent answers wait behind a message, so it is short. */
@@ -48,6 +49,9 @@ final class Restater {
   private long slowBeat;
   private int slowNotesInBeat;
 
+  /** So many notes of urgent scans may go before the next fetch. */
+  private int scansTurnNotes;
+
   Restater(SiteState state) {
     this.state = state;
   }
@@ -73,9 +77,12 @@ final class Restater {
     }
   }
 
+  boolean hasUrgent() {
+    return !fetches.isEmpty() || !scans.isEmpty();
+  }
+
   boolean isDue(long beat) {
-    return !fetches.isEmpty()
-        || !scans.isEmpty()
+    return hasUrgent()
         || !slowScans.isEmpty()
         || !slowFetches.isEmpty() && (beat != slowBeat || slowNotesInBeat < SLOW_NOTES_PER_BEAT);
   }
@@ -84,14 +91,17 @@ final class Restater {
   Message.Restatements next(long beat) {
     List<Statement> statements = new ArrayList<>();
     Message.Scan.Page page = Message.Scan.Page.NONE;
-    if (!fetches.isEmpty()) {
+    if (!fetches.isEmpty() && (scans.isEmpty() || scansTurnNotes <= 0)) {
       serve(fetches, statements);
+      boolean wide = Notes.guessBytes(statements) >= LongValues.MOST_EXCESS_BYTES;
+      scansTurnNotes = wide ? NOTES_PER_MESSAGE : 0;
     } else if (!scans.isEmpty() || !slowScans.isEmpty()) {
       // Scans take turns, so that a long one, or one that its sender has given up, holds up no
       // other.
       Map<Long, KeyScanner> queue = scans.isEmpty() ? slowScans : scans;
       KeyScanner scanner = Objects.requireNonNull(queue.remove(queue.keySet().iterator().next()));
       page = scanner.addPage(statements);
+      scansTurnNotes = Math.max(0, scansTurnNotes - Math.max(1, notesOf(statements)));
       if (!page.last()) {
         queue.put(page.id(), scanner);
       }
@@ -117,8 +127,12 @@ final class Restater {
         each.remove()) {
       List<Statement> answer = KeyRestatement.forFetch(state, each.next(), oversized::add);
       statements.addAll(answer);
-      notes += Math.max(answer.size(), Notes.guessBytes(answer) / BYTES_PER_NOTE);
+      notes += notesOf(answer);
     }
     return notes;
+  }
+
+  private static int notesOf(List<Statement> statements) {
+    return Math.max(statements.size(), Notes.guessBytes(statements) / BYTES_PER_NOTE);
   }
 }

@@ -579,6 +579,7 @@ public final class Site {
     if (check != null) {
       propose(check);
     }
+    current.setRestatementWaits(feeds.holdUpRestatement());
     Entry.Move move = inFlight == null ? current.next(nowMs, provenMs, feeds.areUpToDate()) : null;
     if (move != null) {
       propose(move);

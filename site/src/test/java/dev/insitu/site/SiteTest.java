@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SiteTest {
-  private static final Message SUBSCRIBE =
+  static final Message.Subscribe SUBSCRIBE =
       new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST);
   private static final Message RESTATE_ALL =
       new Message.Scan(
@@ -76,6 +76,9 @@ class SiteTest {
     int applied;
     long nowMs = 1;
     long catalogVersion;
+
+    /** The line is congested once it has taken so many more large messages. */
+    int room = Integer.MAX_VALUE;
 
     Harness() {
       this(FloodLimits.USUAL, new HeapPages());
@@ -153,6 +156,7 @@ class SiteTest {
     @Override
     public void send(String node, Message message) {
       sent.add(message);
+      room -= message instanceof Message.Announcement ? 1 : 0;
       if (message instanceof Message.Reports reports) {
         said.addAll(reports.statements());
         largestReportBytes =
@@ -166,7 +170,7 @@ class SiteTest {
 
     @Override
     public boolean isCongested(String node) {
-      return false;
+      return room <= 0;
     }
   }
 
