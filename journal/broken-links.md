@@ -25,7 +25,7 @@ It says why in `/ready`, in its log and in `insitu status`. What nobody reaches 
 | a site whose gateway it is | For [0.2 to 0.8 s](first-moment-of-a-cut.md) it has had no report by any path and no answer to its probes, while the site's leader answers another coordinator (`CutDetector`). | When the leader answers it, or when no team has served for 2 s. |
 | a teammate | The teammate's heartbeats come by way of other coordinators, which they do only while one of the two misses the other. The later of the two in the team's list gives way (`TeamSplitDetector`). | When those heartbeats end. |
 
-Reports pass between teammates on another connection than heartbeats. So teammates probe each other on that, and 4 s without a probe also count as a broken link.
+Reports pass between teammates on another connection than heartbeats. So teammates probe each other on that, and [0.7 to 4 s without a probe](first-moment-of-a-cut.md#a-connection-between-teammates) also count as a broken link.
 
 All these times stretch with the slack of a coordinator that is short of processor time.
 

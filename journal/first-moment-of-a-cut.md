@@ -25,8 +25,18 @@ The tests are `BrokenLinkTest.noAlertIsLateWhenAnActiveTeammateHasJustLostTheWid
 
 It has a cost. If a gateway's direct path to a site is cut, and the site takes over 0.45 s to answer by way of another location, the gateway now gives way where it used to be fed by that detour.
 
+## A connection between teammates
+If the connection for reports broke while heartbeats passed, that was noticed only after 4 s without a probe, since probes also wait behind a backlog.
+
+Now 0.7 s are enough, if nothing speaks for a backlog (`TeamSplitDetector`): no probe of the 5 s before was late, nothing else has arrived on that connection, and none of its messages waits at the receiver.
+The time stretches with the coordinators' slack, and work moves only if the silence lasts about half a second more.
+The tests are `TeamSplitDetectorTest`, `BrokenLinkTest.noAlertIsLateWhenATeammateHasJustStoppedGettingReports` and `norIsOneAtOtherMoments`.
+
+A sender that suddenly gets nothing onto that connection for over a second now makes one of the two give way for a moment.
+We also tried five probes a second, where there are two. An alert in `LoadedTakeoverTest` was then 41 ms late, for a reason that we did not trace, so we did not keep that.
+
 ## What is still open
 A broken link is still noticed later than a death. Where round trips are long, or a second fault follows, an alert can miss the 2 s.
-A connection between teammates that breaks while their heartbeats pass is noticed only after 4 s (`BrokenLinkTest.noAlertIsLateWhenATeammateHasJustStoppedGettingReports`, which is expected to fail).
+A connection between teammates that breaks within 5 s of a late probe, or of its start, is still noticed only after 4 s. `BrokenLinkTest.aTeammateGetsHeartbeatsButNoReports` shows that no rule is called live meanwhile.
 
 A tester later saw a busy site hand its leadership over twice with no fault, under costly verdicts on a loaded machine. Whether this change is the cause has not been examined.

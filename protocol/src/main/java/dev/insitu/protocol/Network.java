@@ -18,4 +18,9 @@ public interface Network {
 
   /** Whether enough already waits to go to this node that bulk should be held back. */
   boolean isCongested(String node);
+
+  /** Whether data from this node has just arrived, or waits here so that more may be held up. */
+  default boolean hasInputFrom(String node) {
+    return false;
+  }
 }

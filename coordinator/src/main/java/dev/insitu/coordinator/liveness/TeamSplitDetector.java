@@ -34,6 +34,37 @@ final class TeamSplitDetector {
   /** A backlog delays all probes alike, so even a long one leaves no such gap between two. */
   private static final long PROBE_SILENCE_MS = 4_000;
 
+  /** So much silence is enough on a connection that has been steady, if nothing of it waits. */
+  private static final long SUDDEN_SILENCE_MS = PROBE_EVERY_MS + Timeouts.ROUND_TRIP_MS;
+
+  /** A connection is steady once no probe has been late for so long. */
+  private static final long STEADY_AFTER_MS = 5_000;
+
+  /** What has come from one teammate on the connection for reports. */
+  private static final class Arrivals {
+    /** When the last probe came, or else when the teammate's heartbeats began. */
+    long probedMs;
+
+    long inputMs = Time.MIN_TIME;
+    long punctualSinceMs;
+
+    Arrivals(long nowMs) {
+      probedMs = nowMs;
+      punctualSinceMs = nowMs;
+    }
+
+    void onProbe(long nowMs) {
+      punctualSinceMs = nowMs - probedMs > SUDDEN_SILENCE_MS ? nowMs : punctualSinceMs;
+      probedMs = nowMs;
+    }
+
+    boolean haveCeased(long slackMs, long nowMs) {
+      boolean steady = probedMs - punctualSinceMs >= STEADY_AFTER_MS;
+      return nowMs - probedMs > PROBE_SILENCE_MS + slackMs
+          || steady && nowMs - Math.max(probedMs, inputMs) > SUDDEN_SILENCE_MS + slackMs;
+    }
+  }
+
   private final String node;
   private final Network network;
 
@@ -46,8 +77,7 @@ final class TeamSplitDetector {
   /** Later teammates that miss this one. They are answered, as the link may work one way. */
   private final Set<String> owed = new HashSet<>();
 
-  /** When each teammate's last probe came, or else when its heartbeats began. */
-  private final Map<String, Long> probedMs = new HashMap<>();
+  private final Map<String, Arrivals> arrivals = new HashMap<>();
 
   private long sentMs = Time.MIN_TIME;
   private long sentProbesMs = Time.MIN_TIME;
@@ -86,23 +116,28 @@ final class TeamSplitDetector {
   }
 
   void onProbe(String teammate, long nowMs) {
-    probedMs.computeIfPresent(teammate, (name, beforeMs) -> nowMs);
+    Arrivals known = arrivals.get(teammate);
+    if (known != null) {
+      known.onProbe(nowMs);
+    }
   }
 
   /** Probes the teammates that it hears, and returns those whose probes arrive, and itself. */
   List<String> probe(List<String> heard, long slackMs, long nowMs) {
-    probedMs.keySet().retainAll(heard);
-    heard.forEach(teammate -> probedMs.putIfAbsent(teammate, nowMs));
-    probedMs.put(node, nowMs);
+    arrivals.keySet().retainAll(heard);
     if (nowMs - sentProbesMs >= PROBE_EVERY_MS) {
       sentProbesMs = nowMs;
       heard.stream()
           .filter(it -> !it.equals(node))
           .forEach(it -> network.send(it, new Message.Probe()));
     }
-    return heard.stream()
-        .filter(it -> nowMs - probedMs.getOrDefault(it, nowMs) <= PROBE_SILENCE_MS + slackMs)
-        .toList();
+    return heard.stream().filter(it -> it.equals(node) || isReached(it, slackMs, nowMs)).toList();
+  }
+
+  private boolean isReached(String teammate, long slackMs, long nowMs) {
+    Arrivals known = arrivals.computeIfAbsent(teammate, unused -> new Arrivals(nowMs));
+    known.inputMs = network.hasInputFrom(teammate) ? nowMs : known.inputMs;
+    return !known.haveCeased(slackMs, nowMs);
   }
 
   /** Lets time pass, and returns whether it is time to {@link #send}. */

@@ -201,6 +201,11 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     return world.fabric.isCongested(this, world.machine(node));
   }
 
+  @Override
+  public boolean hasInputFrom(String node) {
+    return world.fabric.hasInput(world.machine(node), this);
+  }
+
   private void tendClock() {
     clockMemory = clock.memory(moment()).or(() -> clockMemory);
     after(Math.min(1_000, Math.max(1, clock.poll(countedMs()) - countedMs())), this::tendClock);

@@ -50,6 +50,10 @@ final class QueuedLink {
     return outbox;
   }
 
+  boolean waitsAtReceiver() {
+    return sender != null && sender.socket.isOpen() && sender.receiver.hasWaiting();
+  }
+
   void send(Message message) {
     outbox().offer(message);
     flushAfter(LINGER_MS);

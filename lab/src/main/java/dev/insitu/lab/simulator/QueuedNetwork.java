@@ -130,6 +130,12 @@ final class QueuedNetwork extends SimulatedNetwork {
   }
 
   @Override
+  boolean hasInput(Machine from, Machine to) {
+    QueuedLink link = links.get(new Ends(from, to, TrafficClass.DATA));
+    return link != null && link.waitsAtReceiver();
+  }
+
+  @Override
   void send(Machine from, Machine to, Message message) {
     boolean amongCoordinators =
         from instanceof CoordinatorMachine && to instanceof CoordinatorMachine;

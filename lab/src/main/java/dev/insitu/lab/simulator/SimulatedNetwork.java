@@ -120,6 +120,11 @@ sealed class SimulatedNetwork permits QueuedNetwork {
         / 2;
   }
 
+  /** Without a model of the hardware, a message is taken as it arrives. */
+  boolean hasInput(Machine from, Machine to) {
+    return false;
+  }
+
   boolean isCongested(Machine from, Machine to) {
     Connection connection = from.connections.get(to);
     Line line = connection == null ? line(from, to) : connection.line;

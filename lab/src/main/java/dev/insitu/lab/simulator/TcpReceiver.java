@@ -42,6 +42,10 @@ final class TcpReceiver {
     to.run(this::read);
   }
 
+  boolean hasWaiting() {
+    return waitingBytes > 0;
+  }
+
   private void read() {
     while (socket.isOpen() && !buffer.isEmpty() && waitingBytes < Inbox.LIMIT_BYTES) {
       Piece piece = buffer.remove();

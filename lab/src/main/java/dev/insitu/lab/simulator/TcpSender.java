@@ -43,7 +43,7 @@ final class TcpSender {
   private final LinkDecoder decoder;
   private final WireCostModel wireCost;
   private final SimulatedThreads codec;
-  private final TcpReceiver receiver;
+  final TcpReceiver receiver;
   private final ByteArrayOutputStream shards = new ByteArrayOutputStream();
   private final ArrayDeque<TcpReceiver.Frame> unsent = new ArrayDeque<>();
 

@@ -31,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single links break, while every machine lives and some others still hear it. */
 class BrokenLinkTest {
@@ -207,9 +206,6 @@ class BrokenLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A connection that breaks while heartbeats pass is noticed only after 4 s.",
-      withExceptions = AssertionError.class)
   void noAlertIsLateWhenATeammateHasJustStoppedGettingReports() {
     start("2 2 2");
     List<CoordinatorMachine> team = active();
@@ -224,6 +220,22 @@ class BrokenLinkTest {
 
     requireAllAlerts();
     assertThat(inTime).isEqualTo(KEYS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, 0", "3, 1, 70", "4, 0, 150", "5, 1, 230", "6, 0, 340", "7, 1, 450"})
+  void norIsOneAtOtherMoments(long network, int seat, long afterMs) {
+    seed = network;
+    start("2 2 2");
+    pass(afterMs);
+    List<CoordinatorMachine> team = active();
+    world.fabric.loseBetween(
+        team.get(1 - seat).name,
+        team.get(seat).name,
+        message -> TrafficClass.of(message) == TrafficClass.DATA);
+
+    assertMatchesAreAlerted(2_000);
+    assertNoWorkMovesFor(10_000);
   }
 
   /** A lost alert must fail even a test that is expected to. */
@@ -427,8 +439,16 @@ class BrokenLinkTest {
     start(teams);
     List<CoordinatorMachine> team = active();
     Machine sender = team.get(seat == 0 ? 1 : 0);
+    // A probe is lost a moment before, so that the break takes longest to be noticed.
+    long brokenMs = world.timeline.nowMs() + 2_000;
     world.fabric.loseBetween(
-        sender.name, team.get(seat).name, message -> TrafficClass.of(message) == TrafficClass.DATA);
+        sender.name,
+        team.get(seat).name,
+        message ->
+            world.timeline.nowMs() >= brokenMs
+                ? TrafficClass.of(message) == TrafficClass.DATA
+                : message instanceof Message.Probe && world.timeline.nowMs() < brokenMs - 1_500);
+    assertNoWorkMovesFor(2_000);
     pass(2_500);
     assertThat(world.coordinators).noneMatch(BrokenLinkTest::callsARuleLive);
 

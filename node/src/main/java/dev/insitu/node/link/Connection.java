@@ -142,6 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     inbox.adjust(payload.length);
     Peer peer = identified();
+    peer.onRead(inbox);
     incoming.decode(
         () -> payload.length > LARGE_CODED_BYTES || !peer.share.hasTimeOnLoop(System.nanoTime()),
         () -> decodeAndCharge(payload),

@@ -62,6 +62,10 @@ public final class Inbox {
     receiver.accept(from, message);
   }
 
+  boolean hasWaiting() {
+    return waitingBytes.get() > 0;
+  }
+
   /** Counts bytes that wait to be decoded. Only the event loop may call it. */
   void adjust(int bytes) {
     waitingBytes.addAndGet(bytes);

@@ -144,6 +144,12 @@ public final class Links implements Network, AutoCloseable {
     return peer != null && peer.outbox.isCongested();
   }
 
+  @Override
+  public boolean hasInputFrom(String node) {
+    Peer peer = peer(node, TrafficClass.DATA);
+    return peer != null && peer.hasInput();
+  }
+
   /**
    * Runs a short task at intervals on the thread that reads the links, and so not while that
    * stalls.

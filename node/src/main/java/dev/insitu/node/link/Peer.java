@@ -19,7 +19,7 @@ import org.slf4j.event.Level;
 
 /**
  * The link to one node for one class of traffic, across any number of connections. Only {@link
- * #send} and the outbox are for other threads than the event loop.
+ * #send}, {@link #hasInput} and the outbox are for other threads than the event loop.
  */
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
@@ -29,6 +29,9 @@ final class Peer {
 
   /** Both ends may dial at once, while an old connection is still being retired. */
   static final int MOST_CONNECTIONS = 4;
+
+  /** For so long, a message counts as having just arrived. */
+  private static final long RECENT_MS = 100;
 
   final String name;
   final TrafficClass trafficClass;
@@ -43,6 +46,11 @@ final class Peer {
   private final Deque<Connection> live = new ArrayDeque<>();
   private final Deque<Connection> open = new ArrayDeque<>();
   private @Nullable Future<?> nextDial;
+
+  /** Of the connection that brought the last message. */
+  private volatile @Nullable Inbox inbox;
+
+  private volatile long readAtMs;
 
   /** Whether the link is kept up even while there is nothing to send. */
   private boolean standing;
@@ -92,6 +100,17 @@ final class Peer {
     if (flushDue.compareAndSet(false, true)) {
       Timers.schedule(loop, this::flush, LINGER_MICROS, TimeUnit.MICROSECONDS);
     }
+  }
+
+  void onRead(Inbox into) {
+    readAtMs = nowMs();
+    inbox = into;
+  }
+
+  /** Whether a message has just arrived, or has yet to be decoded or taken. */
+  boolean hasInput() {
+    Inbox last = inbox;
+    return last != null && (last.hasWaiting() || nowMs() - readAtMs < RECENT_MS);
   }
 
   boolean isLive() {
