@@ -12,6 +12,11 @@ They were on time again without that change, but their traces showed three older
 | A restatement can't pass a report, and a wide key's next slice was always ready before the line was free. A lookup waited for 1.8 s. | After a large report, slices wait for one urgent restatement, though for no more than 2 s (`Reporter`). |
 | A key of over 2,048 events was answered only on a free line, so it could wait without end. | The oldest such pull is answered every 2 s, however busy the line is (`CostlyPulls`). |
 
+## A healthy site was named
+In seed 200083000003, wide fetches kept a site's scans waiting for 19 s, and the rules' status named the site as unreachable. A site that leaves a request unanswered for 10 s is left out unless it is busy, and that was judged by the number of its statements alone.
+Scans now get their turn, and a site also counts as busy while its gateway says that large messages fill its line (`ReportReceiver`).
+The test is `BusyLineTest.aSiteWhoseAnswersWaitBehindFewButLongStatementsIsNotNamed`. A stolen member can now put off its answers for two minutes with few long statements, as it could with many short ones.
+
 ## Test
 `FullLineTest` has a case for each. Of the 24 seeds from 200660000100 on, ten were late before and seven are now. One of those, 200660000103, was on time before and is now 64 ms late.
 

@@ -81,6 +81,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
     stream.sharedMs = nowMs;
     if (share instanceof Message.Announcement carried) {
       stalled.onBusyLine(stream, SiteSubscription.lineMs(carried.bytes()), nowMs);
+      // A few wide events fill the line as many short ones do, and answers wait behind them.
+      stream.busyMs = Math.max(stream.busyMs, nowMs);
       return;
     }
     // A deposed leader may have named a lost catalog, which the site can no longer hand over.

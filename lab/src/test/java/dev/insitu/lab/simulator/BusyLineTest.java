@@ -144,6 +144,49 @@ class BusyLineTest {
     assertThat(gateway.coordinator().unreachable()).containsExactly("s0");
   }
 
+  @Test
+  void aSiteWhoseAnswersWaitBehindFewButLongStatementsIsNotNamed() {
+    Stage stage = new Stage(Stage.RULES);
+    SiteMachine leader = (SiteMachine) stage.world.sites.get("s0").get(0).log.leader();
+    Message.Reports[] last = new Message.Reports[1];
+    stage.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (from.equals(leader.name) && message instanceof Message.Reports reports) {
+            last[0] = reports;
+          }
+        });
+    stage.world.fabric.lose(
+        (to, message) ->
+            to.startsWith("s0")
+                && message instanceof Message.Scan scan
+                && (scan.scope() == Message.Scan.Scope.LOOKUP || !scan.isUrgent()));
+    stage.world.coordinators.forEach(Machine::kill);
+    List<String> callers = keys(300, 6);
+    stage.save("s1", callers, 0.9, leader.nowMs());
+    stage.save("s2", callers, 0.9, leader.nowMs());
+    stage.pass(5_000);
+    stage.world.coordinators.forEach(Machine::start);
+    stage.pass(3_000);
+    CoordinatorMachine gateway = stage.active();
+    int lane = gateway.coordinator().alertLog().catalog().lanes().get(0).id();
+    List<Statement> claims =
+        keys(10, 750).stream()
+            .<Statement>map(key -> new Statement.Claim(lane, key, Statement.ALL_RULES, 0, 1))
+            .toList();
+
+    for (int step = 0; step < 150; step++) {
+      gateway.receive(
+          leader.name,
+          new Message.Restatements(
+              last[0].next(),
+              last[0].closedBeat(),
+              last[0].catalog(),
+              Message.Scan.Page.NONE,
+              claims));
+      assertNoneIsNamed(stage, 100);
+    }
+  }
+
   private static void assertNoneIsNamed(Stage stage, long spanMs) {
     for (long ms = 0; ms < spanMs; ms += 50) {
       stage.pass(50);
