@@ -25,4 +25,4 @@ In the third case a match can wait for a cut-off site whose sent event the new r
 While a site is unheard, a rule whose windows reach back before its put scans a key's marks once for each evaluation.
 
 ## What is left
-A new rule with another `PARTITION BY` can't use the marks, which name only the old key. And a mark of the third kind stops counting once its site has been heard with the rule in force, even if the event was not sent again.
+A new rule with another `PARTITION BY` can't use the marks, which name only the old key. `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. And a mark of the third kind stops counting once its site has been heard with the rule in force, even if the event was not sent again.

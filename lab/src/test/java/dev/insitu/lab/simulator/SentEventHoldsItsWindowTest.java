@@ -7,6 +7,9 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.Batch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -15,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -239,6 +243,32 @@ class SentEventHoldsItsWindowTest {
     stage.call("s1", 2, 0.9);
 
     assertHeld(stage);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Marks name only the key of the rule that an event was sent for.",
+      withExceptions = AssertionError.class)
+  void soDoesANewRuleWithAnotherKey() {
+    String rules = Stage.RULES.replace("caller TEXT,", "caller TEXT, callee TEXT,");
+    Stage stage = new Stage(rules.replace("busy", "first").replace("BY caller", "BY callee"));
+    callWithCallee(stage, "s0");
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    add(stage, RULE.replace(";", ""));
+    callWithCallee(stage, "s1");
+    callWithCallee(stage, "s1");
+    stage.pass(3_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::rule).isEmpty();
+  }
+
+  private static void callWithCallee(Stage stage, String site) {
+    List<Value> row = List.of(new Value.Text("+1"), new Value.Text("+2"), new Value.Chance(0.9));
+    Event call = new Event(stage.active().nowMs(), site, row);
+    if (!stage.offer("", new Batch(stage.world.script.streams().get(0), null, 0, List.of(call)))) {
+      throw new IllegalStateException("the call was refused");
+    }
   }
 
   /** The owner that tests the old events for the new version has never had this one. */

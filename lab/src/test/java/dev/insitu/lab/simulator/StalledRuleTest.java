@@ -9,6 +9,7 @@ import dev.insitu.protocol.wire.CommandCodec;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old rule gets a new filter, and s0 does not go through its cache for that. */
 class StalledRuleTest {
@@ -29,6 +30,32 @@ class StalledRuleTest {
     assertThat(stage.alerts())
         .extracting(Command.Alert::unheard)
         .containsExactly(List.of("s0"), List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader that has no memory left does not hand over.",
+      withExceptions = AssertionError.class)
+  void aLeaderWithNoMemoryLeftHoldsUpNoMatchIfTheOthersHaveRoom() {
+    stage.world.sites.get("s0").stream()
+        .filter(member -> member == member.log.leader())
+        .findAny()
+        .orElseThrow()
+        .site()
+        .admission()
+        .setMemoryFull(true);
+    changeFilter();
+    stage.call("s0", 1, 0.9);
+    stage.call("s1", 1, 0.9);
+    stage.pass(30_000);
+    int inTime = stage.alerts().size();
+    setMemoryFull(false);
+    stage.pass(10_000);
+    if (stage.alerts().size() != 1) {
+      throw new IllegalStateException("not even room brought the alert");
+    }
+
+    assertThat(inTime).isOne();
   }
 
   /** Only the owner of one crowded key is short of memory, and the other owner pauses nothing. */
