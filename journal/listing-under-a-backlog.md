@@ -52,5 +52,5 @@ The list kept the windows for the evaluation that was in progress, but the reope
   We tried listing all that were named. A client that paged through those 113,000 keys slowed the replay to a fifth of its pace, and had not reached the end after 90 s.
 - We also ran the case without a takeover, with 96 MB of heap and all twelve nodes on three cores. The site's reports were still dropped and restated, so it stayed `unheard` for 85 s, and the last alert came after about 140 s.
   No client got the whole list in the first 130 s, and those after that were complete. In a shorter run, 8 of 38 matches at the healthy site took over 2 s, and the slowest 5.5 s. Before the fix it was 12 of 30, and 8.3 s.
-- A heard site's report that does not fit the quota is still dropped, and all verdicts then wait until its keys are restated. The simulator showed 14 s of that when the second site returned to a full heap. No test has it.
+- A heard site's report that did not fit the quota was still dropped, and all verdicts then waited until its keys were restated. That [has its own entry](full-quota-stalls-all-keys.md).
 - Coordinators that have yet to read reports which are seconds old can give no complete page, and answer 503. `PendingInAStormTest` has that case, with 40% more work than they can do.

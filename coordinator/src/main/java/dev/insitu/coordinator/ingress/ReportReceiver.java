@@ -42,6 +42,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final Set<SiteStream> busy = new LinkedHashSet<>();
 
   private final StalledSites stalled = new StalledSites();
+  private final RefusedReports refused = new RefusedReports();
   private final UnansweringSites unanswering = new UnansweringSites();
 
   private long nowMs;
@@ -86,24 +87,37 @@ public final class ReportReceiver implements SiteGateway.Owner {
       return;
     }
     // A deposed leader may have named a lost catalog, which the site can no longer hand over.
-    stream.early.removeIf(
+    if (stream.early.removeIf(
         waiting ->
             catalogOf(waiting) != catalogOf(share)
-                && alertLog.ruleSet().readableSince(catalogOf(waiting)) == Long.MAX_VALUE);
-    long earlyBytes = SiteQuota.bytesOf(statementsOf(share));
-    earlyBytes += stream.early.isEmpty() ? 0 : stream.earlyBytes;
-    if (stream.early.isEmpty()
-        || stream.early.size() < MOST_EARLY && dispatcher.quota().mayWait(earlyBytes)) {
-      stream.earlyBytes = earlyBytes;
+                && alertLog.ruleSet().readableSince(catalogOf(waiting)) == Long.MAX_VALUE)) {
+      stream.earlyBytes = stream.early.stream().mapToLong(ReportReceiver::bytesToKeep).sum();
+    }
+    stream.hasDropped &= !(stream.early.isEmpty() && isInTurn(share));
+    if (stream.early.isEmpty() || mayQueue(stream, share)) {
+      stream.earlyBytes += bytesToKeep(share);
       stream.early.add(share);
       drain(stream);
+    } else {
+      stream.hasDropped |= refused.contains(stream) && isInTurn(share);
     }
+  }
+
+  /** The sites that wait for room share one limit, and their scans leave half of it to reports. */
+  private boolean mayQueue(SiteStream stream, Message share) {
+    boolean isRefused = refused.contains(stream);
+    long bytes = bytesToKeep(share) + (isRefused ? refused.waitingBytes() : stream.earlyBytes);
+    int weight = isRefused && !isInTurn(share) ? 2 : 1;
+    return weight * stream.early.size() < MOST_EARLY && dispatcher.quota().mayWait(weight * bytes);
   }
 
   /** Forgets its place at every site, since no more reports will come. */
   public void reset() {
+    refused.clear();
     for (SiteStream stream : streams.all()) {
       stream.early.clear();
+      stream.earlyBytes = 0;
+      stream.hasDropped = false;
       stream.cursor = Message.Subscribe.LATEST;
       stream.closedBeat = Scan.EVERYTHING;
     }
@@ -118,7 +132,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     dispatcher.onMoved();
   }
 
-  /** Takes in what was waiting for the log. */
+  /** Takes in what was waiting for the log, or for room. */
   public void poll() {
     if (!busy.isEmpty()) {
       List.copyOf(busy).forEach(this::drain);
@@ -129,10 +143,17 @@ public final class ReportReceiver implements SiteGateway.Owner {
   /** Such a site is taken back as one that was unreachable is: when it has caught up. */
   public void leaveOutStalledSites(Assignment assignment) {
     long beat = topology.beatOf(nowMs);
+    for (SiteStream stream : refused.poll(nowMs)) {
+      if (dispatcher.owned() != Shards.NONE) {
+        streams.setHeard(stream, false, nowMs);
+        dispatcher.onChanged();
+      }
+    }
     if (dispatcher.owned() == Shards.NONE) {
       stalled.clear();
     } else if (beat != judgedBeat) {
       judgedBeat = beat;
+      streams.all().forEach(this::followBacklog);
       for (SiteStream stream : stalled.find(streams.all(), assignment, beat, nowMs)) {
         streams.setHeard(stream, false, nowMs);
         dispatcher.onChanged();
@@ -141,6 +162,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
       recovery.forEachLookup(
           (stream, scan) -> onUnanswered(stream, scan.owedSinceMs(), scan.answeredMs()));
     }
+  }
+
+  /** The bulk of a backlog can follow the site's return, as the answers to pulls. */
+  private void followBacklog(SiteStream stream) {
+    stream.hasBacklog &=
+        nowMs - stream.changedMs < StalledSites.STALL_MS
+            || !dispatcher.quota().holdsLittleOf(stream.site);
   }
 
   /** A verdict has waited for the site's answer to a pull since this instant. */
@@ -194,7 +222,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   private boolean hasCaughtUp(SiteStream stream) {
-    return stream.isComplete() && isCurrent(stream);
+    return stream.isComplete() && isCurrent(stream) && !refused.contains(stream);
   }
 
   private boolean isCurrent(SiteStream stream) {
@@ -213,6 +241,14 @@ public final class ReportReceiver implements SiteGateway.Owner {
         : share instanceof Restatements restated ? restated.statements() : List.of();
   }
 
+  private static long bytesToKeep(Message share) {
+    return SiteQuota.bytesToKeep(statementsOf(share));
+  }
+
+  private static boolean isInTurn(Message share) {
+    return share instanceof Reports reports && !reports.isOutOfTurn();
+  }
+
   private void drain(SiteStream stream) {
     while (!stream.early.isEmpty()) {
       Message next = stream.early.element();
@@ -221,8 +257,19 @@ public final class ReportReceiver implements SiteGateway.Owner {
         busy.add(stream);
         return;
       }
+      long bytes = SiteQuota.bytesOf(statementsOf(next));
+      boolean fits = dispatcher.quota().admits(stream.site, stream.heard, next, bytes);
+      if (!fits && (isInTurn(next) || !stream.isComplete())) {
+        refused.note(stream, nowMs);
+      }
+      if (!fits && isInTurn(next) && refused.mayWait(stream, nowMs)) {
+        busy.add(stream);
+        return;
+      }
       stream.early.remove();
-      if (!dispatcher.quota().admits(stream.site, next, SiteQuota.bytesOf(statementsOf(next)))) {
+      stream.earlyBytes -= bytesToKeep(next);
+      if (!fits) {
+        stream.hasDropped |= isInTurn(next);
         continue;
       }
       // An unsound message counts as lost. If the site can't do better when asked, it is stalled.

@@ -14,19 +14,26 @@ import java.util.function.BiConsumer;
 
 /**
  * The last bound on what a site can make an owner hold, for when the shards can't move keys to the
- * disk as fast as they come. A message that is refused counts as lost. So an honest site says it
- * again once there is room, and one that goes on flooding is soon left out as stalled.
+ * disk as fast as they come. A message that is refused, and can't wait ({@link RefusedReports}),
+ * counts as lost. So an honest site says it again once there is room, and one that goes on flooding
+ * is soon left out as stalled.
  *
  * <p>All limits are multiples of the budget.
  */
 final class SiteQuota {
   private static final double HEAP_FOR_REPORTS = 2;
 
+  /** All verdicts wait for a heard site's reports, so a backlog must leave them room. */
+  private static final double HEAP_FOR_UNHEARD_REPORTS = 1.875;
+
   /** A lost report sets a scan back to its start, so the scan's pages must leave reports room. */
   private static final double HEAP_FOR_RESTATEMENTS = 1.75;
 
   /** The keys that a replay names stay open until they are looked up, which needs room too. */
   private static final double HEAP_FOR_REPLAYS = 1.55;
+
+  /** A site's backlog has been worked off when its keys take less than this. */
+  private static final double HEAP_OF_A_BACKLOG = 0.5;
 
   private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
@@ -67,6 +74,16 @@ final class SiteQuota {
     return bytes;
   }
 
+  /** About the heap that these statements take while they wait. */
+  static long bytesToKeep(List<Statement> statements) {
+    long bytes = 0;
+    for (Statement statement : statements) {
+      bytes += KeyStateStore.OBJECT_BYTES * unitsOf(statement);
+      bytes += statement instanceof Statement.OfKey ofKey ? ofKey.key().length() : 0;
+    }
+    return bytes;
+  }
+
   private static long unitsOf(Statement statement) {
     if (statement instanceof Statement.Push push) {
       return PushedEvent.unitsOf(push.values());
@@ -80,7 +97,7 @@ final class SiteQuota {
         : 1;
   }
 
-  /** Whether a site's messages of so many bytes may wait for the alert log. */
+  /** Whether messages of so many bytes may wait, for the alert log or for room. */
   boolean mayWait(long bytes) {
     return bytes <= HEAP_FOR_EARLY * budgetBytes;
   }
@@ -90,8 +107,13 @@ final class SiteQuota {
     return hasRoom(site, HEAP_FOR_REPLAYS, 0);
   }
 
-  boolean admits(SiteId site, Message message, long bytes) {
-    double share = message instanceof Message.Reports ? HEAP_FOR_REPORTS : HEAP_FOR_RESTATEMENTS;
+  boolean holdsLittleOf(SiteId site) {
+    return heapBytes[site.seat()] < HEAP_OF_A_BACKLOG * budgetBytes;
+  }
+
+  boolean admits(SiteId site, boolean heard, Message message, long bytes) {
+    double forReports = heard ? HEAP_FOR_REPORTS : HEAP_FOR_UNHEARD_REPORTS;
+    double share = message instanceof Message.Reports ? forReports : HEAP_FOR_RESTATEMENTS;
     refund(site);
     // A report that only closes a beat takes no room, and all verdicts wait for it.
     return memory.spillArea().bytesOf(site) <= DISK * budgetBytes

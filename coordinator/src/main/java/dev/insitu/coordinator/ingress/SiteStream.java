@@ -14,11 +14,17 @@ import java.util.Map;
 final class SiteStream {
   final SiteId site;
 
-  /** Messages that wait for the alert log to reach their catalog. */
+  /** Messages that wait for the alert log to reach their catalog, or for room in the heap. */
   final ArrayDeque<Message> early = new ArrayDeque<>();
 
-  /** What has been added to those since there were none, by {@link SiteQuota#bytesOf}. */
+  /** What those take, by {@link SiteQuota#bytesToKeep}. */
   long earlyBytes;
+
+  /** Whether a report has been dropped for want of room, and no later one has shown the gap yet. */
+  boolean hasDropped;
+
+  /** Whether it has returned from an outage, and its keys have taken much of the heap since. */
+  boolean hasBacklog;
 
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());

@@ -34,12 +34,14 @@ public final class MemoryBudget {
   private static final long FIXED_BYTES = 48 << 20;
 
   /** With a smaller one, a single honest message might never fit. */
-  private static final long LEAST_QUOTA_BYTES = 32 << 20;
+  public static final long LEAST_QUOTA_BYTES = 32 << 20;
 
   private final long bytes;
   private final int eventsOfOneKey;
   private final SpillArea spillArea;
   private final PageStore store;
+
+  private volatile long leastQuotaBytes = LEAST_QUOTA_BYTES;
 
   /** Whether the store had no room when it was last tried. */
   private volatile boolean isStoreFull;
@@ -94,7 +96,13 @@ public final class MemoryBudget {
 
   /** The budget by which the sites' messages are refused. */
   public long quotaBytes() {
-    return Math.max(LEAST_QUOTA_BYTES, bytes);
+    return Math.max(leastQuotaBytes, bytes);
+  }
+
+  /** For simulations whose messages are small. Call it before the budget is used. */
+  public MemoryBudget withLeastQuota(long quotaBytes) {
+    leastQuotaBytes = quotaBytes;
+    return this;
   }
 
   /** Notes what all shards hold now. */

@@ -177,10 +177,11 @@ final class CoordinatorMachine extends Machine implements Workers {
         topology,
         world.script,
         world.plan,
-        world.eventsOfOneKey > 0
-            ? new MemoryBudget(
-                world.budgetBytes, world.eventsOfOneKey, new InMemoryKeyDisk(), world.pageStore)
-            : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore),
+        (world.eventsOfOneKey > 0
+                ? new MemoryBudget(
+                    world.budgetBytes, world.eventsOfOneKey, new InMemoryKeyDisk(), world.pageStore)
+                : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore))
+            .withLeastQuota(world.leastQuotaBytes),
         this,
         new AlertLogStateMachine(world.topology, new InMemoryStore()),
         proposer,

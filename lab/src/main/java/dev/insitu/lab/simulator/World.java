@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.coordinator.shard.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.protocol.Command;
@@ -69,6 +70,9 @@ final class World {
   long catchUpSlowdown;
 
   PieceLimits pieceLimits = PieceLimits.USUAL;
+
+  /** The sites' quota goes by this if the coordinators' budget is smaller. */
+  long leastQuotaBytes = MemoryBudget.LEAST_QUOTA_BYTES;
 
   /** If it is set before the start, the sites audit their invariant and tell it of each breach. */
   @Nullable Consumer<String> breaches;

@@ -1,0 +1,35 @@
+# One site's backlog filled its quota, and all verdicts waited
+
+Found by an independent tester of the coordinators, and left open by [an earlier fix](listing-under-a-backlog.md).
+
+## How it showed
+A site came back from a cut with more undecided keys than the coordinator had heap for. Matches at a healthy site then took up to 5.5 s on real processes.
+In the simulator they took up to 39 s when a second site returned to a full heap.
+
+## Cause
+A site is heard again once its reports are up to date. Much of its backlog comes only after that, as the answers to pulls. A report that did not fit the quota (`SiteQuota`) was dropped,
+and no shard had a watermark until the site had restated its keys. The restatements did not fit either, because the heap was full of keys that waited for the watermark.
+The site was left out as stalled only after 5 to 20 s, and all began again when it returned.
+
+- Most of these reports would have fitted a moment later. They are charged for opening their keys until a shard finds that those are open already.
+- The backlog of an unheard site could take all the room, so that a heard site's next report was dropped.
+
+## Fix
+- A report without room waits, for up to 3 s (`RefusedReports`). All sites that wait share a queue of an eighth of the budget, and what does not fit there is dropped as before.
+- The reports of an unheard site stop at 1.875 budgets, which leaves an eighth for those of heard sites.
+- A site that is still sending the backlog of an outage is left out half a second after its reports first had no room, until all of them have been taken or restated.
+  It counts as such from its return until, 5 s or more later, its keys take less than half of the budget. Alerts name it as `unheard`, and are revised as usual.
+
+Any other site is not left out any sooner than before, since a coordinator's want of heap is no reason to name it.
+
+## Test
+`FullQuotaTest` has one site's backlog, two sites' backlogs, and a site without an outage that must stay heard. Before the fix, matches at the healthy site were late in all three.
+The simulator can now make the quota small, so that a few thousand keys fill it.
+
+## Cost
+- A returning site can be heard and unheard in turns while its backlog is worked off, so more alerts name it, and more are revised.
+- Waiting reports can take an eighth of the budget beside the quota.
+
+## What is left
+A heard site that had no outage can fill the quota all by itself. All verdicts then still wait, until there is room or it is left out as stalled.
+So they do if the coordinator took over more than 5 s after the site's return, since it does not know of the backlog. No test has these cases.

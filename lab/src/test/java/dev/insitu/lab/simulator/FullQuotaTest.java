@@ -1,0 +1,117 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A backlog fills the sites' quota of the coordinators' heap, while s1 goes on having matches. */
+class FullQuotaTest {
+  private static final long BUDGET_BYTES = 4 << 20;
+
+  /** When they are all open, they take most of the quota. */
+  private static final int KEYS = 3_000;
+
+  private final Stage stage =
+      new Stage(
+          Stage.RULES,
+          1,
+          world -> {
+            world.budgetBytes = BUDGET_BYTES;
+            world.leastQuotaBytes = BUDGET_BYTES;
+          });
+  private final List<String> others = new ArrayList<>();
+
+  @Test
+  void aBacklogOverTheQuotaHoldsUpNoMatchAtAnotherSite() {
+    stage.cut("s0");
+    stage.cut("s2");
+    stage.pass(3_000);
+    save("s0", 0, 2);
+    stage.heal("s0");
+    matchAtS1UntilAlerted(KEYS);
+
+    assertAlerted(KEYS);
+    assertOthersWereOnTime();
+  }
+
+  @Test
+  void aSecondSiteThatReturnsToAFullHeapHoldsUpNoMatchEither() {
+    stage.cut("s0");
+    stage.cut("s2");
+    stage.pass(3_000);
+    save("s0", 0, 2);
+    save("s2", KEYS, 2);
+    stage.heal("s0");
+    matchAtS1();
+    stage.heal("s2");
+    matchAtS1UntilAlerted(2 * KEYS);
+
+    assertAlerted(2 * KEYS);
+    assertOthersWereOnTime();
+  }
+
+  @Test
+  void aSiteThatHadNoOutageStaysHeardWhileAnotherFillsTheHeap() {
+    save("s2", 0, 1);
+    stage.pass(6_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    save("s0", 0, 1);
+    save("s2", KEYS, 2);
+    stage.pass(3_000);
+    stage.heal("s2");
+    matchAtS1UntilAlerted(2 * KEYS);
+
+    assertAlerted(2 * KEYS);
+    assertOthersWereOnTime();
+    assertThat(stage.alerts()).noneMatch(alert -> alert.unheard().contains("s0"));
+  }
+
+  private void save(String site, int first, int calls) {
+    for (int call = 0; call < calls; call++) {
+      stage.save(site, phones(first, KEYS), 0.9, stage.active().nowMs());
+    }
+    stage.pass(1_000);
+  }
+
+  private void matchAtS1() {
+    String phone = "other" + others.size();
+    others.add(phone);
+    stage.save("s1", List.of(phone, phone), 0.9, stage.active().nowMs());
+    stage.pass(500);
+  }
+
+  private void matchAtS1UntilAlerted(int keys) {
+    while (others.size() < 200 && alerts("+").size() < keys) {
+      matchAtS1();
+    }
+    stage.pass(2_000);
+  }
+
+  private void assertAlerted(int keys) {
+    assertThat(alerts("+").stream().map(Command.Alert::key).sorted().toList())
+        .isEqualTo(phones(0, keys));
+    assertThat(alerts("+")).allMatch(alert -> Math.abs(alert.probability() - 0.81) < 1e-9);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  private void assertOthersWereOnTime() {
+    assertThat(alerts("other").stream().map(alert -> stage.servedMs(alert) - alert.endMs()))
+        .hasSameSizeAs(others)
+        .allMatch(tookMs -> tookMs <= 2_000);
+  }
+
+  private List<Command.Alert> alerts(String prefix) {
+    return stage.alerts().stream()
+        .filter(alert -> !alert.revision() && alert.key().startsWith(prefix))
+        .toList();
+  }
+
+  private static List<String> phones(int first, int count) {
+    return IntStream.range(first, first + count).mapToObj(n -> "+" + (100_000 + n)).toList();
+  }
+}
