@@ -21,3 +21,8 @@ Its second test has six takeovers in a running storm.
 ## Cost
 That of the rows. A hurried replay takes some time from the alerts of the same seconds. A shard still answers only when no key is due, so coordinators that are too slow for their alerts answer 503 too.
 `PendingInAStormTest.coordinatorsThatAreShortOfProcessorTime…` shows that, and is expected to fail.
+
+## What is left
+The list can also go unanswered without a storm, when one site returns after a takeover while another is still away. The promise check saw 12 s of that under the `central` plan.
+We played those faults in the simulator with slow coordinators. Each return began a replay that reached back 25 to 40 s, and put the shards up to 2.7 s behind.
+The replay is not hurried then, and a page waits for it. Four questions in a row, a second apart, got 503. We changed nothing, since a page that did not wait would lack windows.
