@@ -80,7 +80,7 @@ With those, and with the oldest rule always leading, at most 49 rules lagged at 
 So the alert log now bounds the versions that prepare at once (`PreparationLimit`): 48, or 20 once one of them has taken 20 s. The log itself decides, so clients of several coordinators can't exceed it together.
 A put that finds no room waits up to 4 s at its coordinator, and then gets 429 before anything is acknowledged. No rule becomes `refused` for this.
 
-**Tests.** The client of `ManyRulesTest` sends a put again when it was turned away. All 197 rules are taken in 427 s, and none lags until over 190 are. Then six of the last lag for 6 to 12 s each, two of them at once.
+**Tests.** The client of `ManyRulesTest` sends a put again when it was turned away. All 197 rules are taken in 427 s, and none lags until about 190 are. Then six of the last lag for 6 to 13 s each, one or two at a time.
 So the test is still expected to fail, and fails for real if rules lag together earlier, or if one is not live in the end. A limit of 16 in place of 20 did not mend that.
 No rule lagged when 48 others were put in one instant. `RuleChangesTest` has the limits and the 429.
 

@@ -89,7 +89,7 @@ class ManyRulesTest {
       throw new IllegalStateException("not all rules are live, and " + taken + " were taken");
     }
 
-    assertThat(mostLagging).isLessThanOrEqualTo(1);
+    assertThat(mostLagging).isZero();
   }
 
   private static Map<String, NamedRule> named(Stage stage) {
