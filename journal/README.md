@@ -75,6 +75,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A snapshot of the alert log held entries beyond its name](snapshot-beyond-its-index.md)
 - [An emptied log used its first offsets again](offset-zero-again.md)
 - [A change of owner on running members made their next restart look like a loss](chown-on-a-running-member.md)
+- [The copy to Kafka skipped records after the coordinators had run once without their volumes](kafka-copy-skips-records.md)
 
 **Missed, double or wrong answers**
 - [A withdrawn allowance skipped every 512th key](withdrawal-skips-a-key.md)
@@ -124,6 +125,16 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A text with a dotted i was taken for another key](dotted-i-in-a-key.md)
 - [A Kafka record went to the dead letters and was saved too](dead-letter-that-was-saved.md)
 - [The console kept an old pending list, and rounded long decimals](console-stale-and-rounded.md)
+- [A deletion or an activation that was held up took effect in the past](change-that-was-held-up.md)
+- [An alert got no revision once one of its sites had been removed](revision-after-a-removal.md)
+- [Matches that had waited for all sites expired under another site's gap](gap-of-a-rule-that-waits.md)
+- [A site was named for a moment after two faults](sites-named-for-a-moment.md)
+- [The copy to Kafka repeated the whole log after one start without the volumes](kafka-copy-repeats-the-log.md)
+- [After a restore, a reader was told that its rule had never existed](lost-rule-has-never-been.md)
+- [The node's log masked the offsets that a connector had missed](masked-offsets.md)
+- [A console that was opened after a restore listed nothing from before it](console-after-a-restore.md)
+- [The console showed that all was well while a window was pending](console-says-all-is-well.md)
+- [A damaged `sharding` file was taken for a changed secret](damaged-mark-of-the-secret.md)
 
 **Pending windows**
 - [A window with a sent event got a verdict while its site was away](window-is-not-held.md)
@@ -135,6 +146,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A flooding key left the pending list while its verdicts still waited](flood-that-left-the-pending-list.md)
 - [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
 - [A flooding key was not listed under a rule with a small claim](slow-pull-under-a-small-claim.md)
+- [Under a backlog, the pending list and the rules' status left out what was owed](listing-under-a-backlog.md)
+- [A rule whose WHERE was changed during a cut alerted a held window](marks-of-another-where.md)
 
 **Crashes and hangs**
 - [Keys that were chosen to collide](colliding-keys.md)
@@ -152,6 +165,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Compiling many of the largest rules holds up other alerts](compiling-many-large-rules.md)
 - [A node with a detour to a removed node could not start](dialing-a-removed-node.md)
 - [A command hung when its node fell silent in the middle of an answer](answer-that-stops-halfway.md)
+- [An edited `beatMs` left a site down, even once it was put back](edited-beat.md)
 
 **Security**
 - [One message from a site's member changed all rules](forged-catalog.md)
@@ -171,6 +185,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Nothing limited forged datagrams](forged-datagrams.md)
 - [A peer could cause any amount of decoding](costly-decoding.md)
 - [A stranger could keep all peers from connecting](strangers-at-the-port-of-the-links.md)
+- [What a stolen member can always do to its own site](what-a-lying-leader-can-do.md)
 
 **Stalls**
 - [One broken link stopped the alerts](broken-links.md)
@@ -191,6 +206,10 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Coordinators that had started without a site activated no rule](no-activation-without-a-site.md)
 - [`send` could not split a batch after one member had not answered](parts-after-a-time-out.md)
 - [Two commands gave up on nodes that were only behind](commands-and-nodes-that-are-behind.md)
+- [A hung disk at a coordinator without a vote stopped a shard, and nobody took over](hung-scratch-disk.md)
+- [A busy leader gave its site away](busy-leader-hands-over.md)
+- [On a site's full line, some answers never got their turn](turns-on-a-full-line.md)
+- [`insitu replace` under a clock that was over 30 days ahead locked the node out](certificate-from-the-future.md)
 
 **Late answers**
 - [Held matches came late after a takeover](held-matches-after-a-takeover.md)
@@ -199,13 +218,14 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A match waited for the snapshots when an allowance rose](allowance-that-rises-during-a-load.md)
 - [A giant key was sent more slowly than it could be](pace-of-a-giant-key.md)
 - [A match in the first moment of a broken link came late](first-moment-of-a-cut.md)
+- [The pulls of large keys held up a site's reports](pulls-of-large-keys.md)
+- [Late turns of the shards made each other later](late-turns-grow.md)
 
 **Still wholly open**
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
-- [A site can be named for a moment after two faults](sites-named-for-a-moment.md)
-- [`insitu replace` under a clock that is over 30 days ahead locks the node out](certificate-from-the-future.md)
 - [Alerts that are right, but late](late-alerts.md)
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)
+- [A leader with a small heap stalls a rule, although the other members have room](full-leader-stalls-a-rule.md)
 
 **The checks**
 - [The promises, and how each has fared](promises.md)
