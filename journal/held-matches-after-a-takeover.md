@@ -32,7 +32,7 @@ A new kind of scan in the link format. Each replay names the heavy keys twice an
 
 ## Further causes
 Later promise checks still had held matches that were up to 41 s late, in a storm with changes of rules and after a restore. We traced those scenarios on real processes, with throwaway lines
-for each lookup and evaluation and with Flight Recorder. That was on four cores, where the check has eight, so the tests' figures below are simulated, one run each.
+for each lookup and evaluation and with Flight Recorder. That was on only four cores, so the tests' figures below are simulated, one run each.
 
 | what we saw | the fix | its test |
 | --- | --- | --- |

@@ -15,7 +15,7 @@ Only the replicated log noticed a disk that hangs, and only the core thread was 
 
 ## Test
 
-`WorkerPoolTest`. It tests the watch, and only the tester's script has shown the takeover that follows, since that needs a file system to freeze.
+`WorkerPoolTest`. It tests the watch, and only a run on real processes has shown the takeover that follows, since that needs a file system to freeze.
 
 ## Cost
 
