@@ -28,6 +28,8 @@ The simulator can now make the quota small, so that a few thousand keys fill it.
 
 ## Cost
 - A returning site can be heard and unheard in turns while its backlog is worked off, so more alerts name it, and more are revised.
+- An event in a report that waits, or was dropped, is not known to the shards. So once its site is left out, a match that the other sites prove is alerted and later revised,
+  and is not held for that event. That was so before when a site was left out as stalled, but it now begins sooner. We saw it in the ordeal, with both builds changed to refuse reports at random.
 - Waiting reports can take an eighth of the budget beside the quota.
 
 ## What is left
