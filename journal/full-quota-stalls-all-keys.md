@@ -35,3 +35,7 @@ The simulator can now make the quota small, so that a few thousand keys fill it.
 ## What is left
 A heard site that had no outage can fill the quota all by itself. All verdicts then still wait, until there is room or it is left out as stalled.
 So they do if the coordinator took over more than 5 s after the site's return, since it does not know of the backlog. No test has these cases.
+
+We ran the tester's case again on real processes for 80 s, with 96 MB of heap and all twelve nodes on four cores. **It was no better:** 8 of 40 matches at the healthy site took over 2 s, and the slowest 5.7 s.
+That one and two others came while the returning site was unheard, so its dropped reports can't have held them up. The shards were seconds behind, but we did not trace the cause.
+No coordinator died and there was no `gap`. Two thirds of the backlog's alerts were still to come when we stopped.
