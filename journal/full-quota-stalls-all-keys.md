@@ -18,9 +18,10 @@ The site was left out as stalled only after 5 to 20 s, and all began again when 
 - A report without room waits, for up to 3 s (`RefusedReports`). All sites that wait share a queue of an eighth of the budget, and what does not fit there is dropped as before.
 - The reports of an unheard site stop at 1.875 budgets, which leaves an eighth for those of heard sites.
 - A site that is still sending the backlog of an outage is left out half a second after its reports first had no room, until all of them have been taken or restated.
-  It counts as such from its return until, 5 s or more later, its keys take less than half of the budget. Alerts name it as `unheard`, and are revised as usual.
+  It counts as such if that happens within 5 s of its return. Alerts name it as `unheard`, and are revised as usual.
 
 Any other site is not left out any sooner than before, since a coordinator's want of heap is no reason to name it.
+At first a site counted as sending a backlog for as long as its keys took half of the budget. A review found that it could then be named long after it had sent all of it. `RefusedReportsTest` has that limit.
 
 ## Test
 `FullQuotaTest` has one site's backlog, two sites' backlogs, and a site without an outage that must stay heard. Before the fix, matches at the healthy site were late in all three.
@@ -34,8 +35,8 @@ The simulator can now make the quota small, so that a few thousand keys fill it.
 
 ## What is left
 A heard site that had no outage can fill the quota all by itself. All verdicts then still wait, until there is room or it is left out as stalled.
-So they do if the coordinator took over more than 5 s after the site's return, since it does not know of the backlog. No test has these cases.
+So they do if a backlog first fills the quota more than 5 s after the site's return. No test has these cases.
 
-We ran the tester's case again on real processes for 80 s, with 96 MB of heap and all twelve nodes on four cores. **It was no better:** 8 of 40 matches at the healthy site took over 2 s, and the slowest 5.7 s.
+Before the review's change, we ran the tester's case again on real processes for 80 s, with 96 MB of heap and all twelve nodes on four cores. **It was no better:** 8 of 40 matches at the healthy site took over 2 s, and the slowest 5.7 s.
 That one and two others came while the returning site was unheard, so its dropped reports can't have held them up. The shards were seconds behind, but we did not trace the cause.
 No coordinator died and there was no `gap`. Two thirds of the backlog's alerts were still to come when we stopped.

@@ -18,6 +18,9 @@ final class RefusedReports {
   /** Other sites' matches can wait so long, and still be on time. */
   private static final long PATIENCE_MS = Timeouts.ALERT_DEADLINE_MS / 4;
 
+  /** The bulk of a backlog follows the site's return within this time, as the answers to pulls. */
+  private static final long BACKLOG_MS = StalledSites.STALL_MS;
+
   private final Map<SiteStream, Long> sinceMs = new LinkedHashMap<>();
 
   void note(SiteStream stream, long nowMs) {
@@ -47,8 +50,9 @@ final class RefusedReports {
         ? List.of()
         : sinceMs.entrySet().stream()
             .filter(entry -> nowMs - entry.getValue() >= PATIENCE_MS)
+            .filter(entry -> Math.abs(entry.getValue() - entry.getKey().changedMs) < BACKLOG_MS)
             .map(Map.Entry::getKey)
-            .filter(stream -> stream.heard && stream.hasBacklog)
+            .filter(stream -> stream.heard)
             .toList();
   }
 

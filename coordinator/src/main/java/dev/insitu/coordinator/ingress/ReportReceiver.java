@@ -153,7 +153,6 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stalled.clear();
     } else if (beat != judgedBeat) {
       judgedBeat = beat;
-      streams.all().forEach(this::followBacklog);
       for (SiteStream stream : stalled.find(streams.all(), assignment, beat, nowMs)) {
         streams.setHeard(stream, false, nowMs);
         dispatcher.onChanged();
@@ -162,13 +161,6 @@ public final class ReportReceiver implements SiteGateway.Owner {
       recovery.forEachLookup(
           (stream, scan) -> onUnanswered(stream, scan.owedSinceMs(), scan.answeredMs()));
     }
-  }
-
-  /** The bulk of a backlog can follow the site's return, as the answers to pulls. */
-  private void followBacklog(SiteStream stream) {
-    stream.hasBacklog &=
-        nowMs - stream.changedMs < StalledSites.STALL_MS
-            || !dispatcher.quota().holdsLittleOf(stream.site);
   }
 
   /** A verdict has waited for the site's answer to a pull since this instant. */

@@ -32,9 +32,6 @@ final class SiteQuota {
   /** The keys that a replay names stay open until they are looked up, which needs room too. */
   private static final double HEAP_FOR_REPLAYS = 1.55;
 
-  /** A site's backlog has been worked off when its keys take less than this. */
-  private static final double HEAP_OF_A_BACKLOG = 0.5;
-
   private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
   private static final double DISK = 32;
@@ -105,10 +102,6 @@ final class SiteQuota {
   /** Whether the site's replay may name further keys. */
   boolean hasRoomForReplay(SiteId site) {
     return hasRoom(site, HEAP_FOR_REPLAYS, 0);
-  }
-
-  boolean holdsLittleOf(SiteId site) {
-    return heapBytes[site.seat()] < HEAP_OF_A_BACKLOG * budgetBytes;
   }
 
   boolean admits(SiteId site, boolean heard, Message message, long bytes) {

@@ -23,9 +23,6 @@ final class SiteStream {
   /** Whether a report has been dropped for want of room, and no later one has shown the gap yet. */
   boolean hasDropped;
 
-  /** Whether it has returned from an outage, and its keys have taken much of the heap since. */
-  boolean hasBacklog;
-
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 

@@ -77,7 +77,6 @@ public final class SiteStreams {
 
   void setHeard(SiteStream stream, boolean heard, long nowMs) {
     stream.heard = heard;
-    stream.hasBacklog = true;
     stream.changedMs = nowMs;
     stream.leftBeat = Long.MAX_VALUE;
     unheardSites = all.stream().filter(one -> !one.heard).map(one -> one.site).toList();
