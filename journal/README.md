@@ -147,6 +147,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
 - [A flooding key was not listed under a rule with a small claim](slow-pull-under-a-small-claim.md)
 - [Under a backlog, the pending list and the rules' status left out what was owed](listing-under-a-backlog.md)
+- [A few matches that waited for a long replay showed nowhere](few-matches-in-a-long-replay.md)
 - [A rule whose WHERE was changed during a cut alerted a held window](marks-of-another-where.md)
 
 **Crashes and hangs**
@@ -209,6 +210,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A hung disk at a coordinator without a vote stopped a shard, and nobody took over](hung-scratch-disk.md)
 - [A busy leader gave its site away](busy-leader-hands-over.md)
 - [On a site's full line, some answers never got their turn](turns-on-a-full-line.md)
+- [One site's backlog filled its quota, and all verdicts waited](full-quota-stalls-all-keys.md)
 - [`insitu replace` under a clock that was over 30 days ahead locked the node out](certificate-from-the-future.md)
 
 **Late answers**

@@ -51,6 +51,9 @@ final class PendingWindowScan {
   private @Nullable List<OpenKey> fetching;
   private @Nullable Deque<Range> unread;
 
+  /** Whether nothing was found of the page's key, which a replay may have yet to name. */
+  private boolean awaitsReplay;
+
   /**
    * @param hasAllKeys whether every key is open or listed that the last owner may have left open
    */
@@ -79,7 +82,7 @@ final class PendingWindowScan {
     if (unread != null) {
       return true;
     } else if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())
-        || !lanesWithUnheard().isEmpty() && !hasAllKeys.getAsBoolean()) {
+        || (awaitsReplay || !lanesWithUnheard().isEmpty()) && !hasAllKeys.getAsBoolean()) {
       return false;
     } else if (isLate()) {
       return true;
@@ -128,9 +131,14 @@ final class PendingWindowScan {
     dropSurplus();
     boolean full =
         next != null && found.size() == page.limit() && found.higherKey(next.cursor()) == null;
-    return full || read.isEmpty() && unread.isEmpty()
-        ? Optional.of(List.copyOf(found.values()))
-        : Optional.empty();
+    if (!full && !(read.isEmpty() && unread.isEmpty())) {
+      return Optional.empty();
+    } else if (found.isEmpty() && !page.key().isEmpty() && !hasAllKeys.getAsBoolean()) {
+      awaitsReplay = true;
+      unread = null;
+      return Optional.empty();
+    }
+    return Optional.of(List.copyOf(found.values()));
   }
 
   private List<LaneEvaluator> lanesWithUnheard() {

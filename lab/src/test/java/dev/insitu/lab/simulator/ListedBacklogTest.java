@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients are told while the coordinators work off the backlog of a site that is back. */
 class ListedBacklogTest {
@@ -99,6 +100,49 @@ class ListedBacklogTest {
     assertThat(answers.stream().filter(answer -> !answer.isCompletedExceptionally()))
         .isNotEmpty()
         .noneMatch(answer -> answer.join().verdict() == KeyStatus.Verdict.CLEAR);
+  }
+
+  @Test
+  void aPageOfOneKeyDoesNotLeaveOutAMatchThatTheReplayHasYetToName() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    List<String> matches = returnWithAFewMatchesAmongManyKeys(stage);
+    List<String> missing = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      stage.pass(1_000);
+      for (String key : matches) {
+        stage
+            .active()
+            .coordinator()
+            .pending(key, PendingWindow.Cursor.START, 10, now(stage))
+            .thenAccept(page -> missing.addAll(unlisted(stage, List.of(key), page)));
+      }
+    }
+
+    assertThat(missing).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It takes eight late keys to make a rule lag.",
+      withExceptions = AssertionError.class)
+  void aRuleIsNotLiveWhileAFewMatchesWaitForTheReplay() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    List<String> matches = returnWithAFewMatchesAmongManyKeys(stage);
+    stage.pass(8_000);
+
+    assertThat(
+            stage.alerts().size() == matches.size()
+                || status(stage).state() != RuleStatus.State.LIVE)
+        .isTrue();
+  }
+
+  private static List<String> returnWithAFewMatchesAmongManyKeys(Stage stage) {
+    List<String> phones = new ArrayList<>(phones(20_000));
+    List<String> matches = IntStream.range(0, 7).mapToObj(i -> phones.get(i * 2_500)).toList();
+    phones.addAll(matches);
+    returnAfterATakeover(stage, phones);
+    stage.pass(1_000);
+    return matches;
   }
 
   /** The open keys fill most of the site's quota, and it answers a pull on each of them at once. */
