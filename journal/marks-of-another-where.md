@@ -17,12 +17,24 @@ A rule now also reads the marks that other tests have left on the same stream an
 
 The log's own check of an alert still uses only the rule's marks, since it does not have the events that an owner may have.
 
+## What the first fix got wrong
+An independent tester broke it in three ways, on real processes. The first two alerted a held window, and the third held a match without cause.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Two sent events had one instant, and the new rule read only one. | The successor counts one logged event for each site and instant, and dropped the mark for that one. | Every logged event is tested, and one that the rule reads leaves a mark of its own. |
+| An alert of another rule showed the first and last event of a mark, but not the one between. | A mark was taken as known if its ends were. | Evidence no longer stands for a mark. Nor do logged events if they are so many that some were left out, or events of which one lacks a column that the rule reads. |
+| A new rule with another `AT SITES` waited for an event that it rejects. | It is in another lane, and looked for the old rule's text and events only in its own. | It finds the lane that made the mark, and uses its text and the events that the owner holds there. |
+
 ## Test
 `SentEventHoldsItsWindowTest.soDoesOneWhoseWhereIsEditedDuringTheCut` and the two tests after it. The next one checks that no window is held without cause. `OverlapTest` has the proofs.
+The four tests from `anEditedWhereTestsBothEventsOfOneInstant` on are for the later fixes.
 
 ## Cost
-In the third case a match can wait for a cut-off site whose sent event the new rule would reject. The digest in a mark is made differently, which is part of data format 7.
+In the third case a match can wait for a cut-off site whose sent event the new rule would reject. That case includes an event that a successor knows only as evidence, or only from the log of another lane. The digest in a mark is made differently, which is part of data format 7.
 While a site is unheard, a rule whose windows reach back before its put scans a key's marks once for each evaluation.
 
 ## What is left
 A new rule with another `PARTITION BY` can't use the marks, which name only the old key. `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. And a mark of the third kind stops counting once its site has been heard with the rule in force, even if the event was not sent again.
+
+A mark does not count its events, so one whose ends are known is still taken as known. That is wrong for a key so large that its events were on disk, of which the log gets only a sample.

@@ -22,6 +22,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,11 +30,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,12 +74,14 @@ final class RecoveredEvents {
 
   private final ShardEnvironment environment;
   private final AlertLogStateMachine alertLog;
+  private final Collection<LaneState> lanes;
   private final Map<Command.Known, Unlogged> unlogged = new LinkedHashMap<>();
   private final Map<Subject, Shown> shown = new HashMap<>();
   private final Map<Digests, Overlap> overlaps = new HashMap<>();
   private long unloggedUnits;
 
-  RecoveredEvents(ShardEnvironment environment) {
+  RecoveredEvents(ShardEnvironment environment, Collection<LaneState> lanes) {
+    this.lanes = lanes;
     this.environment = environment;
     this.alertLog = environment.alertLog();
   }
@@ -92,13 +97,12 @@ final class RecoveredEvents {
       return List.of();
     }
     List<Command.Mark> marks = marksUnder(rule.relevance().digest(), context, rule, key, span);
-    List<Command.Mark> inherited = inheritedMarks(context, rule, key, span);
-    if (!inherited.isEmpty()) {
-      Map<String, NavigableSet<Long>> testable = testableTimes(context, rule, state.get(), span);
-      inherited.stream()
-          .filter(mark -> !isMadeOf(mark, testable.get(mark.site()), span))
-          .forEach(marks::add);
-    }
+    inheritedMarks(context, rule, key, span).stream()
+        .collect(
+            Collectors.groupingBy(
+                mark -> mark.relevance().digest(), TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(inherited -> marks.addAll(afterTesting(inherited, context, rule, state, span)));
     return marks;
   }
 
@@ -141,7 +145,8 @@ final class RecoveredEvents {
   }
 
   private Overlap overlapOf(long digest, LaneRule rule, Lane lane) {
-    LaneRule sentFor = lane.firstReaderOf(digest);
+    LaneState other = otherLaneReading(digest, lane);
+    LaneRule sentFor = (other == null ? lane : other.lane()).firstReaderOf(digest);
     if (overlaps.size() > MOST_CACHED_OVERLAPS) {
       overlaps.clear();
     }
@@ -152,35 +157,102 @@ final class RecoveredEvents {
             unused -> Overlap.of(sentFor.rule(), rule.rule()));
   }
 
-  /** By unheard site, the times of its events around a span that have all the rule's columns. */
-  private Map<String, NavigableSet<Long>> testableTimes(
-      EvaluationContext context, LaneRule rule, KeyState state, Span span) {
-    long gapMs = rule.relevance().gapMs();
-    Span around = new Span(span.firstMs() - gapMs, span.lastMs() + gapMs);
-    List<PushedEvent> known = new ArrayList<>(of(context, state, around));
-    state.eventsOf(context.unheard(), around).forEach(known::add);
-    Map<String, NavigableSet<Long>> times = new HashMap<>();
-    for (PushedEvent pushed : known) {
-      if (pushed.columns().covers(rule.columns())) {
-        times.computeIfAbsent(pushed.site().name(), unused -> new TreeSet<>()).add(pushed.timeMs());
-      }
-    }
-    return times;
+  /** The lane that made the marks with this digest, if its rules are at other sites than these. */
+  private @Nullable LaneState otherLaneReading(long digest, Lane own) {
+    return own.firstReaderOf(digest) != null
+        ? null
+        : lanes.stream()
+            .filter(other -> other.lane().firstReaderOf(digest) != null)
+            .findFirst()
+            .orElse(null);
   }
 
-  /** Whether these are the events of a mark in a span. They then tell more than the mark does. */
+  /**
+   * What is left of a key's inherited marks with one digest, where their events can be tested. An
+   * alert's evidence can't stand for a mark, because it is only a choice of the events.
+   */
+  private List<Command.Mark> afterTesting(
+      List<Command.Mark> inherited,
+      EvaluationContext context,
+      LaneRule rule,
+      Supplier<KeyState> state,
+      Span span) {
+    String key = inherited.get(0).key();
+    long gapMs = rule.relevance().gapMs();
+    Span around = new Span(span.firstMs() - gapMs, span.lastMs() + gapMs);
+    LaneState other = otherLaneReading(inherited.get(0).relevance().digest(), context.lane());
+    KeyState sentTo = other == null ? state.get() : other.peek(key);
+    if (other != null && sentTo.isPaged()) {
+      return inherited;
+    }
+    List<PushedEvent> known = new ArrayList<>(sentTo.eventsOf(context.unheard(), around));
+    // An evaluation tests the events of its own lane's state, but may miss any of the others.
+    int evaluated = other == null ? known.size() : 0;
+    if (other == null) {
+      known.addAll(logged(context, key));
+    }
+    if (known.size() - evaluated >= MOST_RECORDED) {
+      // They are too many to test here, and the log may have left some out.
+      known.subList(evaluated, known.size()).clear();
+    }
+    Map<String, NavigableMap<Long, Boolean>> testable = new HashMap<>();
+    List<Command.Mark> read = new ArrayList<>();
+    for (int i = 0; i < known.size(); i++) {
+      PushedEvent pushed = known.get(i);
+      String site = pushed.site().name();
+      long timeMs = pushed.timeMs();
+      boolean hasColumns = pushed.columns().covers(rule.columns());
+      testable
+          .computeIfAbsent(site, unused -> new TreeMap<>())
+          .merge(timeMs, hasColumns, Boolean::logicalAnd);
+      if (i >= evaluated
+          && hasColumns
+          && span.contains(new Span(timeMs, timeMs))
+          && rule.evaluator().isRelevant(pushed.event())) {
+        read.add(new Command.Mark(rule.relevance(), key, site, timeMs, timeMs));
+      }
+    }
+    List<Command.Mark> left = new ArrayList<>(Command.Mark.joined(read));
+    inherited.stream()
+        .filter(mark -> !isMadeOf(mark, testable.get(mark.site()), span))
+        .forEach(left::add);
+    return left;
+  }
+
+  /** The key's events at unheard sites that an owner has written to the log. */
+  private List<PushedEvent> logged(EvaluationContext context, String key) {
+    List<PushedEvent> events = new ArrayList<>();
+    for (Command.Known known : alertLog.knownEvents().of(context.lane().id(), key)) {
+      SiteId site = unheardSiteOf(known.event(), context);
+      if (site != null) {
+        events.add(
+            new PushedEvent(
+                known.event(), site, PushedEvent.NEVER, Statement.Push.NO_SEQ, known.columns()));
+      }
+    }
+    return events;
+  }
+
+  /**
+   * Whether these are the events of a mark in a span. They then tell more than the mark does.
+   *
+   * @param times for each instant with known events, whether they all have the rule's columns
+   */
   private static boolean isMadeOf(
-      Command.Mark mark, @Nullable NavigableSet<Long> times, Span span) {
+      Command.Mark mark, @Nullable NavigableMap<Long, Boolean> times, Span span) {
+    if (times == null) {
+      return false;
+    }
     Command.Mark part = mark.within(span.firstMs(), span.lastMs());
     for (long endMs : new long[] {part.firstMs(), part.lastMs()}) {
       boolean isEvent =
           (endMs == mark.firstMs() || endMs == mark.lastMs()) && !SentMarks.isEdgeOfPeriod(endMs);
       long reachMs = isEvent ? 0 : mark.relevance().gapMs();
-      if (times == null || times.subSet(endMs - reachMs, true, endMs + reachMs, true).isEmpty()) {
+      if (!times.subMap(endMs - reachMs, true, endMs + reachMs, true).containsValue(true)) {
         return false;
       }
     }
-    return true;
+    return !times.subMap(part.firstMs(), true, part.lastMs(), true).containsValue(false);
   }
 
   /** What the marks with one digest prove to a rule with a window of this length. */
@@ -237,7 +309,8 @@ final class RecoveredEvents {
     for (Command.Known known : told) {
       Event event = known.event();
       SiteId site = unheardSiteOf(event, context);
-      // Events are told apart by site and instant alone. To miss a twin only understates a window.
+      // Events are told apart by site and instant alone. To miss a twin only understates a window,
+      // which its mark still holds.
       if (site != null
           && span.contains(new Span(event.time(), event.time()))
           && places.add(List.of(site, event.time()))

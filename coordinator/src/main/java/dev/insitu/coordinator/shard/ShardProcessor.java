@@ -94,7 +94,7 @@ final class ShardProcessor {
     this.mailbox = mailbox;
     this.coverage = new KeyCoverage(environment.output());
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
-    this.recovered = new RecoveredEvents(environment);
+    this.recovered = new RecoveredEvents(environment, lanes.values());
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
     this.knownScan = new KnownEventScan(id, lanes.values(), environment.alertLog().marks(), start);
     this.listed = new ListedWindows(id, environment);

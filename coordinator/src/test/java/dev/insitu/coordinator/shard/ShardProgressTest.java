@@ -147,7 +147,7 @@ class ShardProgressTest {
     return new LaneState(
         dispatcher.contexts(0).get(0),
         new KeyStateStore(SITES),
-        new RecoveredEvents(environment),
+        new RecoveredEvents(environment, List.of()),
         new KeyCoverage(output::add));
   }
 

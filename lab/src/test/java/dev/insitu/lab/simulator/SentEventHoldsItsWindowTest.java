@@ -318,6 +318,116 @@ class SentEventHoldsItsWindowTest {
     assertThat(stage.alerts()).map(Command.Alert::unheard).containsExactly(List.of("s0"));
   }
 
+  /** The log has both calls. One of the two edits rejects whichever of them is read first. */
+  @ParameterizedTest
+  @CsvSource({"duration >= 800, true", "duration <= 800, true", "duration = 800, false"})
+  void anEditedWhereTestsBothEventsOfOneInstant(String test, boolean held) {
+    Stage stage = timedStage(timedRule("busy", "", "duration >= 600"));
+    sendCalls(stage, 0, 700, 900);
+    cutBeforeATakeover(stage);
+    put(stage, timedRule("busy", "", test));
+
+    assertMatch(stage, 800, held);
+  }
+
+  /** The log takes only some of so many calls. */
+  @Test
+  void anEditedWhereWaitsForTheLastEventOfAFloodInOneInstant() {
+    Stage stage = timedStage(timedRule("busy", "", "duration >= 600").replace(">= 1 ", ">= 900 "));
+    sendCalls(stage, 0, IntStream.rangeClosed(600, 1_700).toArray());
+    cutBeforeATakeover(stage);
+    put(stage, timedRule("busy", "", "duration >= 1700"));
+
+    assertMatch(stage, 1_700, true);
+  }
+
+  /** Another rule's alert shows the first call and the last, but not the one between them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void anEditedWhereWaitsForAnEventThatNoAlertShows(int apartMs) {
+    String pair = timedRule("pair", "", "duration = 700").replace("0.9", "0.7");
+    Stage stage = timedStage(timedRule("busy", "", "duration >= 600") + ";" + pair);
+    sendCalls(stage, apartMs, 700, 900, 700);
+    assertThat(stage.alerts()).map(Command.Alert::rule).containsExactly("pair");
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, timedRule("busy", "", "duration >= 800"));
+
+    assertMatch(stage, 900, true);
+  }
+
+  /** The texts decide the first case. Without a takeover, the owner can test the calls. */
+  @ParameterizedTest
+  @CsvSource({
+    "duration < 500, 100, with the cut, false",
+    "duration >= 1000, 1000, never, false",
+    "duration >= 800, 1000, never, true",
+    "duration >= 800, 1000, after the cut, true",
+    "duration >= 800, 1000, with the cut, true"
+  })
+  void aNewRuleAtOtherSitesWaitsOnlyForEventsThatItMayRead(
+      String test, int duration, String takeover, boolean held) {
+    Stage stage = timedStage(timedRule("first", "", "duration >= 600"));
+    sendCalls(stage, 1_000, 700, 900, 700);
+    switch (takeover) {
+      case "with the cut" -> loseWithAllCoordinators(stage, "s0");
+      case "after the cut" -> cutBeforeATakeover(stage);
+      default -> stage.cut("s0");
+    }
+    stage.pass(3_000);
+    add(stage, timedRule("busy", "AT SITES (s0, s1)", test));
+
+    assertMatch(stage, duration, held);
+  }
+
+  private static String timedRule(String name, String sites, String test) {
+    return "CREATE RULE %s ON calls %s PARTITION BY caller WITHIN 10 MINUTES".formatted(name, sites)
+        + " WHERE premium AND %s HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.9".formatted(test);
+  }
+
+  private static Stage timedStage(String rules) {
+    String stream = "CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);";
+    return new Stage(stream + rules + ";", 1, Plan.CENTRAL, world -> {});
+  }
+
+  /** Has s0 send calls of these durations. Three of them make no match yet. */
+  private static void sendCalls(Stage stage, int apartMs, int... durations) {
+    long firstMs = stage.active().nowMs() - (long) apartMs * durations.length;
+    for (int i = 0; i < durations.length; i++) {
+      timedCall(stage, "s0", firstMs + (long) i * apartMs, durations[i], 0.5);
+    }
+    stage.pass(3_000);
+  }
+
+  private static void timedCall(Stage stage, String site, long timeMs, int duration, double odds) {
+    List<Value> row =
+        List.of(new Value.Text("+1"), new Value.Int(duration), new Value.Chance(odds));
+    Batch batch =
+        new Batch(
+            stage.world.script.streams().get(0), null, 0, List.of(new Event(timeMs, site, row)));
+    assertThat(stage.offer("", batch)).isTrue();
+  }
+
+  /** The owner has the time to write the events of s0 to the log. */
+  private static void cutBeforeATakeover(Stage stage) {
+    stage.cut("s0");
+    stage.pass(5_000);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+  }
+
+  /** Has s1 save a match, which is either held until s0 is back or alerted without it. */
+  private static void assertMatch(Stage stage, int duration, boolean held) {
+    timedCall(stage, "s1", stage.active().nowMs(), duration, 0.95);
+    stage.pass(3_000);
+    assertThat(stage.alerts()).filteredOn(it -> it.rule().equals("busy")).hasSize(held ? 0 : 1);
+    if (held) {
+      assertThat(stage.pending(stage.active(), 10)).anyMatch(it -> it.rule().equals("busy"));
+      stage.heal("s0");
+      stage.pass(5_000);
+      assertThat(stage.alerts()).anyMatch(it -> it.rule().equals("busy") && it.unheard().isEmpty());
+    }
+  }
+
   /** The question has the event pulled. All are lost in the very instant of the answer. */
   @Test
   void anEventThatAClientHasSeenIsNotForgotten() {
