@@ -28,7 +28,7 @@ An independent tester broke it in three ways, on real processes. The first two a
 
 ## Test
 `SentEventHoldsItsWindowTest.soDoesOneWhoseWhereIsEditedDuringTheCut` and the two tests after it. The next one checks that no window is held without cause. `OverlapTest` has the proofs.
-The four tests from `anEditedWhereTestsBothEventsOfOneInstant` on are for the later fixes.
+The tests from `anEditedWhereTestsBothEventsOfOneInstant` to `aNewRuleAtOtherSitesWaitsOnlyForEventsThatItMayRead` are for the later fixes.
 
 ## Cost
 In the third case a match can wait for a cut-off site whose sent event the new rule would reject. That case includes an event that a successor knows only as evidence, or only from the log of another lane. The digest in a mark is made differently, which is part of data format 7.
@@ -37,4 +37,4 @@ While a site is unheard, a rule whose windows reach back before its put scans a 
 ## What is left
 A new rule with another `PARTITION BY` can't use the marks, which name only the old key. `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. And a mark of the third kind stops counting once its site has been heard with the rule in force, even if the event was not sent again.
 
-A mark does not count its events, so one whose ends are known is still taken as known. That is wrong for a key so large that its events were on disk, of which the log gets only a sample.
+A mark does not count its events, so one whose ends are known is still taken as known. That is wrong for a key so large that its events were on disk, of which the log gets only a sample. `anEditedWhereWaitsForAnEventInsideAFloodOnDisk` shows that, and is expected to fail.

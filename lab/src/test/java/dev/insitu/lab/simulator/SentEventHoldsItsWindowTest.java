@@ -24,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SentEventHoldsItsWindowTest {
   private static final long MINUTE_MS = 60_000;
   private static final String RULE = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
+  private static final String TIMED_STREAM =
+      "CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);";
 
   @ParameterizedTest
   @EnumSource
@@ -341,6 +343,21 @@ class SentEventHoldsItsWindowTest {
     assertMatch(stage, 1_700, true);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The log gets a sample of a key that is on disk, which passes for the whole mark.",
+      withExceptions = AssertionError.class)
+  void anEditedWhereWaitsForAnEventInsideAFloodOnDisk() {
+    String rule = timedRule("busy", "", "duration >= 600").replace(">= 1 ", ">= 900 ");
+    Stage stage =
+        new Stage(TIMED_STREAM + rule + ";", 1, Plan.CENTRAL, world -> world.eventsOfOneKey = 200);
+    sendCalls(stage, 1, IntStream.range(0, 600).map(i -> i == 301 ? 900 : 700).toArray());
+    cutBeforeATakeover(stage);
+    put(stage, timedRule("busy", "", "duration >= 800"));
+
+    assertMatch(stage, 900, true);
+  }
+
   /** Another rule's alert shows the first call and the last, but not the one between them. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1_000})
@@ -385,8 +402,7 @@ class SentEventHoldsItsWindowTest {
   }
 
   private static Stage timedStage(String rules) {
-    String stream = "CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);";
-    return new Stage(stream + rules + ";", 1, Plan.CENTRAL, world -> {});
+    return new Stage(TIMED_STREAM + rules + ";", 1, Plan.CENTRAL, world -> {});
   }
 
   /** Has s0 send calls of these durations. Three of them make no match yet. */
