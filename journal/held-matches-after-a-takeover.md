@@ -53,3 +53,6 @@ A match that weighs little at every site which has mentioned it since the checkp
 Weights do not tell the other matches from a storm that hovers at the threshold. In one traced run, about one suspect in nine of those that weighed over 1 was a match.
 So a match that is not known as a hit before its site returns still needs most of the storm's keys evaluated first, and is late if the owner's cores can't do that in 5 s.
 During a cut in a storm, the shards took six to nine times the processor time that they took before it, about a quarter of it for the pending list. A rule's backlog then gets next to no idle worker.
+
+In an independent check after these fixes, a rule that was replaced during a cut in a storm still had alerts up to 42 s late. By reading, a match that needs the absent site's events is no known hit, so it waits for an idle worker with all other keys of the rule that lags.
+After a takeover the old version's keys join that queue too, since a lag is logged by the rule's name. `HeldMatchesTest.soDoThoseThatNeedTheSitesEventUnderAVersionThatItMissed` shows late matches of that kind, and is expected to fail.

@@ -40,7 +40,7 @@ No match at the healthy site took over 2 s. The list answered 503 for the first 
 ## A bug in the first fix
 In one real run after a restore, three windows stayed listed as `evaluating` for good. Their keys had been decided and closed, and were opened again by new events before the list's turn came.
 The list kept the windows for the evaluation that was in progress, but the reopened key did not know that it had any. `PendingLister` now remembers such windows itself, and looks at them after the key's next evaluation.
-`HeldMatchesTest.windowsThatTurnOutToBeNoHitsLeaveTheList` shows it. It was found while the fixes for held matches were checked.
+`HeldMatchesTest.windowsThatTurnOutToBeNoHitsLeaveTheList` shows it. It was found while the fixes for held matches were checked. Remembering takes a few hundred bytes for each such key, which the budget does not count.
 
 ## Cost
 - While one site is unheard, `/v1/pending` answers 503 until another that has returned has named its keys, if there was a takeover during its absence.
@@ -54,3 +54,4 @@ The list kept the windows for the evaluation that was in progress, but the reope
   No client got the whole list in the first 130 s, and those after that were complete. In a shorter run, 8 of 38 matches at the healthy site took over 2 s, and the slowest 5.5 s. Before the fix it was 12 of 30, and 8.3 s.
 - A heard site's report that did not fit the quota was still dropped, and all verdicts then waited until its keys were restated. That [has its own entry](full-quota-stalls-all-keys.md).
 - Coordinators that have yet to read reports which are seconds old can give no complete page, and answer 503. `PendingInAStormTest` has that case, with 40% more work than they can do.
+- A key that is parked or awaits its lookup does not tell its rules, so every rule of its lane lags with it. An independent tester found that, and `aRuleThatReadsNoneOfTheEventsDoesNotLagWithTheBacklog` is expected to fail.

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few matches wait for s0 to return. See journal/held-matches-after-a-takeover.md. */
 class HeldMatchesTest {
@@ -44,6 +45,37 @@ class HeldMatchesTest {
     assertThat(stage.alerts()).isEmpty();
 
     assertAllComeSoonAfterTheReturn();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a known hit goes before the other keys of a rule that lags.",
+      withExceptions = AssertionError.class)
+  void soDoThoseThatNeedTheSitesEventUnderAVersionThatItMissed() {
+    Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
+    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});
+    List<String> matches = phones("+9", MATCHES);
+    stage.cut("s0");
+    stage.pass(3_000);
+    String edited =
+        Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE")).replace("0.6", "0.61");
+    Command put = new Command.PutRule(edited, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(5_000);
+    callInBatches("s0", 0.75);
+    callInBatches("s1", 0.75);
+    call("s0", matches, 0.9);
+    call("s1", matches, 0.9);
+    stage.pass(5_000);
+    stage.heal("s0");
+    stage.pass(5_000);
+    int inTime = stage.alerts().size();
+    stage.pass(60_000);
+    if (stage.alerts().size() != MATCHES) {
+      throw new IllegalStateException("only " + stage.alerts().size() + " alerts ever came");
+    }
+
+    assertThat(inTime).isEqualTo(MATCHES);
   }
 
   /** The site's backlog of reports is late, which must not be laid on the rule that it missed. */

@@ -136,6 +136,27 @@ class ListedBacklogTest {
         .isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A key that awaits its lookup or is parked does not tell its rules.",
+      withExceptions = AssertionError.class)
+  void aRuleThatReadsNoneOfTheEventsDoesNotLagWithTheBacklog() {
+    String busy = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
+    String other = busy.replace("busy", "other").replace("WHERE premium", "WHERE caller = 'x'");
+    Stage stage =
+        new Stage(
+            Stage.RULES + other,
+            1,
+            Plan.ADAPTIVE,
+            hardware(100),
+            world -> world.budgetBytes = SMALL_BUDGET_BYTES);
+    returnAfterATakeover(stage, twice(phones(2_000)));
+    stage.pass(9_000);
+
+    assertThat(stage.active().coordinator().ruleStatuses(now(stage)).orElseThrow().get(1).state())
+        .isEqualTo(RuleStatus.State.LIVE);
+  }
+
   private static List<String> returnWithAFewMatchesAmongManyKeys(Stage stage) {
     List<String> phones = new ArrayList<>(phones(20_000));
     List<String> matches = IntStream.range(0, 7).mapToObj(i -> phones.get(i * 2_500)).toList();
