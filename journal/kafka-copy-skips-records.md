@@ -19,3 +19,5 @@ Beside its position, the connector keeps the runs of offsets that it has jumped 
 ## Cost
 
 The metadata of the group's offset has a longer form after a restore. If the operator then goes back once more to the log that stood in, its records are copied again.
+
+By reading, a log that stood in without any jump, after [a rollback in place that nobody noticed](coordinators-rolled-back-in-place.md), can still make the copy skip or repeat records when the real log returns.

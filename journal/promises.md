@@ -154,6 +154,8 @@ Each check adds a row to the first table, and a column to one of the others.
 | 3 | 2027-01-05 | b0c3ff9 | 7201, 7202 | An independent check on real processes: 14 clusters, 2.1 million events and about 28,900 alerts. |
 | 4 | 2027-01-06 | cdabea6 | 7301 | An independent check on real processes: 13 clusters, and the tester's own random load and checker. |
 | 5 | 2027-01-06 | 12589b3 | 7302 | An independent check on real processes: 13 clusters. |
+| 6 | 2027-01-06 | 90684e9 | 7401 | An independent check on real processes: 13 clusters, and the tester's own faults and checker. |
+| 7 | 2027-01-06 | eefebd3 | 7403 | An independent check on real processes: 13 clusters. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -285,3 +287,22 @@ The seeds differ too, so one clean run proves no fix. In neither was an acknowle
 
 Beside check 4, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke promises that the 13 clusters hold or do not cover:
 P10, P13, P14, P16, P19, P20, P25, P28, P31, P39 to P41, P44, P46, P47, P49, P52, P53 and P63. Each of those bugs has [its own file](README.md#bugs).
+
+**Checks 6 and 7** ran in the same way, and the machine's load average reached 140 in both. In neither was an acknowledged event lost, or an alert missed, false or double. Delays are counted from when an alert was due.
+
+| no. | check 6, at 90684e9 | check 7, at eefebd3 |
+| --- | --- | --- |
+| P11 | **broken**: 137 late, by up to 38 s with changes of rules, and else 1.9 s | **broken**: 237 late, by up to 42 s with changes of rules, and else 0.5 s |
+| P12 | **broken**: 639 late, by up to 41 s with changes of rules in a storm (318), and else 6.7 s (321) | **broken**: 251 late, by up to 35 s with changes of rules in a storm (228), and else 3.5 s (23) |
+| P15 | **broken**: 2 alerts named a site 6 and 8 s after its return | held |
+| P25 | held in the 13 clusters; **broken** under the tester's own faults, by [an edited `WHERE`](marks-of-another-where.md) | held |
+| P26 | every list was complete; **broken** five times by no list for up to 27 s | the same, for up to 42 s |
+| P28 | held | no status was wrong; **broken** once by no answer for 10.5 s |
+| P33 | held | **broken** once: a rule that was not edited said `lagging` for 19 s |
+| P40, P41 | held in the 13 clusters; **broken** under the tester's own faults, by [a change that was held up](change-that-was-held-up.md) | held |
+| P1 to P7, P10, P13, P14, P16 to P21, P23, P24, P27, P29, P36, P37, P39, P49, P50, P53, P62 | held; no power loss was tried | held; no power loss was tried |
+| P9, P30, P31, P35, P44, P45, P55, P58 | held in the parts that these faults reach | the same |
+| all others | not checked | not checked |
+
+Beside check 6, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke P11, P14, P25, P30, P31, P40, P44, P47, P48, P51, P54, P63 and P77.
+Each of those bugs has [its own file](README.md#bugs).

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog fills the sites' quota of the coordinators' heap, while s1 goes on having matches. */
 class FullQuotaTest {
@@ -15,14 +16,7 @@ class FullQuotaTest {
   /** When they are all open, they take most of the quota. */
   private static final int KEYS = 3_000;
 
-  private final Stage stage =
-      new Stage(
-          Stage.RULES,
-          1,
-          world -> {
-            world.budgetBytes = BUDGET_BYTES;
-            world.leastQuotaBytes = BUDGET_BYTES;
-          });
+  private Stage stage = stageWith(Stage.RULES);
   private final List<String> others = new ArrayList<>();
 
   @Test
@@ -69,6 +63,36 @@ class FullQuotaTest {
     assertAlerted(2 * KEYS);
     assertOthersWereOnTime();
     assertThat(stage.alerts()).noneMatch(alert -> alert.unheard().contains("s0"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Keys that wait for unheard sites fill the quota that their reports need.",
+      withExceptions = AssertionError.class)
+  void twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff() {
+    stage = stageWith(Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;"));
+    stage.cut("s0");
+    stage.cut("s2");
+    stage.pass(3_000);
+    for (int first = 0; first < 4 * KEYS; first += KEYS) {
+      save(first < 2 * KEYS ? "s0" : "s2", first, 2);
+    }
+    stage.heal("s0");
+    stage.pass(6_000);
+    stage.heal("s2");
+    stage.pass(60_000);
+
+    assertThat(alerts("+").size()).isPositive();
+  }
+
+  private static Stage stageWith(String rules) {
+    return new Stage(
+        rules,
+        1,
+        world -> {
+          world.budgetBytes = BUDGET_BYTES;
+          world.leastQuotaBytes = BUDGET_BYTES;
+        });
   }
 
   private void save(String site, int first, int calls) {
