@@ -228,6 +228,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Alerts that are right, but late](late-alerts.md)
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)
 - [A leader with a small heap stalls a rule, although the other members have room](full-leader-stalls-a-rule.md)
+- [Two backlogs at once can stall a coordinator with a small heap, or end it](two-backlogs-stall-a-small-heap.md)
 
 **The checks**
 - [The promises, and how each has fared](promises.md)

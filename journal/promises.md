@@ -306,3 +306,8 @@ P10, P13, P14, P16, P19, P20, P25, P28, P31, P39 to P41, P44, P46, P47, P49, P52
 
 Beside check 6, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke P11, P14, P25, P30, P31, P40, P44, P47, P48, P51, P54, P63 and P77.
 Each of those bugs has [its own file](README.md#bugs).
+
+**A long run** of one cluster at 90684e9 (seed 7402) lasted 92 minutes, with 4.2 million events and five rounds of kills, pauses, and old or empty disks, so that events expired and logs were trimmed.
+No acknowledged event of the last hour was lost or changed, and no alert was missed, double or wrong in its probability. Its four cores were starved by other work, so the senders fell up to 11 minutes behind,
+healthy sites were named, and thousands of alerts were late. It says nothing about deadlines. The log got 11 `gap` records from its 66th minute on, although no site was cut off and no match was missed.
+We have not traced those. [One cause of such gaps](listing-under-a-backlog.md) has been fixed since.

@@ -67,7 +67,7 @@ class FullQuotaTest {
 
   @Test
   @ExpectedToFail(
-      value = "Keys that wait for unheard sites fill the quota that their reports need.",
+      value = "Sites whose backlogs did not fit stay unheard, and the rule waits for them.",
       withExceptions = AssertionError.class)
   void twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff() {
     stage = stageWith(Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;"));
