@@ -16,8 +16,9 @@ import java.util.function.BiPredicate;
  * source refused. All others go once the budget is passed by a margin, since nothing holds back a
  * backlog, a successor's fetches, or a site that ignores backpressure.
  *
- * <p>If open keys alone take too much, those that only wait for sites are <em>parked</em>: closed,
- * with a note of their undecided ends. They are opened again in turn, or by their next statement.
+ * <p>If open keys alone take too much, those that only wait for sites or for an idle worker are
+ * <em>parked</em>: closed, with a note of their undecided ends. They are opened again in turn, or
+ * by their next statement.
  */
 final class KeySpiller {
   /** A key is old if none of its pushed events was saved within this time. */
@@ -72,6 +73,7 @@ final class KeySpiller {
       park(
           (lane, key) -> key.isOnlyPending() && lane.mayPark(key, memory),
           excessOver(SHARE_FOR_ANY));
+      park((lane, key) -> lane.mayParkPostponed(key, memory), excessOver(SHARE_FOR_RESUMED));
       park((lane, key) -> lane.mayPark(key, memory), excessOver(SHARE_FOR_WAITING));
       park(
           (lane, key) -> lane.mayParkAsLastResort(key, memory),

@@ -135,10 +135,27 @@ final class LaneState {
 
   /** The same, but it may wait for its lookup, before which its pending windows are not known. */
   boolean mayParkAsLastResort(OpenKey key, MemoryBudget memory) {
-    return key.onlyWaitsForSitesOrLookup()
-        && !due.contains(key)
-        && !key.state.parties().isEmpty()
-        && !memory.isLarge(key.state);
+    return key.onlyWaitsForSitesOrLookup() && !due.contains(key) && isParkable(key, memory);
+  }
+
+  /**
+   * Whether a key only waits for an idle worker, in a backlog that is the coordinator's own. No
+   * site holds such keys back, and a busy coordinator may have no idle worker for a long time.
+   */
+  boolean mayParkPostponed(OpenKey key, MemoryBudget memory) {
+    return due.isPostponed(key)
+        && !due.isDue(key)
+        && key.waiting != null
+        && key.onlyWaitsForSites()
+        && key.rules.areAllPostponed(context)
+        && lane().members().stream()
+            .filter(rule -> key.rules.ids().contains(rule.id()))
+            .allMatch(rule -> !rule.isPreparing() && context.keepsUp(rule))
+        && isParkable(key, memory);
+  }
+
+  private static boolean isParkable(OpenKey key, MemoryBudget memory) {
+    return !key.state.parties().isEmpty() && !memory.isLarge(key.state);
   }
 
   /** Closes a key that {@link #mayPark}. Whatever opens it next has its ends evaluated again. */
@@ -147,7 +164,7 @@ final class LaneState {
       coverage.onParked(key.state.key);
     }
     KeyState.Parked.Awaited awaited = awaitedBy(key);
-    int rule = key.soleAwaitedRule();
+    int rule = due.isPostponed(key) ? KeyState.Parked.ANY_RULE : key.soleAwaitedRule();
     long awaitedBeat = key.awaitedBeats.getOrDefault(rule, 0L);
     Span ends = Objects.requireNonNull(key.takeUndecided());
     key.state.parked =

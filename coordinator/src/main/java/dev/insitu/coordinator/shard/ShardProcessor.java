@@ -215,8 +215,10 @@ final class ShardProcessor {
     for (int step = 0; step < items(STEPS_PER_TURN) && revisions.hasDue(); step++) {
       revisions.advanceNext();
     }
-    if (revisions.hasDue()) {
-      // They may wait for a rule that lags, and would else leave no worker idle for its backlog.
+    boolean sharing = hasPostponed() && queries.hasDue();
+    if (revisions.hasDue() || sharing) {
+      // Revisions that wait for a rule that lags, or a client that asks without a pause, would else
+      // leave no worker idle for a backlog.
       workWhileIdle();
     }
     boolean listing = list();
@@ -226,6 +228,7 @@ final class ShardProcessor {
     }
     return marking
         | listing
+        | sharing
         | scan()
         | knownScan.advance(environment.limits(), coverage, environment.memory())
         | listedScan.advance(environment.limits())
