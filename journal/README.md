@@ -167,6 +167,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A node with a detour to a removed node could not start](dialing-a-removed-node.md)
 - [A command hung when its node fell silent in the middle of an answer](answer-that-stops-halfway.md)
 - [An edited `beatMs` left a site down, even once it was put back](edited-beat.md)
+- [A client that paged through the pending list kept a backlog in the heap](paging-starved-a-backlog.md)
 
 **Security**
 - [One message from a site's member changed all rules](forged-catalog.md)
