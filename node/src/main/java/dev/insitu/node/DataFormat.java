@@ -27,7 +27,7 @@ final class DataFormat {
   private static final Logger LOG = LoggerFactory.getLogger(DataFormat.class);
 
   /** Raise this with any change to a stored form that an earlier release could misread. */
-  private static final String CURRENT = "7";
+  private static final String CURRENT = "8";
 
   /** The first format had no marker. */
   private static final String UNMARKED = "1";

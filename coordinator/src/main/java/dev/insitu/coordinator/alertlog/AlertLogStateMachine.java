@@ -332,9 +332,15 @@ public final class AlertLogStateMachine {
     return debt == null ? Time.MAX_TIME : debt.fromMs();
   }
 
+  /**
+   * Whether the site's last gap tells that these windows have expired. A gap for lost events also
+   * spans younger windows, but does not stand for what expires among those later.
+   */
   public boolean hasGap(String site, long fromMs, long untilMs) {
     Command.Gap last = lastGaps.get(site);
-    return last != null && last.fromMs() <= fromMs && last.untilMs() >= untilMs;
+    return last != null
+        && last.fromMs() <= fromMs
+        && Math.min(last.untilMs(), last.raisedAtMs() - Time.LATEST_MS) >= untilMs;
   }
 
   /** The same for the gap of one rule at one site. */

@@ -490,6 +490,19 @@ class RulebookTest {
   }
 
   @Test
+  void eachLossOfASiteGetsAGapThoughAnEarlierOneCoversIt() {
+    String slow = rule("slow", "b = 'y'").replaceFirst("WITHIN \\d+ \\w+", "WITHIN 24 HOURS");
+    Log log = founded().then(ONE_SITE).then(new Command.PutRule(slow, 20)).activate("slow", 20);
+    log.then(new Command.Register("s0", new Message.Incarnation(40, 30), 40))
+        .then(new Command.DeleteRule("slow", 50))
+        .then(new Command.ListSites(new SiteList(List.of(), List.of("s0")), 60));
+
+    assertThat(log.records())
+        .map(record -> ((Command.Gap) record).raisedAtMs())
+        .containsExactly(40L, 60L);
+  }
+
+  @Test
   void suchAGapIsNotRepeatedForEachSite() {
     Log log =
         waitingForS0()

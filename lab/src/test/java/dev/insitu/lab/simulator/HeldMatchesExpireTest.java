@@ -28,6 +28,29 @@ class HeldMatchesExpireTest {
   }
 
   @Test
+  void soItDoesIfTheSiteHasAGapForLostEventsAlready() {
+    // No gap for lost events begins before time 0.
+    stage.pass(60 * MINUTE_MS);
+    SiteMachine member = stage.world.sites.get("s2").get(0);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    member.log.forceRestore(member.log.length());
+    stage.world.sites.get("s2").forEach(Machine::start);
+    stage.pass(8_000);
+    assertThat(stage.gaps()).map(Command.Gap::site).containsExactly("s2");
+
+    long endMs = holdALateMatch();
+    stage.pass(8 * MINUTE_MS);
+    stage.heal("s2");
+    stage.pass(15_000);
+
+    assertThat(stage.alerts()).map(Command.Alert::rule).containsExactly("busy");
+    assertThat(stage.gaps())
+        .filteredOn(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs())
+        .map(gap -> gap.site() + " " + gap.rule())
+        .contains("* patient");
+  }
+
+  @Test
   void thereIsNoGapIfTheSiteReturnsInTime() {
     holdALateMatch();
     stage.pass(MINUTE_MS);

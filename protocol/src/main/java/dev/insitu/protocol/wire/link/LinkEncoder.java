@@ -12,7 +12,7 @@ import dev.insitu.protocol.wire.coding.RangeEncoder;
  */
 public final class LinkEncoder {
   /** The newest version of the link format. It rises whenever any model changes. */
-  public static final int VERSION = 15;
+  public static final int VERSION = 16;
 
   /** A release that changes a model keeps the version before it, and leaves this at that one. */
   public static final int OLDEST_VERSION = VERSION;
