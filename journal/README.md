@@ -229,7 +229,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)
-- [A leader with a small heap stalls a rule, although the other members have room](full-leader-stalls-a-rule.md)
+- [A leader with a small heap stalled a rule, although the other members had room](full-leader-stalls-a-rule.md)
 - [Two backlogs at once can stall a coordinator with a small heap, or end it](two-backlogs-stall-a-small-heap.md)
 
 **The checks**

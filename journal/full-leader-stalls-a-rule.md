@@ -1,4 +1,4 @@
-# Open: a leader with a small heap stalls a rule, although the other members have room
+# A leader with a small heap stalled a rule, although the other members had room
 
 ## How it showed
 
@@ -11,9 +11,13 @@ A leader whose memory is full works off no rule's backlog, and counts on the sou
 
 ## Fix
 
-None has been tried. The leader should hand over to a member with room, but members do not tell each other of their memory. Handing over blindly would stop the site's saving whenever the successor is down, and would go round for ever when all are full.
-Give all members of a site the same heap. If it happens, stop the leader.
+A leader that has no room for a lagging rule in force tells the other members so, once a second. A member that is ready and has room answers, and the leader hands over to the first (`Handover`).
+Leading takes memory too, so a member offers no room for ten minutes after it has handed over. If all are full, nobody answers and the leader stays.
 
 ## Test
 
-`StalledRuleTest.aLeaderWithNoMemoryLeftHoldsUpNoMatchIfTheOthersHaveRoom` is expected to fail.
+`StalledRuleTest.aLeaderWithNoMemoryLeftHoldsUpNoMatchIfTheOthersHaveRoom`, and the test after it for a lead that could go round. In the tester's case on real processes, both alerts now came within a second.
+
+## Cost
+
+The site saves nothing for the moment that a handover takes. If each member is full only while it leads, that happens up to three times in ten minutes.

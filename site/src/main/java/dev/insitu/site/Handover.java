@@ -5,6 +5,7 @@ import dev.insitu.protocol.Network;
 import dev.insitu.protocol.Time;
 import dev.insitu.protocol.Topology;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds a successor for a leader that has lost the wide area while a follower has kept it.
@@ -18,6 +19,9 @@ import java.util.Optional;
  * <p>A leader that is merely slow must keep its place, since a successor has the same work to do.
  * So its own stalls do not count as silence. And it probes when the followers do, so that its
  * answers come with theirs however long the site's line delays them all.
+ *
+ * <p>A leader that has no memory left for a rule in force also hands over. It tells the followers,
+ * and the first that answers that it has room succeeds it.
  */
 final class Handover {
   /** The leader's probes may go unanswered for twice as long as the last took, within these. */
@@ -36,10 +40,19 @@ final class Handover {
   /** The site saves nothing while its leader waits for a successor, so it seldom tries again. */
   private static final long RETRY_MS = 10_000;
 
+  private static final long ASK_FOR_ROOM_EVERY_MS = 1_000;
+
+  /**
+   * Leading takes memory of its own. So a member offers no room for so long after it has handed
+   * over, or the lead could go round and round.
+   */
+  private static final long REST_MS = 600_000;
+
   private final String node;
   private final int site;
   private final Network network;
   private long polledMs = Time.MAX_TIME;
+  private long askedForRoomMs = Time.MIN_TIME;
 
   /** The clock of the times below. It stands still while the member's thread does. */
   private long awakeMs;
@@ -66,23 +79,46 @@ final class Handover {
     polledMs = nowMs;
   }
 
-  void receiveAsFollower(String from, Message message, Topology topology) {
+  /** Call it in each turn of the leader. */
+  void askForRoom(BooleanSupplier isStalled, Topology topology) {
+    if (Math.abs(polledMs - askedForRoomMs) >= ASK_FOR_ROOM_EVERY_MS && isStalled.getAsBoolean()) {
+      askedForRoomMs = polledMs;
+      tellOtherMembers(Message.Backpressure.MEMORY_FULL, topology);
+    }
+  }
+
+  void receiveAsFollower(String from, Message message, boolean hasRoom, Topology topology) {
     if (Topology.indexOf(topology.teams(), from) < 0) {
+      if (hasRoom
+          && message.equals(Message.Backpressure.MEMORY_FULL)
+          && topology.sites().get(site).members().contains(from)
+          && Math.abs(polledMs - triedMs) >= REST_MS) {
+        network.send(from, Message.Backpressure.NONE);
+      }
       return;
     }
     if (isTry(message)) {
       network.send(from, new Message.Probe());
     } else if (message instanceof Message.ProbeAck) {
-      topology.sites().get(site).members().stream()
-          .filter(member -> !member.equals(node))
-          .forEach(member -> network.send(member, message));
+      tellOtherMembers(message, topology);
     }
+  }
+
+  private void tellOtherMembers(Message message, Topology topology) {
+    topology.sites().get(site).members().stream()
+        .filter(member -> !member.equals(node))
+        .forEach(member -> network.send(member, message));
   }
 
   void receiveAsLeader(String from, Message message, Topology topology) {
     if (isTry(message) && Topology.indexOf(topology.teams(), from) >= 0) {
       askedMs = Math.min(askedMs, awakeMs);
       network.send(from, new Message.Probe());
+    }
+    if (message.equals(Message.Backpressure.NONE)
+        && topology.sites().get(site).members().contains(from)
+        && Math.abs(polledMs - askedForRoomMs) < ASK_FOR_ROOM_EVERY_MS) {
+      handOverTo(from);
     }
     if (!(message instanceof Message.ProbeAck)) {
       return;
@@ -104,10 +140,16 @@ final class Handover {
       topology.teams().stream()
           .flatMap(team -> topology.gateways(team, site).stream())
           .forEach(gateway -> network.send(gateway, new Message.Probe()));
-      if (awakeMs - unansweredSinceMs >= patienceMs && Math.abs(polledMs - triedMs) >= RETRY_MS) {
-        triedMs = polledMs;
-        successor = Optional.of(from);
+      if (awakeMs - unansweredSinceMs >= patienceMs) {
+        handOverTo(from);
       }
+    }
+  }
+
+  private void handOverTo(String follower) {
+    if (Math.abs(polledMs - triedMs) >= RETRY_MS) {
+      triedMs = polledMs;
+      successor = Optional.of(follower);
     }
   }
 

@@ -433,7 +433,7 @@ public final class Site {
     if (leading) {
       handover.receiveAsLeader(from, content, topology);
     } else if (isReady() && nowMs != Time.MIN_TIME) {
-      handover.receiveAsFollower(from, content, topology);
+      handover.receiveAsFollower(from, content, admission.hasRoomToLead(), topology);
     }
     if (Topology.indexOf(topology.teams(), from) < 0 || content instanceof Message.ProbeAck) {
       return;
@@ -486,7 +486,7 @@ public final class Site {
     return state == null ? OptionalLong.empty() : OptionalLong.of(state.closedBeat());
   }
 
-  /** After a message, the follower that should lead because only it reaches the coordinators. */
+  /** After a message, the follower that should lead in place of this member. */
   public Optional<String> takeSuccessor() {
     return handover.takeSuccessor();
   }
@@ -568,6 +568,7 @@ public final class Site {
     } else if (state.doubt().equals(RollbackCheck.Doubt.NONE)) {
       feeds.pump(nowMs);
       declineRulesWithoutRoom();
+      handover.askForRoom(this::stallsARuleInForce, topology);
       List<Request> oversized = feeds.takeOversized();
       if (!oversized.isEmpty()) {
         current.receive(new Message.Requests(true, oversized));
@@ -584,6 +585,11 @@ public final class Site {
     if (move != null) {
       propose(move);
     }
+  }
+
+  private boolean stallsARuleInForce() {
+    return !admission.hasRoomToLead()
+        && rulesWithoutRoom().stream().anyMatch(rule -> !rule.isPreparing());
   }
 
   /** It is said again in each turn, until the version has been refused. */

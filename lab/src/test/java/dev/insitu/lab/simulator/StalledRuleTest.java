@@ -6,10 +6,10 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Request;
 import dev.insitu.protocol.wire.CommandCodec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old rule gets a new filter, and s0 does not go through its cache for that. */
 class StalledRuleTest {
@@ -33,9 +33,6 @@ class StalledRuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader that has no memory left does not hand over.",
-      withExceptions = AssertionError.class)
   void aLeaderWithNoMemoryLeftHoldsUpNoMatchIfTheOthersHaveRoom() {
     stage.world.sites.get("s0").stream()
         .filter(member -> member == member.log.leader())
@@ -56,6 +53,24 @@ class StalledRuleTest {
     }
 
     assertThat(inTime).isOne();
+  }
+
+  @Test
+  void theLeadDoesNotGoRoundIfEachMemberIsFullWhileItLeads() {
+    List<SiteMachine> members = stage.world.sites.get("s0");
+    setMemoryFull(true);
+    changeFilter();
+    List<Machine> leaders = new ArrayList<>();
+    for (int step = 0; step < 600; step++) {
+      Machine leader = members.get(0).log.leader();
+      if (leader != null && (leaders.isEmpty() || leader != leaders.get(leaders.size() - 1))) {
+        leaders.add(leader);
+      }
+      members.forEach(it -> it.site().admission().setMemoryFull(it == leader));
+      stage.pass(100);
+    }
+
+    assertThat(leaders).doesNotHaveDuplicates().hasSizeGreaterThan(1);
   }
 
   /** Only the owner of one crowded key is short of memory, and the other owner pauses nothing. */

@@ -206,7 +206,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   private void handOver(String successor) {
-    LOG.warn("This member reaches no coordinator, and asks {}, which does, to lead", successor);
+    LOG.warn(
+        "This member reaches no coordinator or has no memory left, and asks {} to lead", successor);
     chassis.log().handOver(successor);
   }
 

@@ -210,6 +210,11 @@ public final class AdmissionControl {
     return rule.isPreparing() ? hasRoomForRules : !memoryIsFull;
   }
 
+  /** Whether this member could work off the backlog of any rule. */
+  public boolean hasRoomToLead() {
+    return hasRoomForRules && !memoryIsFull;
+  }
+
   /** The site's own memory is nearly full. What is left of it is kept for light sources. */
   public void onMemoryPressure() {
     filter.slowDown(LEAST_FILTER_RATE / 100);
