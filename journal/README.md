@@ -129,6 +129,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An alert got no revision once one of its sites had been removed](revision-after-a-removal.md)
 - [Matches that had waited for all sites expired under another site's gap](gap-of-a-rule-that-waits.md)
 - [A site's gap for lost events stood in for later gaps](gap-under-a-loss.md)
+- [A start without the volumes undid changes of rules](stale-catalog-passed-on.md)
+- [A site that was removed along with a restore left no trace](site-removed-with-a-restore.md)
 - [A site was named for a moment after two faults](sites-named-for-a-moment.md)
 - [The copy to Kafka repeated the whole log after one start without the volumes](kafka-copy-repeats-the-log.md)
 - [After a restore, a reader was told that its rule had never existed](lost-rule-has-never-been.md)

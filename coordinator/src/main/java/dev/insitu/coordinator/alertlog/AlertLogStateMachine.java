@@ -248,7 +248,7 @@ public final class AlertLogStateMachine {
     if (!siteList().isRemoved(site)) {
       return Time.MAX_TIME;
     }
-    // A site that the log has never listed has no gap.
+    // A site that had left before the log began has no gap, until the log finds a loss.
     Command.Gap last = lastGaps.get(site);
     return last == null ? Time.MIN_TIME : last.raisedAtMs();
   }
@@ -596,6 +596,13 @@ public final class AlertLogStateMachine {
     records.append(batch, gap);
     lastGaps.put(batch, gap.site(), gap);
     losses.put(batch, Long.toString(atMs), gap);
+    for (String site : siteList().removed()) {
+      // The log may have forgotten when it left, or the longest window that its gap must span.
+      Command.Gap last = lastGaps.get(site);
+      if (last == null || last.untilMs() < lastEndOf(last.raisedAtMs())) {
+        publish(batch, new Command.Gap(site, fromMs, lastEndOf(atMs), atMs));
+      }
+    }
   }
 
   private void register(Batch batch, Command.Register register) {
@@ -641,8 +648,10 @@ public final class AlertLogStateMachine {
   /** From now on, verdicts leave a removed site's events out. */
   private void listSites(Batch batch, Command.ListSites file) {
     SiteList later = siteList().merge(file.list());
-    List<String> leaving = new ArrayList<>(siteList().names());
-    leaving.removeAll(later.names());
+    // A new log has yet to learn whether it has forgotten those that have left before.
+    boolean isNew = siteList().seats().isEmpty() && lossFoundMs().isEmpty();
+    List<String> leaving = new ArrayList<>(isNew ? List.of() : later.removed());
+    leaving.removeAll(siteList().removed());
     for (String site : leaving) {
       long savedFromMs = Math.min(topology.timeOf(settledBeat(site)), file.atMs());
       publishLostEvents(batch, gapForEvents(site, savedFromMs, file.atMs(), file.atMs()));
@@ -652,17 +661,13 @@ public final class AlertLogStateMachine {
 
   /** Covers every window that could hold an event which the site saved in this span. */
   private Command.Gap gapForEvents(String site, long savedFromMs, long savedUntilMs, long atMs) {
-    long withinMs =
-        ruleSet.named().values().stream()
-            .flatMap(rule -> rule.running().stream())
-            .mapToLong(it -> it.rule().withinMs())
-            .max()
-            .orElse(0);
     return new Command.Gap(
-        site,
-        Math.max(0, savedFromMs - Time.EVALUATED_MS),
-        savedUntilMs + Time.EARLIEST_MS + withinMs,
-        atMs);
+        site, Math.max(0, savedFromMs - Time.EVALUATED_MS), lastEndOf(savedUntilMs), atMs);
+  }
+
+  /** The last end of a window that could hold an event which was saved at this instant. */
+  private long lastEndOf(long savedMs) {
+    return savedMs + Time.EARLIEST_MS + rulebook.longestWindowMs();
   }
 
   private void changeRules(Batch batch, Command command) {

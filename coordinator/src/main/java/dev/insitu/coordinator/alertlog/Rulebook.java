@@ -110,6 +110,15 @@ final class Rulebook {
     return rules.named(name).running().stream().anyMatch(running -> running.version() == version);
   }
 
+  /** The longest window of any rule that is preparing or in force. */
+  long longestWindowMs() {
+    return rules.all().values().stream()
+        .flatMap(rule -> rule.running().stream())
+        .mapToLong(it -> it.rule().withinMs())
+        .max()
+        .orElse(0);
+  }
+
   RuleSet ruleSet() {
     Map<RuleHistory.VersionId, Long> untilMs =
         lanes
@@ -333,9 +342,10 @@ final class Rulebook {
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
-    publish(
-        Math.max(catalog.version(), lost.version()),
-        Math.max(recover.atMs(), lost.changedMs() + 1));
+    // The result is only just newer than its parts. Dated now, an old catalog that was taken back
+    // would later overrule the changes that it never knew of.
+    long changedMs = Math.max(lost.changedMs(), onlyFiles ? Time.MIN_TIME : catalog.changedMs());
+    publish(Math.max(catalog.version(), lost.version()), changedMs + 1);
     history.putReadableSince(lost.version(), catalog.version());
   }
 
@@ -349,11 +359,10 @@ final class Rulebook {
   }
 
   private void publish(long atMs) {
-    publish(catalog.version(), atMs);
+    publish(catalog.version(), Math.max(catalog.changedMs(), atMs));
   }
 
-  private void publish(long afterVersion, long atMs) {
-    long changed = Math.max(catalog.changedMs(), atMs);
+  private void publish(long afterVersion, long changed) {
     List<Schema> schemas = List.copyOf(streams.values());
     List<LaneSpec> specs = lanes.all();
     rules.trimParsed();

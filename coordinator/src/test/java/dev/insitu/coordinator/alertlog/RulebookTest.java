@@ -18,10 +18,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams, founding and recovery, as commands of the log. */
 class RulebookTest {
   private static final String COLUMNS = "a TEXT, b TEXT";
+  private static final SiteList WITHOUT_S1 =
+      new SiteList(List.of(new Topology.Group("s0", List.of("s0a"))), List.of("s0", "s1"));
   private static final Command ONE_SITE =
       new Command.ListSites(
           new SiteList(List.of(new Topology.Group("s0", List.of("s0a"))), List.of("s0")), 10);
@@ -271,6 +274,72 @@ class RulebookTest {
     assertThat(log.rules()).containsExactly("first/2");
     assertThat(log.gaps()).isOne();
     assertThat(founded().recover(older, 50).recover(newer, 60).rules()).containsExactly("first/2");
+  }
+
+  @Test
+  void anOldCatalogThatAnEmptiedLogHasTakenBackUndoesNothing() {
+    Log real = founded().put("old", "b = 'o'", 20);
+    Message.Catalog stale = real.state.catalog();
+    Message.Catalog latest =
+        real.put("fresh", "b = 'f'", 30).then(new Command.DeleteRule("old", 40)).state.catalog();
+    Message.Catalog passedOn = emptied(100).recover(stale, 110).state.catalog();
+
+    assertThat(real.recover(passedOn, 200).rules()).containsExactly("first/1", "fresh/1");
+    assertThat(emptied(200).recover(passedOn, 210).recover(latest, 220).rules())
+        .containsExactly("first/1", "fresh/1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Catalogs are ordered as wholes, by their last change.",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatWasChangedMeanwhile() {
+    Log real = founded().put("old", "b = 'o'", 20);
+    Message.Catalog stale = real.state.catalog();
+    real.put("fresh", "b = 'f'", 30);
+    Message.Catalog passedOn =
+        emptied(100).recover(stale, 110).put("other", "b = 'p'", 120).state.catalog();
+
+    assertThat(real.recover(passedOn, 200).rules()).contains("fresh/1");
+  }
+
+  @Test
+  void aMergedCatalogIsNewerThanBothOfItsParts() {
+    Message.Catalog lost = founded().put("lost", "b = 'l'", 20).state.catalog();
+    Log log = founded().put("own", "b = 'o'", 30);
+    Message.Catalog own = log.state.catalog();
+    Message.Catalog merged = log.recover(lost, 40).state.catalog();
+
+    assertThat(emptied(100).recover(own, 110).recover(merged, 120).rules())
+        .containsExactlyInAnyOrder("first/1", "lost/1", "own/1");
+  }
+
+  @Test
+  void aSiteThatAnEmptiedLogKnowsOnlyAsRemovedGetsItsGapWithTheLoss() {
+    String slow = rule("slow", "b = 'y'").replaceFirst("WITHIN \\d+ \\w+", "WITHIN 2 HOURS");
+    Log lost = founded().then(new Command.PutRule(slow, 20)).activate("slow", 20);
+    Log log = emptied(100).then(new Command.ListSites(WITHOUT_S1, 100));
+    assertThat(log.gaps()).isZero();
+
+    log.then(new Command.Witnessed(5, 1, 105)).recover(lost.state.catalog(), 110);
+
+    assertThat(log.state.removedMs("s1")).isEqualTo(110);
+    assertThat(log.state.records().read(AlertFilter.ALL, 110_000, 100).items())
+        .map(AlertPage.Item::record)
+        .contains(new Command.Gap("s1", 0, 7_260_110, 110));
+  }
+
+  @Test
+  void soDoesOneThatCameAndWentSinceTheCopyWasMade() {
+    Log log = founded().then(ONE_SITE).then(new Command.Restored(5, 1, 100));
+
+    assertThat(log.then(new Command.ListSites(WITHOUT_S1, 110)).state.removedMs("s1"))
+        .isEqualTo(110);
+    assertThat(log.then(new Command.Restored(9, 2, 200)).state.removedMs("s1")).isEqualTo(110);
+  }
+
+  private static Log emptied(long atMs) {
+    return new Log().vote("c0", COLUMNS, atMs).vote("c1", COLUMNS, atMs);
   }
 
   @Test
