@@ -46,6 +46,20 @@ We also tried 200 ms, a floor of 8 kB, and the same hurry in every replay of ove
 
 These fixes cost live alerts up to 120 ms more in each queue while a return is worked off. A costly rule that a site has missed can't be paused there for 10 s, though its pace still bounds it.
 
+## A returning site sent its backlog many times
+
+We found this while we traced the late matches of a replaced rule in the simulator. A gateway tries to reach an overdue site every 400 ms, on three paths, and a link keeps its messages for 2.5 s.
+So about six tries arrive together on each path when the cut ends, and each set the site's feed back to the start of its backlog. The line carried that up to ten times over, and the gateway decoded every copy.
+
+A feed now answers only the first of the tries that ask for the same backlog within 200 ms. When the gateway chooses its path, it also passes over what the gateway has had by another (`Feed`).
+To the gateway, both look like the loss of copies that it would have thrown away. Reports that are under 4 s old are sent as before.
+
+`ReturningBacklogTest` counts the pushes on the line: about 9,000 for a backlog of 3,000, where there were 25,000 to 29,000. With 20,000 phones on a 1 Mbit/s line, a held match came after 1.6 s in place of 2.2 s, in one simulated run.
+The cost is that a try which comes within 200 ms of a lost answer is not answered, so that the gateway needs one more.
+
+Each path still carries one copy until the gateway has chosen. We tried to send nothing but the greeting until then, and dropped that: the silence made the gateway try again,
+which began the wait anew, and a site that could be reached only by a detour sent one report in 300 ms.
+
 ## What is still open
 A match that weighs little at every site which has mentioned it since the checkpoint waits for the whole replay, as before.
 `MatchesInAStormTest` shows that, and is expected to fail. Even at the pace that made live alerts late, its last match took 9.7 s.

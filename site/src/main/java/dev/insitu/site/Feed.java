@@ -28,6 +28,12 @@ final class Feed {
   /** About as many messages as may be on their way. */
   private static final int REMEMBERED_ENDS = 32;
 
+  /** A subscriber that has missed the reports of so long a time is owed a backlog. */
+  private static final long BACKLOG_MS = 4_000;
+
+  /** A gateway lets more than this pass between its tries, unless they have waited in a cut. */
+  private static final long SAME_TRY_MS = 200;
+
   final long epoch;
   final Restater restater;
 
@@ -44,6 +50,11 @@ final class Feed {
   private long next;
   private boolean greeted;
 
+  /** The report at which the last try for a backlog began, and when. */
+  private long tried;
+
+  private long triedMs = Time.MIN_TIME;
+
   /** Whether large reports have been sent since the last restatement. */
   private boolean restatersTurn;
 
@@ -55,9 +66,36 @@ final class Feed {
     this.restater = new Restater(state);
   }
 
-  void seek(long report) {
+  /**
+   * Begins again at this report. The tries that have waited in a cut arrive together, and only the
+   * first is answered, or each would put the whole backlog on the line.
+   */
+  void onTry(long report, long nowMs) {
+    if (report != tried || Math.abs(nowMs - triedMs) >= SAME_TRY_MS) {
+      tried = report;
+      triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
+      seek(report);
+    }
+  }
+
+  /** The gateway has chosen this path, and has had the reports before this one by another. */
+  void onKept(long report) {
+    if (greeted && next < report && isInBacklog(next) && state.backlog().reaches(report)) {
+      next = report;
+    }
+  }
+
+  private void seek(long report) {
     next = report;
     greeted = false;
+  }
+
+  private boolean isInBacklog(long report) {
+    Backlog backlog = state.backlog();
+    return backlog.reaches(report)
+        && report < backlog.next()
+        && (state.reportedBeat() - backlog.get(report).closedBeat()) * state.topology().beatMs()
+            >= BACKLOG_MS;
   }
 
   /** Sends what is due, for as long as the link takes it. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -69,8 +70,10 @@ final class Feeds {
                       subscription.epoch(),
                       message -> send(path, message),
                       () -> network.isCongested(path.via())))
-          .seek(subscription.next());
+          .onTry(subscription.next(), nowMs);
       helloBeat = topology.get().beatOf(nowMs);
+    } else if (action == Message.Subscribe.Action.KEEP) {
+      Objects.requireNonNull(feeds.get(path)).onKept(subscription.next());
     }
   }
 
