@@ -11,6 +11,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,6 +48,7 @@ public final class Authority {
   private final SecureRandom random = new SecureRandom();
   private final PrivateKey key;
   private final Path certificate;
+  private final X500Name issuer;
 
   /** All that it issues is valid from here, so a clock that is fast later on locks nobody out. */
   private final Instant founded;
@@ -56,6 +58,7 @@ public final class Authority {
     KeyPair keys = newKeys();
     this.key = keys.getPrivate();
     this.certificate = certificate;
+    this.issuer = ISSUER;
     this.founded = Instant.now().minus(BACKDATING);
     byte[] mayIssue = new BasicConstraints(0).getEncoded();
     Files.createDirectories(certificate.toAbsolutePath().getParent());
@@ -64,16 +67,53 @@ public final class Authority {
         sign(ISSUER, keys, Instant.MIN, new Extension(Extension.basicConstraints, true, mayIssue)));
   }
 
-  /** An authority whose key was kept. */
+  /**
+   * An authority whose key was kept. It may be the operator's own, and one of several in the file.
+   */
   Authority(Path certificate, Path keyFile) throws IOException {
     this.certificate = certificate;
-    this.founded = validFrom(certificate);
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(keyFile))) {
       if (!(parser.readObject() instanceof PrivateKeyInfo info)) {
         throw new IOException(keyFile + " holds no key in PKCS #8 form");
       }
       this.key = new JcaPEMKeyConverter().getPrivateKey(info);
     }
+    X509CertificateHolder own = certificateOfKey(keyFile);
+    this.issuer = own.getSubject();
+    this.founded = own.getNotBefore().toInstant();
+  }
+
+  /**
+   * Nobody would accept what another key signs, and a replacement ends the earlier certificates.
+   */
+  private X509CertificateHolder certificateOfKey(Path keyFile) throws IOException {
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(certificate))) {
+      for (Object next = parser.readObject(); next != null; next = parser.readObject()) {
+        if (next instanceof X509CertificateHolder candidate && isOfKey(candidate)) {
+          return candidate;
+        }
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s is not the key of any certificate in %s, so no node would accept what it signs. Put the EC or RSA key of the present authority there"
+            .formatted(keyFile, certificate));
+  }
+
+  private boolean isOfKey(X509CertificateHolder candidate) throws IOException {
+    try {
+      Signature signature = Signature.getInstance(algorithm());
+      signature.initSign(key);
+      byte[] probe = signature.sign();
+      signature.initVerify(
+          new JcaPEMKeyConverter().getPublicKey(candidate.getSubjectPublicKeyInfo()));
+      return signature.verify(probe);
+    } catch (GeneralSecurityException ofAnotherKind) {
+      return false;
+    }
+  }
+
+  private String algorithm() {
+    return key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA";
   }
 
   void keepKey(Path file) throws IOException {
@@ -159,7 +199,7 @@ public final class Authority {
     Instant date = latest(latest(earliest, founded), Instant.now().minus(BACKDATING));
     X509v3CertificateBuilder builder =
         new JcaX509v3CertificateBuilder(
-            ISSUER,
+            issuer,
             new BigInteger(63, random),
             Date.from(founded),
             Date.from(date.plus(BACKDATING).plus(VALIDITY)),
@@ -169,9 +209,9 @@ public final class Authority {
       builder.addExtension(extension);
     }
     try {
-      return pem(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+      return pem(builder.build(new JcaContentSignerBuilder(algorithm()).build(key)));
     } catch (OperatorCreationException unsupported) {
-      throw new IllegalStateException("this Java can't sign with ECDSA", unsupported);
+      throw new IllegalStateException("this Java can't sign with " + algorithm(), unsupported);
     }
   }
 
