@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Input that is within all limits must not take more of the heap than the site counts. */
 class SiteMemoryTest {
@@ -167,6 +168,34 @@ class SiteMemoryTest {
     }
 
     assertThat(heapForEventsOf(20_000, budgetBytes)).isLessThan(budgetBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the head of each batch stays in the heap until the batch expires",
+      withExceptions = AssertionError.class)
+  void theHeadsOfBatchesThatOutgrowTheBudgetMoveToThePages() {
+    long budgetBytes = 1 << 20;
+    if (heapForBatchesOf(1_000, budgetBytes) >= budgetBytes) {
+      throw new IllegalStateException("the events don't fit even in few batches");
+    }
+
+    assertThat(heapForBatchesOf(1, budgetBytes)).isLessThan(budgetBytes);
+  }
+
+  /** Applies 20,000 events that no rule reads, in batches of this size. */
+  private static long heapForBatchesOf(int events, long budgetBytes) {
+    WideSite site = new WideSite(TWO_STREAMS);
+    site.harness.site.limitIndexes(budgetBytes / 2);
+    byte[] batch =
+        BatchCodec.encode(site.batch(0, Collections.nCopies(events, event(1, new Value.Int(1)))));
+    for (int first = 0; first < 20_000; first += 1_000) {
+      site.harness.append(
+          site.harness.site.entryFor(
+              Collections.nCopies(1_000 / events, batch), site.harness.nowMs));
+      site.harness.pass(500);
+    }
+    return site.bytesBesidePages();
   }
 
   /** Applies 20,000 events without asking for their admission, as a replay does. */
